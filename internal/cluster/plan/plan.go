@@ -1,0 +1,72 @@
+// Package plan describes where a region's shards and ranges should live.
+//
+// A plan is a wish, never a fact. Nodes move toward it, but each checks for
+// itself that a step is safe, so a stale or wrong plan costs only time.
+package plan
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Copies is the number of disks that hold each log, and each range's checkpoint.
+const Copies = 3
+
+// Plan is one region's placement. It is never changed once shared.
+type Plan struct {
+	Version uint64
+	Members []Member // sorted by name
+	Shards  []Shard
+	Ranges  []Range
+}
+
+// Member is a node of the region.
+type Member struct {
+	Name     string
+	URL      string // where clients reach it
+	PeerAddr string // where its own region reaches it
+	WANAddr  string // where the other region reaches it
+	Domain   string // its failure domain, if it names one
+	Down     bool   // not heard from lately: ask it last
+	Draining bool   // being removed
+}
+
+// Shard places one log.
+type Shard struct {
+	Nodes    []string // the replicas wanted, the preferred leader first
+	Leaving  []string // replicas that stay up until the log itself has dropped them
+	Founders []string // the first replicas; only they, together, may start the log from nothing
+}
+
+// Range places one range. Between them, the lists name at least Copies nodes.
+type Range struct {
+	Replicas []string // keep the windows and serve reads; the preferred publisher first
+	Keepers  []string // keep only a copy of the checkpoint
+}
+
+// View is what a node knows of both regions. Every actor is sent a *View when
+// it starts and whenever either plan changes.
+type View struct {
+	Local *Plan
+	Twin  *Plan // nil until the other region has been heard from
+}
+
+// Member finds a node by name.
+func (p *Plan) Member(name string) (Member, bool) {
+	i := slices.IndexFunc(p.Members, func(m Member) bool { return m.Name == name })
+	if i < 0 {
+		return Member{}, false
+	}
+	return p.Members[i], true
+}
+
+// LogNodes returns the nodes that may have a replica of s.
+func (p *Plan) LogNodes(s event.Shard) []string {
+	return slices.Concat(p.Shards[s].Nodes, p.Shards[s].Leaving)
+}
+
+// Holders returns the nodes that should have r's checkpoint.
+func (p *Plan) Holders(r event.Range) []string {
+	return slices.Concat(p.Ranges[r].Replicas, p.Ranges[r].Keepers)
+}

@@ -1,0 +1,79 @@
+package event
+
+import (
+	"fmt"
+	"math/bits"
+	"strconv"
+)
+
+// Cell is an H3 cell index. The few operations needed for each event are done
+// on its bits, because a call into the H3 library costs more than the rest of
+// ingest; the tests hold them against that library.
+type Cell uint64
+
+const (
+	zoneResolution  = 3
+	resolutionShift = 52
+	baseCellShift   = 45
+	digitBits       = 3
+	digitsMask      = 1<<baseCellShift - 1
+	digitLowBits    = 0o111111111111111 // the lowest bit of each of the 15 digits
+	baseCells       = 122
+)
+
+var pentagons = [128]bool{4: true, 14: true, 24: true, 38: true, 49: true, 58: true,
+	63: true, 72: true, 83: true, 97: true, 107: true, 117: true}
+
+// ParseCell reads a cell in hex.
+func ParseCell(s string) (Cell, error) {
+	v, err := strconv.ParseUint(s, 16, 64)
+	if err != nil || !Cell(v).Valid() {
+		return 0, fmt.Errorf("%.32q is not an H3 cell index in hex, such as 892a100d2c3ffff", s)
+	}
+	return Cell(v), nil
+}
+
+func (c Cell) String() string { return strconv.FormatUint(uint64(c), 16) }
+
+// Resolution returns the cell's H3 resolution, 0 to 15.
+func (c Cell) Resolution() int { return int(c >> resolutionShift & 15) }
+
+// unusedDigits masks the digits below a resolution, which H3 fills with ones.
+func unusedDigits(resolution int) Cell { return 1<<((15-resolution)*digitBits) - 1 }
+
+// Valid reports whether c is a cell of any resolution.
+func (c Cell) Valid() bool {
+	const cellMode = 0x08
+	base, unused := c>>baseCellShift&127, unusedDigits(c.Resolution())
+	digits := c & digitsMask &^ unused
+	hasSeven := digits&(digits>>1)&(digits>>2)&digitLowBits != 0
+	if c>>56 != cellMode || base >= baseCells || c&unused != unused || hasSeven {
+		return false
+	}
+	// A pentagon has no child in direction 1, so its first non-zero digit is never 1.
+	return !pentagons[base] || bits.Len64(uint64(digits))%digitBits != 1
+}
+
+// Zone returns the resolution-3 cell that c lies in; for a coarser cell, the
+// one at its centre.
+func (c Cell) Zone() Cell {
+	c &^= unusedDigits(c.Resolution()) | 15<<resolutionShift
+	return c | zoneResolution<<resolutionShift | unusedDigits(zoneResolution)
+}
+
+// Range numbers one of the equal parts into which cells are hashed.
+type Range uint32
+
+// Range returns the range that holds c in a cluster with that many ranges.
+// Stored data depends on this function: it may never change.
+func (c Cell) Range(ranges int) Range { return Range(mix(uint64(c)) >> 32 * uint64(ranges) >> 32) }
+
+// LeaseShard returns the log shard that records who may price r's cells.
+func (r Range) LeaseShard(shards int) Shard { return Shard(int(r) % shards) }
+
+// mix is the SplitMix64 finalizer.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

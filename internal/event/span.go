@@ -1,0 +1,73 @@
+package event
+
+import (
+	"iter"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// PageBits sets the size of a page: the 65,536 consecutive seqs of one source
+// that share a log shard, and so a dedupe table.
+const PageBits = 16
+
+// MaxSourceBytes bounds the length of a source's name.
+const MaxSourceBytes = 128
+
+// Shard numbers one of a region's replicated logs.
+type Shard uint32
+
+// ShardOf returns the shard that takes the event (source, seq), the same in
+// both regions. Stored data depends on this function: it may never change.
+func ShardOf(source string, seq uint64, shards int) Shard {
+	return Shard(mix(xxhash.Sum64String(source)+seq>>PageBits) % uint64(shards))
+}
+
+// Pages cuts a batch at page boundaries, and yields each part with its first seq.
+func Pages[E any](firstSeq uint64, events []E) iter.Seq2[uint64, []E] {
+	return func(yield func(uint64, []E) bool) {
+		for seq, rest := firstSeq, events; len(rest) > 0; {
+			n := min(len(rest), 1<<PageBits-int(seq%(1<<PageBits)))
+			if !yield(seq, rest[:n]) {
+				return
+			}
+			seq, rest = seq+uint64(n), rest[n:]
+		}
+	}
+}
+
+// Span is one or more consecutive events of one source, within one page: the
+// unit that the log stores, deduplicates and ships.
+type Span struct {
+	Source   string
+	FirstSeq uint64
+	Summary
+	Block []byte // the events, packed by AppendBlock
+}
+
+// NewSpan packs events, which must lie within one page.
+func NewSpan(source string, firstSeq uint64, events []Event) Span {
+	return Span{source, firstSeq, Summarize(firstSeq, events), AppendBlock(nil, events)}
+}
+
+// Summary is what is remembered of a span's content once its events are gone.
+type Summary struct {
+	Count            int
+	Earliest, Latest Millis
+	Digest           uint32 // depends on each event and its seq, not on how they were packed
+}
+
+// Summarize describes the events that start at firstSeq.
+func Summarize(firstSeq uint64, events []Event) Summary {
+	s := Summary{Count: len(events), Earliest: math.MaxInt64, Latest: math.MinInt64}
+	var sum uint64
+	for i := range events {
+		e := &events[i]
+		s.Earliest, s.Latest = min(s.Earliest, e.Time), max(s.Latest, e.Time)
+		h := mix(uint64(e.Cell) + (firstSeq+uint64(i))*0x9e3779b97f4a7c15)
+		h = mix(h+e.Actor) + uint64(e.Time)
+		sum += mix(h + (uint64(e.FareCents)<<2|uint64(e.Kind))*0xd6e8feb86659fd93)
+	}
+	s.Digest = uint32(sum >> 32)
+	return s
+}

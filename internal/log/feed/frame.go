@@ -1,0 +1,44 @@
+// Package feed carries committed events from the log shards to the ranges.
+// Ranges pull: a server keeps nothing about them, any replica of a shard can
+// answer, and a slow range holds up nobody.
+package feed
+
+import "github.com/twinsurge/twinsurge/internal/event"
+
+// Position is how far a range has read one shard's log. A range's positions,
+// one for each shard, are both its version vector and its watermarks.
+// The zero Position is the start of any log.
+type Position struct {
+	// Incarnation names the log. It changes only when a region is rebuilt.
+	Incarnation uint64
+	// Closed is the commit time of the last entry read. Commit times are
+	// unique within a shard, and every later entry has a greater one.
+	Closed event.Millis
+	// TwinClosed is how far the twin's log had been merged by that entry.
+	TwinClosed event.Millis
+}
+
+// Frame is the next stretch of one shard's log, for some of a node's ranges.
+type Frame struct {
+	Shard   event.Shard
+	Through Position // where each Part's range stands once the Part is applied
+	Parts   []Part
+}
+
+// Part is one range's share of a Frame. Its events are borrowed: they are not
+// to be changed, nor kept after the call that delivers them.
+type Part struct {
+	Range  event.Range
+	Events [][]event.Event
+}
+
+// Sink is the state that a Follower feeds. It is called as the owning actor.
+type Sink interface {
+	// Apply is given each event exactly once, in log order within a shard.
+	Apply(Frame)
+	// Stranded says that the log can't continue from r's position: it was
+	// trimmed past it, or is another log. r is no longer followed, and must
+	// start again from a newer checkpoint. If rebuilding, the region is being
+	// refilled, and a checkpoint of the twin's will do.
+	Stranded(r event.Range, rebuilding bool)
+}

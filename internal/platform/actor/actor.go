@@ -1,0 +1,95 @@
+// Package actor is the seam between protocol logic and the world. Protocol
+// code is written as actors: single-threaded, and given their clock, randomness,
+// network and background work through an Env. A node runs each actor on its own
+// goroutine; the simulator runs all of them on one, from a seed.
+//
+// So that a seed replays, an actor starts no goroutine, reads no clock, and
+// lets no map order reach a decision or the order of its messages.
+package actor
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Service names a kind of actor.
+type Service uint8
+
+// The actors of a node. Log and Feed exist once for each log shard.
+const (
+	Log Service = iota + 1
+	Feed
+	State
+	Checkpoints
+	Lease
+)
+
+// Addr names an actor anywhere in the two regions.
+type Addr struct {
+	Region  event.Region
+	Node    string
+	Service Service
+	Shard   event.Shard
+}
+
+// At returns the address of the same actor on another node of the region.
+func (a Addr) At(node string) Addr {
+	a.Node = node
+	return a
+}
+
+// Sibling returns the address of another actor on the same node.
+func (a Addr) Sibling(s Service, shard event.Shard) Addr {
+	a.Service, a.Shard = s, shard
+	return a
+}
+
+// Actor reacts to messages, one at a time. It ignores those it doesn't know,
+// and trusts nothing about the fields of one that came from another node.
+type Actor interface {
+	Receive(from Addr, msg any)
+}
+
+// Clock tells two kinds of time. It may be used from any goroutine.
+type Clock interface {
+	// Now is the time of day. It may be wrong, and may jump.
+	Now() event.Millis
+	// Uptime never jumps, and keeps counting while the process is frozen.
+	Uptime() time.Duration
+}
+
+// Env is an actor's view of the world. Apart from Clock and Send, it is used
+// only by the actor itself, and the functions given to it run as the actor,
+// except where they say otherwise.
+type Env interface {
+	Clock
+	Self() Addr
+	Rand() *rand.Rand
+	Logger() *slog.Logger
+
+	// Send never blocks. Within a node, msg may be any value and arrives in
+	// order. To another node it must be a protobuf message, and may be lost,
+	// delayed, repeated or overtaken. The sender doesn't change it afterwards.
+	Send(to Addr, msg any)
+	// After calls fn once d has passed.
+	After(d time.Duration, fn func())
+	// Go runs work, which may block on a disk, outside the actor; then done.
+	Go(work, done func())
+	// Parallel calls fn(0) to fn(n-1), perhaps on several cores, and waits.
+	Parallel(n int, fn func(i int))
+}
+
+// Every calls fn at that interval for as long as the actor lives.
+func Every(env Env, interval time.Duration, fn func()) {
+	env.After(interval, func() {
+		fn()
+		Every(env, interval, fn)
+	})
+}
+
+// Call is a message that the runtime runs as the receiving actor, in place of
+// Receive. It is how the rest of a node reaches an actor's methods.
+type Call func()

@@ -1,0 +1,57 @@
+// Package refusal names the reasons for which a request is turned down. Any
+// stage may refuse; the gateway maps the reason to a status code.
+package refusal
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Reason is the value of the Twinsurge-Reason header.
+type Reason string
+
+// The reasons that clients can see.
+const (
+	Invalid         Reason = "invalid"
+	TooOld          Reason = "too_old"
+	TooNew          Reason = "too_new"
+	Unauthenticated Reason = "unauthenticated"
+	Forbidden       Reason = "forbidden"
+	IdentityReused  Reason = "identity_reused"
+	TooLarge        Reason = "too_large"
+	Overloaded      Reason = "overloaded"
+	DiskFull        Reason = "disk_full"
+	Unavailable     Reason = "unavailable"
+	NotOwner        Reason = "not_owner"
+)
+
+// Elsewhere means that this node did nothing, and another node of the region
+// may be able to: it isn't the shard's leader, or doesn't hold the range or
+// its lease. The gateway acts on it; a client never sees it.
+const Elsewhere Reason = "elsewhere"
+
+// Error is a refusal. Its message says what is wrong and what to do.
+type Error struct {
+	Reason  Reason
+	Message string
+	TryNode string // with Elsewhere: the node to ask instead, if known
+}
+
+// New formats a refusal.
+func New(reason Reason, format string, args ...any) *Error {
+	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// ReasonOf returns the reason behind err: Unavailable if it isn't a refusal,
+// and "" if it is nil.
+func ReasonOf(err error) Reason {
+	if err == nil {
+		return ""
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Reason
+	}
+	return Unavailable
+}

@@ -1,0 +1,49 @@
+// Package settings holds the numbers that shape a cluster.
+package settings
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Cluster is what every node of both regions must agree on. It is fixed when
+// the cluster is made; nodes and twins compare Fingerprints before they talk.
+type Cluster struct {
+	Shards    int                         // replicated logs in each region
+	Ranges    int                         // parts that the cells are hashed into
+	MaxAge    time.Duration               // older events are refused
+	MaxAhead  time.Duration               // and so are events further in the future
+	History   time.Duration               // how far back a window may end
+	Lease     time.Duration               // how long a publisher goes on without a renewal
+	ZoneHomes map[event.Cell]event.Region // zones not named here are homed by hash
+}
+
+// Default returns the settings of a cluster of up to about 100 nodes a region.
+func Default() Cluster {
+	return Cluster{Shards: 4, Ranges: 128, MaxAge: time.Hour, MaxAhead: time.Minute,
+		History: 15 * time.Minute, Lease: 2 * time.Second}
+}
+
+// Home returns the region that prices a zone until it is moved.
+func (c *Cluster) Home(zone event.Cell) event.Region {
+	if r, ok := c.ZoneHomes[zone]; ok {
+		return r
+	}
+	return event.Region(zone.Range(2))
+}
+
+// Fingerprint differs whenever the settings do.
+func (c *Cluster) Fingerprint() uint64 {
+	h := xxhash.New()
+	fmt.Fprintln(h, c.Shards, c.Ranges, c.MaxAge, c.MaxAhead, c.History, c.Lease)
+	for _, zone := range slices.Sorted(maps.Keys(c.ZoneHomes)) {
+		fmt.Fprintln(h, zone, c.ZoneHomes[zone])
+	}
+	return h.Sum64()
+}

@@ -1,0 +1,3 @@
+module logtrials
+
+go 1.26
