@@ -1,0 +1,62 @@
+// Package cli holds the commands of the twinsurge binary, one file each.
+//
+// A command writes its result to cmd.OutOrStdout and its progress to
+// cmd.ErrOrStderr, so that the output of --json can be piped. It stops when
+// cmd.Context is done, which is on the first SIGINT or SIGTERM.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs the command line and returns the exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "twinsurge:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "twinsurge",
+		Short:         "Exact surge-pricing aggregates, active in two regions",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+
+	addGroup(root, "Run a cluster:") // cluster, node, certs
+
+	addGroup(root, "Send and read:") // send, get, watch
+
+	addGroup(root, "Operate:") // status, compare, zone, region
+
+	addGroup(root, "Measure:") // bench
+
+	addGroup(root, "Break:") // chaos
+
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+// addGroup adds commands under a heading of the help.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
