@@ -19,6 +19,8 @@ type Plan struct {
 	Members []Member // sorted by name
 	Shards  []Shard
 	Ranges  []Range
+	Removed []string // the nodes most lately removed, which may not return on their old disks
+	Lineage uint64   // drawn for the region's first plan, and inherited by all later ones
 }
 
 // Member is a node of the region.
@@ -30,6 +32,8 @@ type Member struct {
 	Domain   string // its failure domain, if it names one
 	Down     bool   // not heard from lately: ask it last
 	Draining bool   // being removed
+
+	Coordinator bool // one of the few that run etcd, and may be the planner
 }
 
 // Shard places one log.
@@ -43,6 +47,10 @@ type Shard struct {
 type Range struct {
 	Replicas []string // keep the windows and serve reads; the preferred publisher first
 	Keepers  []string // keep only a copy of the checkpoint
+
+	// The planner's own notes on a move in progress; nodes need not read them.
+	Goal  []string // the publisher, standby and keeper to end with; nil at rest
+	Asked uint64   // the version that began the move's current step
 }
 
 // View is what a node knows of both regions. Every actor is sent a *View when

@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// Config describes one node to its coordinator.
+type Config struct {
+	Region  event.Region
+	Self    plan.Member // its name, addresses and domain
+	Cluster *settings.Cluster
+	Dir     string // the coordinator's own directory
+	FS      vfs.FS // holds the cached view; the real disk if nil
+
+	Join   []string // peer addresses in this region; may include this node's
+	Twin   []string // WAN addresses in the other region
+	Expect int      // nodes to wait for before the very first plan; at least plan.Copies
+
+	// ReplaceAfter is how long a node may be silent before its share is given
+	// to others. Zero means a minute.
+	ReplaceAfter time.Duration
+
+	EtcdListen    string   // HOST:PORT for the embedded etcd's peers
+	EtcdAdvertise string   // where they reach it; EtcdListen if empty
+	EtcdEndpoints []string // the user's own etcd, in place of the embedded one
+	EtcdTLS       TLSFiles // for whichever of the two is in use
+
+	PeerClient *http.Client // reaches the peer ports of both regions
+	PeerScheme string       // "http" if empty
+	Logger     *slog.Logger
+
+	// Report samples the node. It is called a few times a second at most, from
+	// any goroutine, also before the first view. The coordinator keeps what it
+	// returns, and fills in the names, addresses, roles, up and draining.
+	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
+
+	// OnView is called by Run, one call at a time: at once if a view is cached,
+	// and after each change. View.Local is never nil, but may not list this
+	// node yet.
+	OnView func(*plan.View)
+}
+
+// TLSFiles names PEM files for mutual TLS. The zero value means plain text.
+type TLSFiles struct{ Cert, Key, CA string }
