@@ -38,7 +38,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
 
-	addGroup(root, "Run a cluster:") // cluster, node, certs
+	addGroup(root, "Run a cluster:") // node, certs
 
 	addGroup(root, "Send and read:") // send, get, watch
 
@@ -47,6 +47,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Measure:") // bench
 
 	addGroup(root, "Break:") // chaos
+
+	addGroup(root, "On this machine:", newClusterCommand())
 
 	root.AddCommand(newVersionCommand())
 	return root
@@ -59,4 +61,13 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		cmd.GroupID = title
 		root.AddCommand(cmd)
 	}
+}
+
+// withSubcommands makes parent a mere heading. Left alone, cobra would answer a
+// misspelt subcommand with the help and a successful exit.
+func withSubcommands(parent *cobra.Command, commands ...*cobra.Command) *cobra.Command {
+	parent.Args = cobra.NoArgs
+	parent.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	parent.AddCommand(commands...)
+	return parent
 }

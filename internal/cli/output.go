@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+func jsonFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("json", false, "print JSON, for a script to read")
+}
+
+// printJSON prints one line.
+func printJSON(out io.Writer, v any) error { return json.NewEncoder(out).Encode(v) }
+
+// confirmed says that a command did its work, unless it failed.
+func confirmed(cmd *cobra.Command, err error, format string, args ...any) error {
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	}
+	return err
+}
+
+// progressTo prints what a task is waiting for, and for how long it has run.
+func progressTo(cmd *cobra.Command) operator.Progress {
+	start := time.Now()
+	return func(waitingFor string) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%4.0fs  %s\n", time.Since(start).Seconds(), waitingFor)
+	}
+}
+
+// table prints aligned columns.
+type table struct{ w *tabwriter.Writer }
+
+func newTable(out io.Writer, headings ...any) table {
+	t := table{tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)}
+	t.row(headings...)
+	return t
+}
+
+func (t table) row(values ...any) {
+	cells := make([]string, len(values))
+	for i, v := range values {
+		cells[i] = fmt.Sprint(v)
+	}
+	fmt.Fprintln(t.w, strings.Join(cells, "\t"))
+}
+
+func (t table) flush() { t.w.Flush() }
+
+func either(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}

@@ -1,0 +1,346 @@
+// Package local runs a two-region cluster on one machine, without root.
+//
+// Each node is a process of its own, and a child of the process that called Up,
+// the supervisor. The supervisor also carries the link between the regions. It
+// restarts nothing by itself, and no node outlives it.
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/link"
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+// Config describes a cluster. If Dir holds one already, that one is resumed:
+// it keeps its nodes, and whatever else is left zero here.
+type Config struct {
+	Dir       string
+	Binary    string            // twinsurge; this executable if empty
+	Nodes     int               // in each region; DefaultNodes if zero
+	RTT       time.Duration     // between the regions; DefaultRTT if zero, none if negative
+	NodeFlags []string          // added to every node's command line
+	NodeEnv   []string          // added to every node's environment, as KEY=value
+	Faults    bool              // give each node a FaultsFile to obey
+	Progress  operator.Progress // told how Add and Remove are going; may be nil
+}
+
+// The shape of a cluster, unless Config says otherwise.
+const (
+	DefaultNodes = 3
+	DefaultRTT   = 80 * time.Millisecond
+)
+
+// Node is one node as it is now.
+type Node struct {
+	Name       string `json:"name"`
+	Region     string `json:"region"`
+	URL        string `json:"url"`
+	PID        int    `json:"pid"` // of its last process, if it isn't running
+	DataDir    string `json:"data_dir"`
+	Running    bool   `json:"running"` // also while it is frozen
+	Log        string `json:"log"`
+	Peer       string `json:"peer"` // the address that its own region dials
+	WAN        string `json:"wan"`  // the address that the other region dials
+	FaultsFile string `json:"faults_file,omitempty"`
+}
+
+// Status is the cluster as its supervisor sees it.
+type Status struct {
+	Nodes   []Node   `json:"nodes"`
+	CutFrom []string `json:"cut_from,omitempty"` // the regions whose traffic isn't getting through
+}
+
+// URLs returns the addresses of a region's nodes, running or not.
+func (s Status) URLs(region string) []string {
+	var urls []string
+	for _, n := range s.Nodes {
+		if n.Region == region {
+			urls = append(urls, n.URL)
+		}
+	}
+	return urls
+}
+
+// Cluster is a running cluster. Its methods may be called concurrently.
+type Cluster struct {
+	config  Config
+	link    *link.Link
+	lock    io.Closer
+	control *http.Server
+	down    func()
+	ended   chan struct{}
+
+	mu       sync.Mutex
+	layout   *layout
+	stopping bool
+}
+
+// Up launches a cluster and waits until every node is ready.
+func Up(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := Launch(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		c.Down()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Launch starts every node, and doesn't wait for them.
+func Launch(config Config) (c *Cluster, err error) {
+	if config, err = config.prepared(); err != nil {
+		return nil, err
+	}
+	lock, err := lockDir(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	l, err := config.layout()
+	if err != nil {
+		lock.Close()
+		return nil, err
+	}
+	c = &Cluster{config: config, layout: l, lock: lock, link: link.New(max(l.RTT, 0)), ended: make(chan struct{})}
+	c.down = sync.OnceFunc(c.shutDown)
+	if err := c.launch(); err != nil {
+		c.Down()
+		return nil, err
+	}
+	return c, nil
+}
+
+// prepared makes the paths absolute and the directories exist.
+func (config Config) prepared() (_ Config, err error) {
+	if config.Dir == "" || config.Nodes < 0 {
+		return config, errors.New("a cluster needs a directory, and at least one node in each region")
+	}
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return config, err
+	}
+	if config.Binary == "" {
+		if config.Binary, err = os.Executable(); err != nil {
+			return config, err
+		}
+	}
+	if config.Faults {
+		err = os.MkdirAll(filepath.Join(config.Dir, "faults"), 0o755)
+	}
+	return config, errors.Join(err, os.MkdirAll(filepath.Join(config.Dir, "logs"), 0o755))
+}
+
+func (config Config) layout() (*layout, error) {
+	l, err := loadLayout(config.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		l = &layout{dir: config.Dir, Founders: cmp.Or(config.Nodes, DefaultNodes)}
+	} else if err != nil {
+		return nil, err
+	}
+	l.RTT = cmp.Or(config.RTT, l.RTT, DefaultRTT)
+	l.Faults = l.Faults || config.Faults
+	if len(config.NodeFlags) > 0 {
+		l.NodeFlags = config.NodeFlags
+	}
+	return l, nil
+}
+
+func (c *Cluster) launch() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.layout.Members {
+		wan, err := m.Ports.claim()
+		if err != nil {
+			return fmt.Errorf("%s can't have its ports back: %w", m.Name, err)
+		}
+		c.link.Forward(wan, m.Region, m.Ports.peer())
+	}
+	if len(c.layout.Members) == 0 {
+		for _, region := range []event.Region{event.East, event.West} {
+			if _, err := c.enrol(region, c.layout.Founders); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.start(c.layout.Members...); err != nil {
+		return err
+	}
+	return c.serveControl()
+}
+
+// enrol gives new nodes their names and ports. The caller holds c.mu.
+func (c *Cluster) enrol(region event.Region, count int) ([]*member, error) {
+	var members []*member
+	for range count {
+		ports, wan, err := claimFreeBlock()
+		if err != nil {
+			return nil, err
+		}
+		c.link.Forward(wan, region, ports.peer())
+		c.layout.Named[region]++
+		members = append(members, &member{Name: fmt.Sprintf("%s-%d", region, c.layout.Named[region]), Region: region, Ports: ports})
+	}
+	c.layout.Members = append(c.layout.Members, members...)
+	slices.SortStableFunc(c.layout.Members, func(a, b *member) int { return cmp.Compare(a.Region, b.Region) })
+	return members, nil
+}
+
+// start runs nodes that aren't running. The caller holds c.mu.
+func (c *Cluster) start(members ...*member) error {
+	if c.stopping {
+		return errors.New("the cluster is down")
+	}
+	for _, m := range members {
+		node := c.layout.describe(m)
+		if node.Running {
+			return fmt.Errorf("%s is running already, as process %d", m.Name, m.PID)
+		}
+		if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
+			return err
+		}
+		cmd := exec.Command(c.config.Binary, c.layout.arguments(m)...)
+		cmd.Env, cmd.SysProcAttr = append(os.Environ(), c.config.NodeEnv...), dependent()
+		p, err := startProcess(cmd, node.Log)
+		if err != nil {
+			return fmt.Errorf("starting %s: %w", m.Name, err)
+		}
+		m.process, m.PID = p, cmd.Process.Pid
+	}
+	return c.layout.save()
+}
+
+// Down stops every node and the link, and keeps the data.
+func (c *Cluster) Down() { c.down() }
+
+// Ended is closed once the cluster is down, on whoever's word.
+func (c *Cluster) Ended() <-chan struct{} { return c.ended }
+
+func (c *Cluster) shutDown() {
+	var nodes sync.WaitGroup
+	c.mu.Lock()
+	c.stopping = true
+	for _, m := range c.layout.Members {
+		nodes.Go(m.process.terminate)
+	}
+	c.mu.Unlock()
+	nodes.Wait()
+	c.link.Close()
+	c.stopControl()
+	c.lock.Close()
+	close(c.ended)
+}
+
+// Status returns the nodes, east's first, and the state of the link.
+func (c *Cluster) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := Status{Nodes: c.layout.nodes()}
+	for _, region := range []event.Region{event.East, event.West} {
+		if c.link.IsCut(region) {
+			s.CutFrom = append(s.CutFrom, region.String())
+		}
+	}
+	return s
+}
+
+// Nodes returns every node, east's first.
+func (c *Cluster) Nodes() []Node { return c.Status().Nodes }
+
+// Node returns one node, or the zero Node if there is none of that name.
+func (c *Cluster) Node(name string) Node {
+	node, _ := c.Status().node(name)
+	return node
+}
+
+func (s Status) node(name string) (Node, error) {
+	if i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return s.Nodes[i], nil
+	}
+	return Node{}, fmt.Errorf("no node is called %q; 'twinsurge cluster status' lists them", name)
+}
+
+// URLs returns the addresses of a region's nodes, running or not.
+func (c *Cluster) URLs(region string) []string { return c.Status().URLs(region) }
+
+// Cut stops all traffic between the regions. Clients still reach both.
+func (c *Cluster) Cut() {
+	c.link.Cut(event.East)
+	c.link.Cut(event.West)
+}
+
+// CutFrom stops what one region sends to the other, which it can still hear.
+func (c *Cluster) CutFrom(region string) error {
+	r, err := event.ParseRegion(region)
+	if err == nil {
+		c.link.Cut(r)
+	}
+	return err
+}
+
+// Heal ends any cut.
+func (c *Cluster) Heal() { c.link.Heal() }
+
+// Start runs a dead node on whatever its DataDir holds, and doesn't wait for it.
+func (c *Cluster) Start(name string) error {
+	// Someone else may have killed it just now, and dying takes a moment.
+	if err := c.withProcess(name, func(p *process) { p.exitsWithin(10 * time.Second) }); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m, err := c.layout.find(name)
+	if err != nil {
+		return err
+	}
+	return c.start(m)
+}
+
+// Kill crashes a node with SIGKILL, and returns once it is gone.
+func (c *Cluster) Kill(name string) error { return c.withProcess(name, (*process).kill) }
+
+// Terminate stops a node with SIGTERM, and returns once it is gone.
+func (c *Cluster) Terminate(name string) error { return c.withProcess(name, (*process).terminate) }
+
+// Stop freezes a node with SIGSTOP.
+func (c *Cluster) Stop(name string) error { return c.signal(name, syscall.SIGSTOP) }
+
+// Continue wakes a frozen node.
+func (c *Cluster) Continue(name string) error { return c.signal(name, syscall.SIGCONT) }
+
+func (c *Cluster) signal(name string, sig syscall.Signal) error {
+	sent := false
+	err := c.withProcess(name, func(p *process) { sent = p != nil && p.cmd.Process.Signal(sig) == nil })
+	if err == nil && !sent {
+		return fmt.Errorf("%s isn't running", name)
+	}
+	return err
+}
+
+// withProcess calls f, which may block, with a node's latest process.
+func (c *Cluster) withProcess(name string, f func(*process)) error {
+	c.mu.Lock()
+	m, err := c.layout.find(name)
+	if err != nil {
+		c.mu.Unlock()
+		return err
+	}
+	p := m.process
+	c.mu.Unlock()
+	f(p)
+	return nil
+}

@@ -1,0 +1,168 @@
+package local
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// layout is what a cluster keeps in DIR/cluster.json, to come back the same
+// after Down. The nodes' data is in DIR/data/NAME and their logs in DIR/logs.
+type layout struct {
+	RTT       time.Duration `json:"rtt_ns"`
+	Founders  int           `json:"founders"` // the nodes that each region began with
+	NodeFlags []string      `json:"node_flags"`
+	Faults    bool          `json:"faults"`
+	Named     [2]int        `json:"named"` // names given out in each region; none is used twice
+	Members   []*member     `json:"members"`
+
+	dir string
+}
+
+// member is a node's place in the layout.
+type member struct {
+	Name   string       `json:"name"`
+	Region event.Region `json:"region"`
+	Ports  portBlock    `json:"first_port"`
+	PID    int          `json:"pid"` // of its latest process
+
+	process *process // nil until it is started
+}
+
+func layoutPath(dir string) string { return filepath.Join(dir, "cluster.json") }
+
+func loadLayout(dir string) (*layout, error) {
+	data, err := os.ReadFile(layoutPath(dir))
+	if err != nil {
+		return nil, err
+	}
+	l := &layout{dir: dir}
+	if err := json.Unmarshal(data, l); err != nil {
+		return nil, fmt.Errorf("%s: %w", layoutPath(dir), err)
+	}
+	return l, nil
+}
+
+func (l *layout) save() error { return writeJSON(layoutPath(l.dir), l) }
+
+// writeJSON replaces a file in one step, so that a reader never sees half of it.
+func writeJSON(path string, v any) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	out := json.NewEncoder(f)
+	out.SetIndent("", "  ")
+	if err := errors.Join(out.Encode(v), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
+func (l *layout) find(name string) (*member, error) {
+	var names []string
+	for _, m := range l.Members {
+		if m.Name == name {
+			return m, nil
+		}
+		names = append(names, m.Name)
+	}
+	return nil, fmt.Errorf("no node is called %q; there are %s", name, strings.Join(names, ", "))
+}
+
+func (l *layout) describe(m *member) Node {
+	n := Node{
+		Name: m.Name, Region: m.Region.String(), URL: "http://" + m.Ports.client(),
+		Peer: m.Ports.peer(), WAN: m.Ports.wan(), PID: m.PID, Running: m.process.running(),
+		DataDir: filepath.Join(l.dir, "data", m.Name),
+		Log:     filepath.Join(l.dir, "logs", m.Name+".log"),
+	}
+	if l.Faults {
+		n.FaultsFile = filepath.Join(l.dir, "faults", m.Name+".json")
+	}
+	return n
+}
+
+func (l *layout) nodes() []Node {
+	nodes := make([]Node, len(l.Members))
+	for i, m := range l.Members {
+		nodes[i] = l.describe(m)
+	}
+	return nodes
+}
+
+// arguments returns the command line of a node. It learns of the other region
+// only by the ports of the link.
+func (l *layout) arguments(m *member) []string {
+	var join, twin []string
+	for _, other := range l.Members {
+		if other.Region == m.Region {
+			join = append(join, other.Ports.peer())
+		} else {
+			twin = append(twin, other.Ports.wan())
+		}
+	}
+	n := l.describe(m)
+	args := []string{"node", "--name", n.Name, "--region", n.Region, "--data-dir", n.DataDir,
+		"--listen", m.Ports.client(), "--peer-listen", n.Peer, "--etcd-listen", m.Ports.etcd(),
+		"--advertise-wan", n.WAN, "--join", strings.Join(join, ","), "--twin", strings.Join(twin, ","),
+		"--expect", fmt.Sprint(min(l.Founders, len(join)))}
+	if l.Faults {
+		args = append(args, "--faults", n.FaultsFile)
+	}
+	return append(args, l.NodeFlags...)
+}
+
+// portBlock is the first of a node's four ports. The link listens on it for as
+// long as the cluster is up, and so keeps other clusters on this machine away
+// from the whole block, even while the node is dead.
+type portBlock int
+
+const (
+	blockSize = 4
+	// Below the ephemeral ranges of Linux and macOS, so that no outgoing
+	// connection can take a dead node's port.
+	lowestPort, highestPort = 10_000, 32_000
+)
+
+func (b portBlock) address(i int) string { return fmt.Sprintf("127.0.0.1:%d", int(b)+i) }
+func (b portBlock) wan() string          { return b.address(0) }
+func (b portBlock) client() string       { return b.address(1) }
+func (b portBlock) peer() string         { return b.address(2) }
+func (b portBlock) etcd() string         { return b.address(3) }
+
+// claim checks that the block is free, and returns the listener that keeps it.
+func (b portBlock) claim() (net.Listener, error) {
+	wan, err := net.Listen("tcp", b.wan())
+	if err != nil {
+		return nil, err
+	}
+	for i := 1; i < blockSize; i++ {
+		// A trial listener could linger in a child that is being forked, so dial.
+		if conn, err := net.Dial("tcp", b.address(i)); err == nil {
+			conn.Close()
+			wan.Close()
+			return nil, fmt.Errorf("%s is in use", b.address(i))
+		}
+	}
+	return wan, nil
+}
+
+func claimFreeBlock() (b portBlock, wan net.Listener, err error) {
+	for range 100 {
+		b = portBlock(lowestPort + blockSize*rand.IntN((highestPort-lowestPort)/blockSize))
+		if wan, err = b.claim(); err == nil {
+			return b, wan, nil
+		}
+	}
+	return 0, nil, fmt.Errorf("found no free ports: %w", err)
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package local
+
+import "syscall"
+
+// dependent leaves a child in its parent's process group, so that it at least
+// ends with the terminal. Only Linux can tie it to the parent's death.
+func dependent() *syscall.SysProcAttr { return nil }

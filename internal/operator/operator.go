@@ -1,0 +1,169 @@
+// Package operator carries out an operator's tasks against any cluster, through
+// its public API alone. Each task is made of calls that are safe to repeat, so
+// it rides out dead nodes, and can be interrupted and run again.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// A frozen node accepts connections and never answers.
+	callTimeout = 5 * time.Second
+)
+
+// Progress is told, in words, what a task is waiting for: when that changes, and
+// at most once a second. It may be nil.
+type Progress func(waitingFor string)
+
+// Poll calls check until it fails or has nothing left to wait for.
+func Poll(ctx context.Context, progress Progress, check func() (waitingFor string, err error)) error {
+	var last, said string
+	var reported time.Time
+	for {
+		waitingFor, err := check()
+		if waitingFor == "" && err == nil {
+			return nil
+		}
+		if ctx.Err() != nil && last != "" {
+			return fmt.Errorf("%w: %s", context.Cause(ctx), last)
+		}
+		if err != nil {
+			return err
+		}
+		if progress != nil && waitingFor != said && time.Since(reported) >= time.Second {
+			progress(waitingFor)
+			said, reported = waitingFor, time.Now()
+		}
+		last = waitingFor
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", context.Cause(ctx), last)
+		}
+	}
+}
+
+// Ready returns nil if the node at url says that it is ready, and else why not.
+func Ready(ctx context.Context, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(why)))
+	}
+	return nil
+}
+
+// Region is a way to reach one region.
+type Region struct {
+	URLs []string     // any of its nodes
+	HTTP *http.Client // carries the credentials; http.DefaultClient if nil
+}
+
+// node is the API of one node.
+type node struct {
+	apiv1connect.AdminClient
+	apiv1connect.SurgeClient
+}
+
+func (r Region) node(url string) node {
+	client := r.HTTP
+	if client == nil {
+		client = http.DefaultClient
+	}
+	return node{apiv1connect.NewAdminClient(client, url), apiv1connect.NewSurgeClient(client, url)}
+}
+
+// method is a call of the API, such as node.GetStatus.
+type method[Request, Response any] func(node, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+// ask tries one node after another, until one answers or gives a refusal that
+// the others would give too. It turns to the next as soon as one is slow.
+func ask[Request, Response any](ctx context.Context, r Region, call method[Request, Response], request *Request) (*Response, error) {
+	const patience = 500 * time.Millisecond
+	type outcome struct {
+		response *connect.Response[Response]
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(r.URLs))
+	err := errors.New("no address of this region is known")
+	for asked, failed := 0, 0; failed < len(r.URLs); {
+		var slow <-chan time.Time
+		if asked < len(r.URLs) {
+			go func(n node) {
+				ctx, cancel := context.WithTimeout(ctx, callTimeout)
+				defer cancel()
+				response, err := call(n, ctx, connect.NewRequest(request))
+				outcomes <- outcome{response, err}
+			}(r.node(r.URLs[asked]))
+			asked, slow = asked+1, time.After(patience)
+		}
+		select {
+		case <-slow:
+		case o := <-outcomes:
+			if o.err == nil {
+				return o.response.Msg, nil
+			} else if final(o.err) {
+				return nil, o.err
+			}
+			failed, err = failed+1, o.err
+		}
+	}
+	return nil, err
+}
+
+// final reports whether asking again would get the same refusal.
+func final(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeNotFound, connect.CodeOutOfRange,
+		connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeUnimplemented:
+		return true
+	}
+	return false
+}
+
+// setback turns a failed call into what a check gives to Poll.
+func setback(err error) (waitingFor string, _ error) {
+	if err == nil || final(err) {
+		return "", err
+	}
+	return "trying again after: " + err.Error(), nil
+}
+
+// insist repeats a call until it is answered, or refused for good.
+func insist[Request, Response any](ctx context.Context, r Region, progress Progress, call method[Request, Response], request *Request) (response *Response, err error) {
+	err = Poll(ctx, progress, func() (string, error) {
+		response, err = ask(ctx, r, call, request)
+		return setback(err)
+	})
+	return response, err
+}
+
+// Status returns the region as one of its nodes sees it.
+func (r Region) Status(ctx context.Context) (*apiv1.Status, error) {
+	return ask(ctx, r, node.GetStatus, &apiv1.GetStatusRequest{})
+}

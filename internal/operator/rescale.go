@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// StillJoining says what keeps new nodes from carrying their share, or returns
+// "" once they do.
+func (r Region) StillJoining(ctx context.Context, names []string) string {
+	status, err := r.Status(ctx)
+	if err != nil {
+		return "no node answers: " + err.Error()
+	}
+	for _, name := range names {
+		if !FindNode(status, name).GetUp() {
+			return name + " has yet to join"
+		}
+	}
+	if !status.Settled {
+		return moves(status)
+	}
+	// With more nodes than replicas of ranges, some rightly get none.
+	if len(status.Nodes) <= len(status.Ranges) {
+		for _, name := range names {
+			if Serving(status, name) == 0 {
+				return name + " serves no range yet"
+			}
+		}
+	}
+	return ""
+}
+
+// RemoveNode drains a node, and returns once the region no longer needs it.
+func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) error {
+	return Poll(ctx, progress, func() (string, error) {
+		status, err := r.Status(ctx)
+		if err != nil {
+			return setback(err)
+		}
+		leaving := FindNode(status, name)
+		switch {
+		case leaving == nil && (status.PlanVersion == 0 || FindNode(status, status.Node) == nil):
+			// Such as the node that left, or one that has just started: ask another first.
+			r.URLs = slices.Concat(r.URLs[1:], r.URLs[:1])
+			return status.Node + " doesn't know the region's members", nil
+		case leaving == nil:
+			return "", nil
+		case !leaving.Draining:
+			if _, err := ask(ctx, r, node.RemoveNode, &apiv1.RemoveNodeRequest{Name: name}); err != nil {
+				return setback(err)
+			}
+		}
+		return fmt.Sprintf("%s still serves %d ranges; %s", name, Serving(status, name), moves(status)), nil
+	})
+}
+
+func moves(status *apiv1.Status) string {
+	if len(status.Moves) == 0 {
+		return "waiting for the planner"
+	}
+	return fmt.Sprintf("%d moves under way", len(status.Moves))
+}
+
+// FindNode returns nil if the region has no such node.
+func FindNode(status *apiv1.Status, name string) *apiv1.NodeStatus {
+	for _, n := range status.Nodes {
+		if n.Name == name {
+			return n
+		}
+	}
+	return nil
+}
+
+// Serving counts the ranges that a node answers reads for.
+func Serving(status *apiv1.Status, name string) int {
+	count := 0
+	for _, r := range status.Ranges {
+		if slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.Node == name && c.State == "serving" }) {
+			count++
+		}
+	}
+	return count
+}
