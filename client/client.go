@@ -1,0 +1,197 @@
+// Package client sends events to a twinsurge cluster and reads from it.
+//
+// A [Client] learns where each log shard and range lives and goes straight
+// there. It retries what can be retried, steps around nodes that are dead or
+// frozen, and turns to the other region when its own can't be reached. None of
+// that can count an event twice, because each event keeps its identity on
+// every attempt.
+//
+// Most senders want a [Producer], which numbers and batches events.
+// [Client.Send] is for those that keep identities themselves.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// The vocabulary of events.
+type (
+	// Event is one thing that happened in one cell. Leave its Origin zero.
+	Event = event.Event
+	// Cell is an H3 cell index.
+	Cell = event.Cell
+	// Millis is a Unix time in milliseconds.
+	Millis = event.Millis
+	// Kind says what happened.
+	Kind = event.Kind
+)
+
+// The kinds of event.
+const (
+	DriverAvailable = event.DriverAvailable
+	DriverBusy      = event.DriverBusy
+	RideRequest     = event.RideRequest
+	TripCompleted   = event.TripCompleted
+)
+
+// ParseCell reads a cell in hex.
+func ParseCell(s string) (Cell, error) { return event.ParseCell(s) }
+
+// Config describes a Client. Only URLs is required.
+type Config struct {
+	// URLs names a few nodes, of one region or both. The rest are learned.
+	URLs []string
+	// Region is the region to prefer, "east" or "west". By default it is that
+	// of the first of URLs that answers.
+	Region string
+	// Pinned keeps every request in that region, even while it is unreachable.
+	Pinned bool
+	// Token is sent as a bearer token.
+	Token string
+	// TLS is used for https URLs. Nil means the system's roots.
+	TLS *tls.Config
+	// Patience is how long a node may stay silent before another is asked as
+	// well. It must exceed two round trips. The default is 300 ms.
+	Patience time.Duration
+	// Gather is the least time between two writes to one node. Batches that
+	// fall due meanwhile share a request. The default is 5 ms.
+	Gather time.Duration
+	// MaxBufferedEvents bounds the events that wait for an answer. At the
+	// bound, sending blocks. The default is 2,097,152.
+	MaxBufferedEvents int
+	// RememberedCells bounds the cells whose last multiplier version is kept.
+	// Beyond it order still holds, but a watch costs reads. The default is 1,048,576.
+	RememberedCells int
+}
+
+func (cfg Config) withDefaults() Config {
+	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
+	cfg.Gather = cmp.Or(cfg.Gather, 5*time.Millisecond)
+	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)
+	cfg.RememberedCells = cmp.Or(cfg.RememberedCells, 1<<20)
+	return cfg
+}
+
+func (cfg Config) check() error {
+	if len(cfg.URLs) == 0 {
+		return errors.New("client: give the URL of at least one node")
+	}
+	for _, raw := range cfg.URLs {
+		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return fmt.Errorf("client: %q is not a node's URL, such as http://127.0.0.1:7400", raw)
+		}
+	}
+	if cfg.Patience < 0 || cfg.Gather < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
+		return errors.New("client: no duration or bound may be negative")
+	}
+	if cfg.Region == "" {
+		return nil
+	}
+	_, err := event.ParseRegion(cfg.Region)
+	return err
+}
+
+// Client talks to one cluster. It is safe for concurrent use, and sharing one
+// is cheaper than having many, since their batches share requests.
+type Client struct {
+	cfg     Config
+	calls   *http.Client
+	streams *http.Client // pings often, because a quiet stream and a frozen node look alike
+	life    context.Context
+	end     context.CancelFunc
+
+	table atomic.Pointer[table]
+	stale chan struct{} // signalled when the table has led somewhere wrong
+	room  *semaphore.Weighted
+	seen  *versions
+
+	mu    sync.Mutex
+	nodes map[string]*node // by URL
+}
+
+// Dial returns a Client once a node has told it the routes. It keeps trying
+// until ctx ends; ctx has no effect on the Client after that.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	cfg = cfg.withDefaults()
+	c := &Client{
+		cfg:     cfg,
+		calls:   newHTTPClient(cfg, 30*time.Second),
+		streams: newHTTPClient(cfg, time.Second),
+		stale:   make(chan struct{}, 1),
+		room:    semaphore.NewWeighted(int64(cfg.MaxBufferedEvents)),
+		seen:    newVersions(cfg.RememberedCells),
+		nodes:   map[string]*node{},
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	if err := c.retry(ctx, func(time.Duration) error { return c.learnRoutes(ctx) }); err != nil {
+		c.Close()
+		return nil, err
+	}
+	go c.keepRoutes()
+	return c, nil
+}
+
+// Region returns the region that the Client prefers.
+func (c *Client) Region() string { return c.table.Load().own.name }
+
+// Close ends every call in progress with ErrClosed. Flush producers first.
+func (c *Client) Close() {
+	c.end()
+	c.calls.CloseIdleConnections()
+	c.streams.CloseIdleConnections()
+}
+
+// bound returns a context that also ends when the Client is closed.
+func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.life, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+// newHTTPClient speaks HTTP/2 only, with TLS or without.
+func newHTTPClient(cfg Config, pingAfter time.Duration) *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	var transport http.RoundTripper = &http.Transport{
+		Protocols:           &protocols,
+		TLSClientConfig:     cfg.TLS.Clone(),
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 3 * time.Second,
+		DisableCompression:  true,
+		IdleConnTimeout:     90 * time.Second,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: max(pingAfter/2, 2*time.Second)},
+	}
+	if cfg.Token != "" {
+		transport = bearer{transport.(*http.Transport), "Bearer " + cfg.Token}
+	}
+	return &http.Client{Transport: transport}
+}
+
+type bearer struct {
+	*http.Transport
+	header string
+}
+
+func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", b.header)
+	return b.Transport.RoundTrip(r)
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// Reason says why a request failed.
+type Reason = refusal.Reason
+
+// The reasons.
+const (
+	Invalid         = refusal.Invalid
+	TooOld          = refusal.TooOld
+	TooNew          = refusal.TooNew
+	Unauthenticated = refusal.Unauthenticated
+	Forbidden       = refusal.Forbidden
+	IdentityReused  = refusal.IdentityReused
+	TooLarge        = refusal.TooLarge
+	Overloaded      = refusal.Overloaded
+	DiskFull        = refusal.DiskFull
+	Unavailable     = refusal.Unavailable
+	NotOwner        = refusal.NotOwner
+)
+
+// ErrClosed means that the Client or Producer was closed. A write that ends
+// with it may or may not have been stored.
+var ErrClosed = errors.New("twinsurge: client is closed")
+
+// Error is a request that failed. When a call gives up because its context
+// ended, its error wraps both the context's error and the last Error.
+type Error struct {
+	Reason  Reason
+	Message string
+	// Node is the URL that was asked, if any was.
+	Node string
+	// RetryAfter is how long the node asked to be left alone.
+	RetryAfter time.Duration
+
+	silent bool // the node itself gave no answer
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("twinsurge: %s: %s", e.Reason, e.Message) }
+
+// Retriable reports whether the same request may succeed later. The Client has
+// already retried such a request until its context ended, except for NotOwner,
+// which lasts as long as a cut and so is returned at once.
+func (e *Error) Retriable() bool {
+	return e.Reason == Overloaded || e.Reason == DiskFull || e.Reason == Unavailable || e.Reason == NotOwner
+}
+
+// ReasonOf returns the reason behind err, or "" if it has none.
+func ReasonOf(err error) Reason {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Reason
+	}
+	return ""
+}
+
+// reasonsByCode covers refusals that carry no reason, such as a proxy's.
+var reasonsByCode = map[connect.Code]Reason{
+	connect.CodeInvalidArgument:   Invalid,
+	connect.CodeUnauthenticated:   Unauthenticated,
+	connect.CodePermissionDenied:  Forbidden,
+	connect.CodeResourceExhausted: Overloaded,
+}
+
+// errorFrom classifies what a call to n returned.
+func errorFrom(n *node, err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	e := &Error{Reason: Unavailable, Message: err.Error(), Node: n.url, silent: true}
+	answer, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return e
+	}
+	if seconds, err := strconv.ParseFloat(answer.Meta().Get("Retry-After"), 64); err == nil && seconds > 0 {
+		e.RetryAfter = time.Duration(min(seconds, 60) * float64(time.Second))
+	}
+	if reason := answer.Meta().Get("Twinsurge-Reason"); reason != "" {
+		e.Reason, e.Message, e.silent = Reason(reason), answer.Message(), false
+	} else if reason, ok := reasonsByCode[answer.Code()]; ok {
+		e.Reason, e.silent = reason, false
+	}
+	return e
+}

@@ -1,0 +1,212 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const fakeShards, fakeRanges = 4, 8
+
+type identity struct {
+	source string
+	seq    uint64
+}
+
+// fakeCluster is two regions of three nodes over one map of events.
+type fakeCluster struct {
+	regions [2][]*fakeNode
+	stream  chan *apiv1.Multiplier // a nil ends the stream that takes it
+
+	mu     sync.Mutex
+	events map[identity]event.Event
+}
+
+type fakeNode struct {
+	apiv1connect.UnimplementedSurgeHandler
+	*fakeCluster
+	server        *httptest.Server
+	region, index int
+
+	frozen           atomic.Bool
+	refusal          atomic.Pointer[client.Reason]
+	price            atomic.Pointer[apiv1.Multiplier]
+	sends, misrouted atomic.Int64
+}
+
+func newFakeCluster() *fakeCluster {
+	f := &fakeCluster{events: map[identity]event.Event{}, stream: make(chan *apiv1.Multiplier, 100)}
+	for region := range f.regions {
+		for index := range 3 {
+			n := &fakeNode{fakeCluster: f, region: region, index: index}
+			_, api := apiv1connect.NewSurgeHandler(n)
+			n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if n.frozen.Load() {
+					<-r.Context().Done()
+					return
+				}
+				api.ServeHTTP(w, r)
+			}))
+			n.server.Config.Protocols = new(http.Protocols)
+			n.server.Config.Protocols.SetUnencryptedHTTP2(true)
+			n.server.Start()
+			f.regions[region] = append(f.regions[region], n)
+		}
+	}
+	return f
+}
+
+func exampleURL() string { return newFakeCluster().regions[0][0].server.URL }
+
+// dial returns a cluster and a client of its east, and a context for the test.
+func dial(t *testing.T, cfg client.Config) (context.Context, *fakeCluster, *client.Client) {
+	f := newFakeCluster()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	cfg.URLs = []string{f.regions[0][0].server.URL}
+	c, err := client.Dial(ctx, cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		cancel()
+		c.Close()
+		f.each(0, (*fakeNode).kill)
+		f.each(1, (*fakeNode).kill)
+	})
+	return ctx, f, c
+}
+
+func (f *fakeCluster) each(region int, do func(*fakeNode)) {
+	for _, n := range f.regions[region] {
+		do(n)
+	}
+}
+
+func (f *fakeCluster) stored() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.events)
+}
+
+func (f *fakeCluster) sends(region int) (sends int64) {
+	f.each(region, func(n *fakeNode) { sends += n.sends.Load() })
+	return sends
+}
+
+func (n *fakeNode) kill() { n.server.Config.Close() }
+
+func refuse(reason client.Reason) error {
+	err := connect.NewError(connect.CodeUnknown, errors.New("refused"))
+	err.Meta().Set("Twinsurge-Reason", string(reason))
+	if reason == client.Overloaded {
+		err.Meta().Set("Retry-After", "1")
+	}
+	return err
+}
+
+func (n *fakeNode) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {
+	routes := &apiv1.Routes{}
+	for _, region := range []int{n.region, 1 - n.region} {
+		r := &apiv1.Routes_Region{Name: event.Region(region).String()}
+		n.each(region, func(n *fakeNode) { r.Nodes = append(r.Nodes, &apiv1.Routes_Node{Url: n.server.URL}) })
+		for i := range uint32(fakeRanges) {
+			r.Ranges = append(r.Ranges, &apiv1.Routes_Choice{Nodes: []uint32{i % 3, (i + 1) % 3}})
+		}
+		r.Shards = r.Ranges[:fakeShards]
+		routes.Regions = append(routes.Regions, r)
+	}
+	return connect.NewResponse(routes), nil
+}
+
+func (n *fakeNode) Send(_ context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
+	n.sends.Add(1)
+	if reason := n.refusal.Load(); reason != nil {
+		return nil, refuse(*reason)
+	}
+	taken := map[identity]event.Event{}
+	for _, b := range req.Msg.Batches {
+		events, _ := event.DecodeBlock(nil, b.Packed)
+		for i, e := range events {
+			if e.Time == 0 {
+				return nil, refuse(client.TooOld)
+			}
+			taken[identity{b.Source, b.FirstSeq + uint64(i)}] = e
+			if int(event.ShardOf(b.Source, b.FirstSeq+uint64(i), fakeShards))%3 != n.index {
+				n.misrouted.Add(1)
+			}
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for id, e := range taken {
+		n.events[id] = e
+	}
+	return connect.NewResponse(&apiv1.SendResponse{CommitMs: time.Now().UnixMilli()}), nil
+}
+
+func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCellRequest]) (*connect.Response[apiv1.Cell], error) {
+	totals := &apiv1.Counts{}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range n.events {
+		totals.FareCents += uint64(e.FareCents)
+		if e.Kind == event.RideRequest {
+			totals.RideRequest++
+		}
+	}
+	return connect.NewResponse(&apiv1.Cell{Cell: req.Msg.Cell, Totals: totals}), nil
+}
+
+func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	if len(req.Msg.Cells) > 1000 {
+		return nil, refuse(client.TooLarge)
+	}
+	resp := &apiv1.ReadCellsResponse{}
+	for _, cell := range req.Msg.Cells {
+		resp.Cells = append(resp.Cells, &apiv1.Cell{Cell: cell})
+	}
+	return connect.NewResponse(resp), nil
+}
+
+func (n *fakeNode) GetMultiplier(_ context.Context, req *connect.Request[apiv1.GetMultiplierRequest]) (*connect.Response[apiv1.Multiplier], error) {
+	price := n.price.Load()
+	if price == nil {
+		return nil, refuse(client.NotOwner)
+	}
+	return connect.NewResponse(&apiv1.Multiplier{Cell: req.Msg.Cell, Epoch: price.Epoch, Version: price.Version}), nil
+}
+
+func (n *fakeNode) ReadMultipliers(_ context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
+	resp := &apiv1.ReadMultipliersResponse{}
+	for _, cell := range req.Msg.Cells {
+		if price := n.price.Load(); price != nil {
+			resp.Multipliers = append(resp.Multipliers, &apiv1.Multiplier{Cell: cell, Epoch: price.Epoch, Version: price.Version})
+		}
+	}
+	return connect.NewResponse(resp), nil
+}
+
+func (n *fakeNode) WatchMultipliers(ctx context.Context, _ *connect.Request[apiv1.WatchMultipliersRequest], out *connect.ServerStream[apiv1.Multiplier]) error {
+	for {
+		select {
+		case m := <-n.stream:
+			if m == nil || out.Send(m) != nil {
+				return nil
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// maxRequestPieces bounds what one bad batch makes its neighbours repeat.
+const maxRequestPieces = 2048
+
+// lane gathers the pieces that are due for one node. A request costs a node
+// far more than an event does, so a lane lets one leave at most every
+// Config.Gather; a piece that finds the lane quiet leaves at once.
+type lane struct {
+	mu     sync.Mutex
+	pieces []piece
+	events int
+	left   time.Time // when the last request left
+	timed  bool      // a timer will send the pieces
+}
+
+func (c *Client) enqueue(n *node, p piece) {
+	l := &n.lane
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.events+p.events > maxRequestEvents || len(l.pieces) == maxRequestPieces {
+		go c.deliver(l.take(), newBackoff())
+	}
+	l.pieces, l.events = append(l.pieces, p), l.events+p.events
+	if l.timed {
+		return
+	}
+	l.timed = true
+	time.AfterFunc(c.cfg.Gather-min(c.cfg.Gather, time.Since(l.left)), func() {
+		l.mu.Lock()
+		pieces := l.take()
+		l.timed = false
+		l.mu.Unlock()
+		c.deliver(pieces, newBackoff())
+	})
+}
+
+func (l *lane) take() []piece {
+	pieces := l.pieces
+	l.pieces, l.events, l.left = nil, 0, time.Now()
+	return pieces
+}
+
+// deliver sends pieces in one request until each is settled. A failure may be
+// the fault of one piece or one shard, so the rest are then sent apart from it.
+func (c *Client) deliver(pieces []piece, b backoff) {
+	var last error
+	for {
+		if pieces = dropAbandoned(pieces, last); len(pieces) == 0 {
+			return
+		}
+		ack, err := c.post(pieces, b.failing())
+		pause, again := b.after(err)
+		switch {
+		case again && c.sleep(c.life, pause) != nil:
+			settleAll(pieces, Ack{}, explain(ErrClosed, err))
+		case again:
+			pieces, last = c.keepOneShard(pieces, b), err
+			continue
+		case ReasonOf(err) != "" && len(pieces) > 1:
+			go c.deliver(pieces[:len(pieces)/2:len(pieces)/2], b)
+			pieces = pieces[len(pieces)/2:]
+			continue
+		default:
+			settleAll(pieces, ack, err)
+		}
+		return
+	}
+}
+
+func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
+	req := &apiv1.SendRequest{Batches: make([]*apiv1.Batch, len(pieces))}
+	for i, p := range pieces {
+		req.Batches[i] = p.packed
+	}
+	targets := c.plan(shardRoute(pieces[0].shard), failing)
+	resp, from, err := race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
+		return n.api().Send(ctx, connect.NewRequest(req))
+	})
+	if err != nil {
+		return Ack{}, err
+	}
+	return Ack{Commit: Millis(resp.Msg.CommitMs), Region: from.region}, nil
+}
+
+// keepOneShard returns the pieces of one shard, and delivers the others' apart.
+func (c *Client) keepOneShard(pieces []piece, b backoff) []piece {
+	byShard := map[int][]piece{}
+	for _, p := range pieces {
+		byShard[p.shard] = append(byShard[p.shard], p)
+	}
+	for shard, group := range byShard {
+		if shard != pieces[0].shard {
+			go c.deliver(group, b)
+		}
+	}
+	return byShard[pieces[0].shard]
+}
+
+// dropAbandoned settles the pieces whose senders have stopped waiting.
+func dropAbandoned(pieces []piece, last error) []piece {
+	return slices.DeleteFunc(pieces, func(p piece) bool {
+		err := p.ctx.Err()
+		if err != nil {
+			p.settle(Ack{}, explain(err, last))
+		}
+		return err != nil
+	})
+}
+
+func settleAll(pieces []piece, ack Ack, err error) {
+	for _, p := range pieces {
+		p.settle(ack, err)
+	}
+}

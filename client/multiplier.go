@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// Multiplier reads a cell's multiplier. It never returns a lower (epoch,
+// version) than this Client has returned before, by a read or a watch. In a
+// cut it asks the owning region itself, and fails with NotOwner if it can't
+// reach that region or is pinned to the other.
+func (c *Client) Multiplier(ctx context.Context, cell Cell) (*apiv1.Multiplier, error) {
+	req := &apiv1.GetMultiplierRequest{Cell: cell.String()}
+	get := func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
+		return message(n.api().GetMultiplier(ctx, connect.NewRequest(req)))
+	}
+	var m *apiv1.Multiplier
+	err := c.retry(ctx, func(failing time.Duration) (err error) {
+		var from target
+		m, from, err = race(ctx, c, c.plan(cellRoute(cell), failing), 0, get)
+		if ReasonOf(err) == NotOwner || err == nil && !c.admit(cell, m) {
+			m, err = c.askOtherRegion(ctx, cell, from, err, get)
+		}
+		return err
+	})
+	return m, err
+}
+
+// askOtherRegion follows up an answer that was a refusal or, if refusal is
+// nil, out of date: after a forced takeover, the old owner may still answer.
+func (c *Client) askOtherRegion(ctx context.Context, cell Cell, first target, refusal error, get call[*apiv1.Multiplier]) (*apiv1.Multiplier, error) {
+	t := c.table.Load()
+	other := t.twin
+	if first.region != t.own.name {
+		other = t.own
+	}
+	if other != nil && c.trusts(c.best(other, cellRoute(cell))) {
+		limited, cancel := context.WithTimeout(ctx, slowHedge)
+		defer cancel()
+		if m, _, err := race(limited, c, c.targets(cellRoute(cell), other), 0, get); err == nil && c.admit(cell, m) {
+			return m, nil
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return nil, &Error{Reason: Unavailable, Node: first.url, Message: "the multiplier is older than one already seen"}
+}
+
+// Price is one cell's part of the answer to Multipliers: a multiplier, or why there is none.
+type Price struct {
+	*apiv1.Multiplier
+	Err *Error
+}
+
+// Multipliers reads the multipliers of any number of cells, in order, with the
+// guarantee of Multiplier. A cell that can't be had now fails alone.
+func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
+	prices := make([]Price, len(cells))
+	err := c.scatter(ctx, cells, false, func(ctx context.Context, g group) error {
+		req := &apiv1.ReadMultipliersRequest{Cells: g.names}
+		resp, err := ask(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
+			return message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
+		})
+		given := make(map[string]*apiv1.Multiplier, len(g.names))
+		for _, m := range resp.GetMultipliers() {
+			given[m.Cell] = m
+		}
+		for i, index := range g.indexes {
+			prices[index].Multiplier = given[g.names[i]]
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return prices, c.mend(ctx, cells, prices)
+}
+
+// mend reads one by one the prices that are missing or out of date.
+func (c *Client) mend(ctx context.Context, cells []Cell, prices []Price) error {
+	limited, cancel := context.WithTimeout(ctx, slowHedge)
+	defer cancel()
+	var reads errgroup.Group
+	reads.SetLimit(maxParallelReads)
+	for i, cell := range cells {
+		if m := prices[i].Multiplier; m != nil && c.admit(cell, m) {
+			continue
+		}
+		reads.Go(func() error {
+			m, err := c.Multiplier(limited, cell)
+			prices[i] = Price{Multiplier: m}
+			if err != nil && !errors.As(err, &prices[i].Err) {
+				prices[i].Err = &Error{Reason: Unavailable, Message: err.Error()}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait()
+	return c.whyEnded(ctx)
+}
+
+// admit records a multiplier that a read returned, unless a higher one has been seen.
+func (c *Client) admit(cell Cell, m *apiv1.Multiplier) bool {
+	return c.seen.admit(cell, len(c.table.Load().own.ranges), stamp{m.Epoch, m.Version}, fromRead) == admitted
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+const (
+	// spareNodes is how many nodes are tried, beyond those that a route names,
+	// before a region is taken to be unreachable.
+	spareNodes = 2
+	// Routes grow with the cluster, so a large one is asked for them less often.
+	refreshGap        = 2 * time.Second
+	refreshGapPerNode = 20 * time.Millisecond
+	// doubtedGapShare shortens the gap when the routes have led to a silent node.
+	doubtedGapShare = 4
+)
+
+// table is the routes of both regions. It is never changed once shared.
+type table struct {
+	own  *region
+	twin *region // nil if it is unknown, or the Client is pinned
+}
+
+type region struct {
+	name           string
+	nodes          []*node
+	shards, ranges [][]*node // best first
+	spares         []*node   // any node forwards
+}
+
+// route picks the nodes of a region that can answer a request, best first.
+type route func(*region) []*node
+
+// target is a node to ask, and its region.
+type target struct {
+	*node
+	region string
+}
+
+func shardRoute(shard int) route {
+	return func(r *region) []*node { return r.shards[shard%len(r.shards)] }
+}
+
+func cellRoute(cell Cell) route {
+	return func(r *region) []*node { return r.ranges[cell.Range(len(r.ranges))] }
+}
+
+func anyRoute(*region) []*node { return nil }
+
+// best returns the first trusted node on a route in the Client's own region,
+// or failing that any node of it.
+func (c *Client) best(r *region, via route) *node {
+	for _, nodes := range [...][]*node{via(r), r.spares} {
+		if i := slices.IndexFunc(nodes, c.trusts); i >= 0 {
+			return nodes[i]
+		}
+	}
+	return r.nodes[0]
+}
+
+// targets lists the nodes to ask in turn: the trusted ones of each region,
+// then the suspects.
+func (c *Client) targets(via route, regions ...*region) []target {
+	var trusted, suspects []target
+	for _, r := range regions {
+		if r == nil {
+			continue
+		}
+		for _, n := range slices.Concat(via(r), r.spares) {
+			list := &suspects
+			if c.trusts(n) {
+				list = &trusted
+			}
+			if t := (target{n, r.name}); !slices.Contains(*list, t) {
+				*list = append(*list, t)
+			}
+		}
+	}
+	return append(trusted, suspects...)
+}
+
+// doubtRoutes has the routes fetched again soon.
+func (c *Client) doubtRoutes() {
+	select {
+	case c.stale <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) keepRoutes() {
+	for {
+		gap := refreshGap + time.Duration(len(c.table.Load().own.nodes))*refreshGapPerNode
+		if c.sleep(c.life, jitter(gap/doubtedGapShare)) != nil {
+			return
+		}
+		select {
+		case <-c.stale:
+		case <-time.After(jitter(gap)):
+		case <-c.life.Done():
+			return
+		}
+		_ = c.learnRoutes(c.life) // old routes cost only a hop, and there is a next time
+	}
+}
+
+func (c *Client) learnRoutes(ctx context.Context) error {
+	_, _, err := race(ctx, c, c.informants(), 0, func(ctx context.Context, n *node) (struct{}, error) {
+		resp, err := n.api().GetRoutes(ctx, connect.NewRequest(&apiv1.GetRoutesRequest{}))
+		if err == nil && !c.adopt(resp.Msg) {
+			err = &Error{Reason: Unavailable, Node: n.url, Message: "the node knows no routes for the region yet"}
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// informants lists the nodes to ask for routes. The configured URLs come last,
+// for the day when every node that the Client knew has been replaced.
+func (c *Client) informants() []target {
+	var list []target
+	if t := c.table.Load(); t != nil {
+		list = c.targets(anyRoute, t.own, t.twin)
+	}
+	for _, url := range c.cfg.URLs {
+		list = append(list, target{node: c.nodeAt(url)})
+	}
+	return list
+}
+
+// adopt replaces the table, and reports false if routes lacks the own region.
+func (c *Client) adopt(routes *apiv1.Routes) bool {
+	var next table
+	preferred := c.cfg.Region
+	if old := c.table.Load(); old != nil {
+		preferred, next.twin = old.own.name, old.twin
+	}
+	for _, described := range routes.Regions {
+		preferred = cmp.Or(preferred, described.Name)
+		switch {
+		case len(described.Nodes) == 0 || len(described.Shards) == 0 || len(described.Ranges) == 0:
+		case described.Name == preferred:
+			next.own = c.newRegion(described)
+		case !c.cfg.Pinned:
+			next.twin = c.newRegion(described)
+		}
+	}
+	if next.own == nil {
+		return false
+	}
+	c.table.Store(&next)
+	c.forgetNodesOutside(next.own, next.twin)
+	return true
+}
+
+func (c *Client) newRegion(described *apiv1.Routes_Region) *region {
+	r := &region{name: described.Name}
+	for _, n := range described.Nodes {
+		r.nodes = append(r.nodes, c.nodeAt(n.Url))
+	}
+	r.shards, r.ranges = r.resolve(described.Shards), r.resolve(described.Ranges)
+	for _, i := range rand.Perm(len(r.nodes)) {
+		if len(r.spares) < spareNodes && !described.Nodes[i].Down {
+			r.spares = append(r.spares, r.nodes[i])
+		}
+	}
+	if len(r.spares) == 0 {
+		r.spares = r.nodes[:1]
+	}
+	return r
+}
+
+func (r *region) resolve(choices []*apiv1.Routes_Choice) [][]*node {
+	resolved := make([][]*node, len(choices))
+	for i, choice := range choices {
+		for _, index := range choice.Nodes {
+			if int(index) < len(r.nodes) {
+				resolved[i] = append(resolved[i], r.nodes[index])
+			}
+		}
+	}
+	return resolved
+}
+
+func (c *Client) forgetNodesOutside(regions ...*region) {
+	current := map[*node]bool{}
+	for _, r := range regions {
+		if r != nil {
+			for _, n := range r.nodes {
+				current[n] = true
+			}
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.nodes, func(_ string, n *node) bool { return !current[n] })
+}

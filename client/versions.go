@@ -1,0 +1,92 @@
+package client
+
+import (
+	"sync"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// stamp orders a cell's multipliers.
+type stamp struct{ epoch, version uint64 }
+
+func (s stamp) below(t stamp) bool {
+	return s.epoch < t.epoch || s.epoch == t.epoch && s.version < t.version
+}
+
+type channel bool
+
+const fromRead, fromStream channel = false, true
+
+type verdict int
+
+const (
+	admitted verdict = iota
+	outdated
+	unsure // only a read can tell
+)
+
+// versions remembers the highest stamp seen for each cell, in bounded memory.
+//
+// Forgetting a cell must not let it go back. Within an epoch the cluster keeps
+// reads in order, so a read can be believed, and a stream, which may trail,
+// is checked by a read. Across epochs a forced takeover can break the order,
+// so the epoch is kept: all cells of one zone and range have the same, and
+// there are only so many of those.
+type versions struct {
+	perGeneration int
+	stripes       [64]stripe
+}
+
+type stripe struct {
+	mu            sync.Mutex
+	recent, older map[Cell]stamp
+	forgotten     map[ownership]uint64 // the highest epoch among the cells dropped
+}
+
+type ownership struct {
+	zone Cell
+	r    event.Range
+}
+
+func newVersions(cells int) *versions {
+	v := &versions{}
+	v.perGeneration = max(1, cells/2/len(v.stripes))
+	for i := range v.stripes {
+		v.stripes[i].recent, v.stripes[i].forgotten = map[Cell]stamp{}, map[ownership]uint64{}
+	}
+	return v
+}
+
+func (v *versions) admit(cell Cell, ranges int, next stamp, via channel) verdict {
+	s := &v.stripes[cell.Range(len(v.stripes))]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, known := s.recent[cell]
+	if !known {
+		last, known = s.older[cell]
+	}
+	if !known {
+		epoch, forgot := s.forgotten[ownership{cell.Zone(), cell.Range(ranges)}]
+		if forgot && via == fromStream && next.epoch <= epoch {
+			return unsure
+		}
+		last.epoch = epoch
+	}
+	if next.below(last) {
+		return outdated
+	}
+	if s.recent[cell] = next; len(s.recent) >= v.perGeneration {
+		s.forgetOlder(ranges)
+	}
+	return admitted
+}
+
+func (s *stripe) forgetOlder(ranges int) {
+	for cell, last := range s.older {
+		if _, kept := s.recent[cell]; !kept {
+			key := ownership{cell.Zone(), cell.Range(ranges)}
+			s.forgotten[key] = max(s.forgotten[key], last.epoch)
+		}
+	}
+	s.recent, s.older = map[Cell]stamp{}, s.recent
+}

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+)
+
+// Watch yields the publications of a zone (an H3 cell of resolution 3), or of
+// every zone if it is 0, never with a lower (epoch, version) than this Client
+// has returned before. It reconnects by itself, and may then repeat a
+// publication or skip some. It ends by yielding an error, when ctx ends or the
+// request is refused for good.
+func (c *Client) Watch(ctx context.Context, zone Cell) iter.Seq2[*apiv1.Multiplier, error] {
+	return func(yield func(*apiv1.Multiplier, error) bool) {
+		ctx, cancel := c.bound(ctx)
+		defer cancel()
+		received := make(chan *apiv1.Multiplier, maxRequestCells)
+		var failure error
+		go func() {
+			defer close(received)
+			failure = c.subscribe(ctx, zone, received)
+		}()
+		if c.relay(ctx, received, yield) {
+			yield(nil, failure)
+		}
+	}
+}
+
+// relay yields what is in order, until received closes or, if it returns
+// false, the caller has had enough.
+func (c *Client) relay(ctx context.Context, received <-chan *apiv1.Multiplier, yield func(*apiv1.Multiplier, error) bool) bool {
+	var doubted []Cell
+	for m := range received {
+		if cell, err := ParseCell(m.Cell); err == nil {
+			switch c.admitStreamed(cell, m) {
+			case admitted:
+				if !yield(m, nil) {
+					return false
+				}
+			case unsure:
+				doubted = append(doubted, cell)
+			}
+		}
+		if len(doubted) == 0 || len(received) > 0 && len(doubted) < maxRequestCells {
+			continue
+		}
+		prices, _ := c.Multipliers(ctx, doubted) // a failure skips these publications, as a reconnect would
+		for i, p := range prices {
+			if p.Err == nil && c.admit(doubted[i], p.Multiplier) && !yield(p.Multiplier, nil) {
+				return false
+			}
+		}
+		doubted = doubted[:0]
+	}
+	return true
+}
+
+func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
+	return c.seen.admit(cell, len(c.table.Load().own.ranges), stamp{m.Epoch, m.Version}, fromStream)
+}
+
+// subscribe keeps a stream open, at one node after another.
+func (c *Client) subscribe(ctx context.Context, zone Cell, into chan<- *apiv1.Multiplier) error {
+	req := &apiv1.WatchMultipliersRequest{}
+	if zone != 0 {
+		req.Zone = zone.String()
+	}
+	for b := newBackoff(); ; {
+		n := c.plan(anyRoute, b.failing())[0].node
+		heard, err := c.stream(ctx, n, req, into)
+		if ctx.Err() != nil {
+			return c.whyEnded(ctx)
+		}
+		if heard {
+			b = newBackoff()
+		}
+		failure := errorFrom(n, err)
+		if failure.silent {
+			c.suspectNode(n)
+		}
+		pause, again := b.after(failure)
+		if !again {
+			return failure
+		}
+		if err := c.sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) stream(ctx context.Context, n *node, req *apiv1.WatchMultipliersRequest, into chan<- *apiv1.Multiplier) (heard bool, err error) {
+	stream, err := apiv1connect.NewSurgeClient(c.streams, n.url, uncompressed).WatchMultipliers(ctx, connect.NewRequest(req))
+	if err != nil {
+		return false, err
+	}
+	defer stream.Close()
+	for ; stream.Receive(); heard = true {
+		select {
+		case into <- stream.Msg():
+		case <-ctx.Done():
+			return heard, ctx.Err()
+		}
+	}
+	return heard, errors.Join(stream.Err(), io.EOF)
+}
