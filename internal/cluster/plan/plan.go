@@ -78,3 +78,23 @@ func (p *Plan) LogNodes(s event.Shard) []string {
 func (p *Plan) Holders(r event.Range) []string {
 	return slices.Concat(p.Ranges[r].Replicas, p.Ranges[r].Keepers)
 }
+
+// Equal reports whether two placements are the same.
+func (s Shard) Equal(t Shard) bool {
+	return slices.Equal(s.Nodes, t.Nodes) && slices.Equal(s.Leaving, t.Leaving) && slices.Equal(s.Founders, t.Founders)
+}
+
+// Equal reports whether two placements are the same.
+func (r Range) Equal(t Range) bool {
+	return slices.Equal(r.Replicas, t.Replicas) && slices.Equal(r.Keepers, t.Keepers) &&
+		slices.Equal(r.Goal, t.Goal) && r.Asked == t.Asked
+}
+
+// Successor returns a copy with the next version. Its members, shards and
+// ranges may be assigned to; the lists of names inside them are still shared.
+func (p *Plan) Successor() *Plan {
+	next := *p
+	next.Version++
+	next.Members, next.Shards, next.Ranges = slices.Clone(p.Members), slices.Clone(p.Shards), slices.Clone(p.Ranges)
+	return &next
+}

@@ -1,0 +1,237 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+)
+
+// Balancing starts when two nodes differ by the wide share of the mean load,
+// and goes on to the narrow one. Between them lies the noise of steady traffic.
+const (
+	wideGap   = 0.3
+	narrowGap = 0.1
+)
+
+// A tier is one kind of duty, such as publishing a range, that is to be shared
+// out in proportion to cores. It is held by slots [from, to) of each group.
+type tier struct {
+	groups   []*group
+	from, to int
+	swapTo   int    // a node in slots [to, swapTo) can take the duty by trading places
+	budget   budget // nil if the duty moves only by such trades, which copy nothing
+
+	// overhead is a node's load from other duties, given this one's total.
+	overhead func(n *node, total float64) float64
+}
+
+type balancer struct {
+	tier
+	load     []float64  // per core, by node index
+	held     [][]*group // by node index; may list groups that have since moved
+	lightest []*node    // the open nodes, in order of load
+	mean     float64
+	gap      float64 // the least difference worth a move, as a share of the mean
+}
+
+// balance replaces evicted nodes, then separates failure domains, then levels load.
+func (r *round) balance(t tier) {
+	if len(r.open) == 0 {
+		return
+	}
+	b := r.newBalancer(t)
+	if t.budget != nil {
+		b.repair()
+	}
+	if r.listening() && r.current.Version > 0 && len(r.heard) < len(r.nodes) {
+		return
+	}
+	if t.budget != nil {
+		b.separate()
+	}
+	for b.level() {
+	}
+}
+
+func (r *round) newBalancer(t tier) *balancer {
+	b := &balancer{tier: t, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
+		lightest: slices.Clone(r.open), gap: wideGap}
+	if r.current.Version == 0 || moving(r.current) {
+		b.gap = narrowGap
+	}
+	var total, others, cores float64
+	for _, g := range t.groups {
+		for _, n := range g.slots[t.from:t.to] {
+			total += g.weight
+			if n != nil {
+				b.load[n.index] += g.weight / n.cores
+				b.held[n.index] = append(b.held[n.index], g)
+			}
+		}
+	}
+	for _, n := range r.open {
+		cores += n.cores
+		if t.overhead != nil {
+			overhead := t.overhead(n, total)
+			b.load[n.index] += overhead / n.cores
+			others += overhead
+		}
+	}
+	b.mean = (total + others) / cores
+	b.sort()
+	return b
+}
+
+func (b *balancer) sort() {
+	slices.SortFunc(b.lightest, func(m, n *node) int {
+		return cmp.Or(cmp.Compare(b.load[m.index], b.load[n.index]), cmp.Compare(m.index, n.index))
+	})
+}
+
+// repair fills the slots that are empty or whose node must go: silent nodes'
+// first, as those copies are already missing.
+func (b *balancer) repair() {
+	for _, silentOnly := range []bool{true, false} {
+		for _, g := range b.groups {
+			for slot := b.from; slot < b.to; slot++ {
+				old := g.slots[slot]
+				if old != nil && (!old.evicted || g.repairs == 0 || silentOnly && !old.Down) {
+					continue
+				}
+				if n := b.replacement(g, slot); n != nil {
+					b.move(g, slot, n)
+					g.repairs--
+				}
+			}
+		}
+	}
+}
+
+// replacement looks for a node in a new failure domain, and settles for less
+// only if the region has none, not because those that it has are busy.
+func (b *balancer) replacement(g *group, slot int) *node {
+	best := -1
+	for _, n := range b.lightest {
+		if g.slotOf(n) < 0 {
+			best = max(best, b.spread(g.with(slot, n)))
+		}
+	}
+	if best < 0 {
+		return nil
+	}
+	return b.taker(g, slot, best)
+}
+
+// separate moves copies out of failure domains that they share.
+func (b *balancer) separate() {
+	for _, g := range b.groups {
+		if domains(g.slots[:]) == plan.Copies {
+			continue
+		}
+		for slot := b.to - 1; slot >= b.from && g.idle; slot-- {
+			if n := b.taker(g, slot, b.spread(g.slots)+1); n != nil {
+				b.move(g, slot, n)
+			}
+		}
+	}
+}
+
+// level offers each node, heaviest first, one move. It reports whether any was made.
+func (b *balancer) level() (moved bool) {
+	donors := slices.Clone(b.lightest)
+	for _, donor := range slices.Backward(donors) {
+		if b.load[donor.index]-b.load[b.lightest[0].index] <= b.gap*b.mean {
+			continue
+		}
+		if g, n := b.bestMove(donor); g != nil {
+			b.move(g, g.slotOf(donor), n)
+			b.gap, moved = narrowGap, true
+		}
+	}
+	return moved
+}
+
+// bestMove finds the move that most lowers the heavier of its two nodes. It
+// must gain half the weight moved, so that noise cannot bring the move back.
+// A hot range never does, so its neighbours leave instead.
+func (b *balancer) bestMove(donor *node) (best *group, to *node) {
+	var bestGain float64
+	for _, g := range b.held[donor.index] {
+		slot := g.slotOf(donor)
+		if !g.idle || slot < b.from || slot >= b.to {
+			continue
+		}
+		n := b.taker(g, slot, b.spread(g.slots))
+		if n == nil {
+			continue
+		}
+		from, onto, shed := b.load[donor.index], b.load[n.index], g.weight/donor.cores
+		if from-onto <= b.gap*b.mean || b.budget != nil && onto >= b.mean {
+			continue
+		}
+		if gain := min(shed, from-onto-g.weight/n.cores); gain > shed/2 && gain > bestGain {
+			best, to, bestGain = g, n, gain
+		}
+	}
+	return best, to
+}
+
+// taker returns the lightest node that can take a slot now and leave the group
+// spread at least so well. One that has the data already is preferred.
+func (b *balancer) taker(g *group, slot, spread int) *node {
+	suits := func(n *node) bool {
+		return b.budget == nil || (g.unborn() || b.budget.allows(n)) && b.spread(g.with(slot, n)) >= spread
+	}
+	if b.budget != nil && !g.changed && !b.budget.allows(g.sources...) {
+		return nil
+	}
+	var insider *node
+	for _, n := range g.slots[b.to:b.swapTo] {
+		if n != nil && n.open && suits(n) && (insider == nil || b.load[n.index] < b.load[insider.index]) {
+			insider = n
+		}
+	}
+	if b.budget == nil {
+		return insider
+	}
+	for _, n := range b.lightest {
+		if insider != nil && b.load[insider.index] <= b.load[n.index]+narrowGap*b.mean {
+			break
+		}
+		if g.slotOf(n) < 0 && suits(n) {
+			return n
+		}
+	}
+	return insider
+}
+
+func (b *balancer) move(g *group, slot int, to *node) {
+	if from := g.slots[slot]; from != nil {
+		b.load[from.index] -= g.weight / from.cores
+	}
+	b.load[to.index] += g.weight / to.cores
+	b.held[to.index] = append(b.held[to.index], g)
+	b.sort()
+	if b.budget != nil {
+		b.budget.charge(g, to)
+	}
+	g.slots, g.changed, g.idle = g.with(slot, to), true, g.unborn()
+}
+
+// spread scores slots by their failure domains: first over all three, then
+// over those that hold this tier's duty.
+func (b *balancer) spread(slots [plan.Copies]*node) int {
+	return plan.Copies*domains(slots[:]) + domains(slots[b.from:b.to])
+}
+
+// domains counts failure domains. A node that names none is one by itself.
+func domains(nodes []*node) int {
+	count := 0
+	for i, n := range nodes {
+		if n == nil || n.Domain == "" || !slices.ContainsFunc(nodes[:i], func(m *node) bool { return m != nil && m.Domain == n.Domain }) {
+			count++
+		}
+	}
+	return count
+}

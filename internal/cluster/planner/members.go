@@ -1,0 +1,224 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+)
+
+const (
+	// A region has three coordinators, and five from this size.
+	largeRegion = 50
+	// maxRemoved bounds Plan.Removed.
+	maxRemoved = 1024
+)
+
+// round is the making of one plan.
+type round struct {
+	*Planner
+	now           time.Duration
+	current, next *plan.Plan
+	nodes         []*node // as next.Members
+	open          []*node // those that may be given more
+	byName        map[string]*node
+}
+
+// node is a member as one round sees it.
+type node struct {
+	*plan.Member        // in the next plan
+	index        int    // in round.nodes
+	report       *heard // nil if it has been silent
+	cores        float64
+	open         bool // it may be given more
+	evicted      bool // all that it holds must go elsewhere
+}
+
+func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
+	r := &round{Planner: pl, now: now, current: current, next: current.Successor(), byName: map[string]*node{}}
+	r.admit()
+	for i := range r.next.Members {
+		n := &node{Member: &r.next.Members[i], index: i, cores: 1}
+		r.refresh(n)
+		r.nodes, r.byName[n.Name] = append(r.nodes, n), n
+		if n.open {
+			r.open = append(r.open, n)
+		}
+	}
+	replace := !r.outage()
+	for _, n := range r.nodes {
+		n.evicted = n.Draining || replace && r.dead(*n.Member, now)
+	}
+	return r
+}
+
+// fresh returns a node's report, or nil if it is too old to act on.
+func (r *round) fresh(name string) *heard {
+	if h := r.heard[name]; h != nil && r.now-h.at <= DownAfter(len(r.current.Members)) {
+		return h
+	}
+	return nil
+}
+
+// listening reports whether the planner is too new to know who is silent.
+func (r *round) listening() bool { return r.now-r.since <= DownAfter(len(r.current.Members)) }
+
+// admit adds the nodes that have reported and are not members. A removed name
+// may be used again, but only by a node that starts from nothing.
+func (r *round) admit() {
+	members := map[string]bool{}
+	for _, m := range r.current.Members {
+		members[m.Name] = true
+	}
+	for name, h := range r.heard {
+		if members[name] || r.fresh(name) == nil || h.Version > 0 && slices.Contains(r.current.Removed, name) {
+			continue
+		}
+		r.next.Members = append(r.next.Members, plan.Member{Name: name})
+		r.next.Removed = without(r.next.Removed, name)
+	}
+	slices.SortFunc(r.next.Members, func(a, b plan.Member) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+func (r *round) refresh(n *node) {
+	n.report = r.fresh(n.Name)
+	if n.report == nil {
+		n.Down = n.Down || !r.listening()
+		return
+	}
+	said := n.report.Member
+	n.URL, n.PeerAddr, n.WANAddr, n.Domain = said.URL, said.PeerAddr, said.WANAddr, said.Domain
+	n.Down = n.report.Stopping
+	n.cores = float64(max(n.report.Cores, 1))
+	n.open = !n.Down && !n.Draining
+}
+
+// outage reports whether so many nodes are down that the likelier cause is the
+// network, or the planner itself. Replacing them would bury the rest in copies.
+func (r *round) outage() bool {
+	holders := holders(r.current)
+	down := 0
+	for _, n := range r.nodes {
+		if n.Down && !n.Draining && holders[n.Name] {
+			down++
+		}
+	}
+	return down > 1 && 3*down > len(holders)
+}
+
+// holders returns the nodes that p gives any data to.
+func holders(p *plan.Plan) map[string]bool {
+	names := map[string]bool{}
+	add := func(lists ...[]string) {
+		for _, list := range lists {
+			for _, name := range list {
+				names[name] = true
+			}
+		}
+	}
+	for _, s := range p.Shards {
+		add(s.Nodes, s.Leaving)
+	}
+	for _, g := range p.Ranges {
+		add(g.Replicas, g.Keepers)
+	}
+	return names
+}
+
+// chooseCoordinators keeps the coordinators that still serve, and makes up the number.
+func (r *round) chooseCoordinators() {
+	want := 3
+	if len(r.nodes) >= largeRegion {
+		want = 5
+	}
+	domains := map[string]bool{}
+	for _, n := range r.nodes {
+		if n.Coordinator = n.Coordinator && !n.evicted; n.Coordinator {
+			want--
+			domains[n.Domain] = true
+		}
+	}
+	for _, suits := range []func(*node) bool{
+		func(n *node) bool { return n.Name == r.cfg.Self },
+		func(n *node) bool { return !domains[n.Domain] },
+		func(*node) bool { return true },
+	} {
+		for _, n := range r.open {
+			if want > 0 && !n.Coordinator && suits(n) {
+				n.Coordinator, domains[n.Domain] = true, true
+				want--
+			}
+		}
+	}
+}
+
+// dismissDrained removes the draining nodes on which nothing depends any more.
+// It must come last in a round, as it moves the members that nodes point to.
+func (r *round) dismissDrained() {
+	holders := holders(r.next)
+	var gone []string
+	for _, n := range r.nodes {
+		if n.Draining && !holders[n.Name] && n.letGo() {
+			gone = append(gone, n.Name)
+		}
+	}
+	r.next.Members = slices.DeleteFunc(r.next.Members, func(m plan.Member) bool { return slices.Contains(gone, m.Name) })
+	removed := slices.Concat(r.next.Removed, gone)
+	r.next.Removed = removed[max(0, len(removed)-maxRemoved):]
+}
+
+// letGo reports whether a node that the plan gives nothing has itself seen that
+// it is not needed. A silent node is not waited for: the plan dropped it from
+// each list only once three others held the data.
+func (n *node) letGo() bool {
+	if n.report == nil {
+		return n.Down
+	}
+	for _, s := range n.report.Shards {
+		if s.GetRole() != retired {
+			return false
+		}
+	}
+	return n.report.Version > 0 && len(n.report.Ranges) == 0
+}
+
+// settled is asked only of a round that changed nothing.
+func (r *round) settled() bool {
+	for _, n := range r.nodes {
+		if n.Draining || !n.Down && (n.report == nil || n.report.Version != r.current.Version || n.arriving()) {
+			return false
+		}
+	}
+	return !moving(r.current)
+}
+
+// arriving reports whether the node has a replica that is not yet of use. Such
+// a replica's range or shard is not balanced, so moves may still be due.
+func (n *node) arriving() bool {
+	for _, c := range n.report.Ranges {
+		if s := c.GetState(); s != serving && s != keeping && s != leaving {
+			return true
+		}
+	}
+	for _, s := range n.report.Shards {
+		if s.GetRole() == joining {
+			return true
+		}
+	}
+	return false
+}
+
+// without returns names less those to drop, leaving the original alone.
+func without(names []string, drop ...string) []string {
+	var kept []string
+	for _, name := range names {
+		if !slices.Contains(drop, name) {
+			kept = append(kept, name)
+		}
+	}
+	return kept
+}
+
+// union returns a, and then whatever else is in b.
+func union(a, b []string) []string { return slices.Concat(a, without(b, a...)) }

@@ -1,0 +1,158 @@
+// Package planner decides where a region's shards and ranges should live.
+//
+// It does no I/O and reads no clock. The next plan is a function of the current
+// plan, the nodes' reports and the time. Every move in progress is written in
+// the plan itself, so a new planner carries on where a dead one stopped.
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// DefaultReplaceAfter outlasts a restart, so that one causes no copying.
+const DefaultReplaceAfter = time.Minute
+
+// Config is what a planner is told once.
+type Config struct {
+	Shards, Ranges int
+	Expect         int           // nodes to wait for before the first plan; at least plan.Copies
+	ReplaceAfter   time.Duration // how long a node may be silent and keep its share
+	Self           string        // the node that the planner runs on, if any
+}
+
+// Report is what a node says of itself.
+type Report struct {
+	Member   plan.Member // its name, addresses and domain
+	Version  uint64      // of the plan that it was following; zero if it has none
+	Cores    int
+	Stopping bool // it is about to stop for a while, and should lead nothing
+	Shards   []*apiv1.ShardStatus
+	Ranges   []*apiv1.RangeCopy
+}
+
+// Planner holds the latest reports. Times are offsets on any one monotonic clock.
+type Planner struct {
+	cfg   Config
+	since time.Duration // nobody is blamed for silence before this
+	swept time.Duration // when old reports were last dropped
+	heard map[string]*heard
+	loads []load // by range
+}
+
+// heard is a report, indexed.
+type heard struct {
+	Report
+	at     time.Duration
+	copies map[int]*apiv1.RangeCopy
+}
+
+// New returns a planner that has heard from nobody.
+func New(cfg Config, now time.Duration) *Planner {
+	cfg.Expect = max(cfg.Expect, plan.Copies)
+	if cfg.ReplaceAfter == 0 {
+		cfg.ReplaceAfter = DefaultReplaceAfter
+	}
+	return &Planner{cfg: cfg, since: now, swept: now, heard: map[string]*heard{}, loads: make([]load, cfg.Ranges)}
+}
+
+// Pace is the least time between one node's reports, and between plans. It
+// grows with the region, so that the planner's message rate does not.
+func Pace(members int) time.Duration {
+	return max(200*time.Millisecond, time.Duration(members)*3*time.Millisecond)
+}
+
+// Interval is the time between one node's reports while nothing is moving.
+func Interval(members int) time.Duration { return max(time.Second, Pace(members)) }
+
+// DownAfter is the silence after which a node is marked down.
+func DownAfter(members int) time.Duration { return Interval(members) * 5 / 2 }
+
+// Observe records a report.
+func (pl *Planner) Observe(r Report, now time.Duration) {
+	h := &heard{Report: r, at: now, copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
+	for _, c := range r.Ranges {
+		if i := int(c.GetRange()); i < len(pl.loads) {
+			h.copies[i] = c
+			pl.loads[i].observe(c, now)
+		}
+	}
+	pl.heard[r.Member.Name] = h
+	if now-pl.swept > pl.cfg.ReplaceAfter {
+		pl.swept = now
+		maps.DeleteFunc(pl.heard, func(_ string, h *heard) bool { return now-h.at > pl.cfg.ReplaceAfter+DownAfter(len(pl.heard)) })
+	}
+}
+
+// Next returns the plan that should follow current, or current itself if
+// nothing should change. Given nil it makes the region's first plan, or returns
+// nil if too few nodes have reported; the caller must be sure that the region
+// never had one. Settled means that no move is in progress or due.
+func (pl *Planner) Next(current *plan.Plan, now time.Duration) (next *plan.Plan, settled bool) {
+	if current == nil {
+		return pl.first(now), false
+	}
+	r := pl.newRound(current, now)
+	r.chooseCoordinators()
+	r.advanceShards()
+	r.advanceRanges()
+	r.place()
+	r.dismissDrained()
+	if !samePlacement(current, r.next) {
+		return r.next, false
+	}
+	return current, r.settled()
+}
+
+func (pl *Planner) first(now time.Duration) *plan.Plan {
+	r := pl.newRound(&plan.Plan{Shards: make([]plan.Shard, pl.cfg.Shards), Ranges: make([]plan.Range, pl.cfg.Ranges)}, now)
+	if len(r.open) < pl.cfg.Expect {
+		return nil
+	}
+	r.chooseCoordinators()
+	r.place()
+	return r.next
+}
+
+// Remove returns a plan in which the node is draining or gone, or a refusal.
+func (pl *Planner) Remove(current *plan.Plan, name string, now time.Duration) (*plan.Plan, error) {
+	i := slices.IndexFunc(current.Members, func(m plan.Member) bool { return m.Name == name })
+	if slices.Contains(current.Removed, name) || i >= 0 && current.Members[i].Draining {
+		return current, nil
+	}
+	if i < 0 {
+		return nil, refusal.New(refusal.Invalid, "this region has no node named %q: `twinsurge status` lists its nodes", name)
+	}
+	remaining := 0
+	for _, m := range current.Members {
+		if m.Name != name && !m.Draining && !pl.dead(m, now) {
+			remaining++
+		}
+	}
+	if remaining < plan.Copies {
+		return nil, refusal.New(refusal.Invalid,
+			"removing %s would leave %d working nodes, too few replicas: everything is kept on %d, so add a node first", name, remaining, plan.Copies)
+	}
+	next := current.Successor()
+	next.Members[i].Draining = true
+	return next, nil
+}
+
+// dead reports whether a member has been silent for long enough to be replaced.
+func (pl *Planner) dead(m plan.Member, now time.Duration) bool {
+	last := pl.since
+	if h := pl.heard[m.Name]; h != nil {
+		last = h.at
+	}
+	return m.Down && now-last > pl.cfg.ReplaceAfter
+}
+
+func samePlacement(a, b *plan.Plan) bool {
+	return slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
+		slices.EqualFunc(a.Shards, b.Shards, plan.Shard.Equal) && slices.EqualFunc(a.Ranges, b.Ranges, plan.Range.Equal)
+}

@@ -1,0 +1,285 @@
+package planner
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// zipf loads the ranges as a million events a second over Zipf(1) cells would.
+func zipf(w *region) {
+	for rank := 1; rank < 100_000; rank++ {
+		w.rates[w.rng.IntN(len(w.rates))] += 1e6 / 12 / float64(rank)
+	}
+	w.noise = 0.2
+}
+
+func racks(n int) func(*region) { return func(w *region) { w.domains = n } }
+
+func (w *region) wantEven(slack int) {
+	w.t.Helper()
+	counts := slices.Collect(maps.Values(w.shares()))
+	if len(counts) != len(w.plan.Members) || slices.Max(counts)-slices.Min(counts) > slack {
+		w.t.Fatalf("replicas are spread as %v", w.shares())
+	}
+}
+
+func TestFirstPlanWaitsForTheExpectedNodes(t *testing.T) {
+	pl := New(Config{Shards: 4, Ranges: 8, Expect: 4}, 0)
+	for i := range 4 {
+		if p, _ := pl.Next(nil, 0); p != nil {
+			t.Fatalf("a plan was made for %d nodes", i)
+		}
+		pl.Observe(Report{Member: plan.Member{Name: name(i)}}, 0)
+	}
+	p, _ := pl.Next(nil, 0)
+	for _, s := range p.Shards {
+		if len(s.Founders) != plan.Copies || !slices.Equal(s.Founders, s.Nodes) {
+			t.Fatalf("shard %+v", s)
+		}
+	}
+}
+
+func TestFirstPlanNeedsNoMoves(t *testing.T) {
+	for _, nodes := range []int{3, 4, 5, 10, 60} {
+		w := newRegion(t, nodes, 4, 128)
+		if w.plan.Version != 1 {
+			t.Errorf("%d nodes: %d plans before settling", nodes, w.plan.Version)
+		}
+	}
+}
+
+func TestAddThenRemove(t *testing.T) {
+	w := newRegion(t, 3, 4, 128)
+	w.add(1)
+	took := w.settle(time.Minute)
+	t.Logf("added in %v with %d copies: %v", took, w.copied, w.shares())
+	w.wantEven(12)
+	if w.copied > 110 {
+		t.Errorf("%d copies, when the new node's share is 96", w.copied)
+	}
+	if err := w.remove(name(1)); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("removed in %v", w.settle(time.Minute))
+	w.wantEven(14)
+	if _, member := w.plan.Member(name(1)); member || w.remove(name(1)) != nil {
+		t.Fatal("the node is still a member, or its removal can't be repeated")
+	}
+	if err := w.remove(name(2)); err == nil || !strings.Contains(err.Error(), "would leave 2") {
+		t.Fatalf("removing one of three: %v", err)
+	}
+}
+
+func TestARemovedNameReturnsOnlyOnAnEmptyDisk(t *testing.T) {
+	w := newRegion(t, 4, 4, 16)
+	if err := w.remove(name(4)); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Minute) // and it goes on reporting
+	if len(w.plan.Members) != 3 {
+		t.Fatalf("members: %v", w.plan.Members)
+	}
+	w.machines[name(4)].following = nil
+	w.settle(time.Minute)
+	if w.shares()[name(4)] == 0 || len(w.plan.Removed) > 0 {
+		t.Fatalf("shares %v, removed %v", w.shares(), w.plan.Removed)
+	}
+}
+
+func TestRemovalOutlivesTheNode(t *testing.T) {
+	w := newRegion(t, 4, 4, 128)
+	if err := w.remove(name(2)); err != nil {
+		t.Fatal(err)
+	}
+	w.run(2 * time.Second)
+	w.machines[name(2)].dead = true
+	w.settle(40 * time.Second)
+	if len(w.plan.Members) != 3 {
+		t.Fatalf("members: %v", w.plan.Members)
+	}
+}
+
+func TestOnlyALongSilenceMovesAnything(t *testing.T) {
+	w := newRegion(t, 5, 4, 128)
+	before := w.plan
+	w.machines[name(1)].dead = true
+	w.run(50 * time.Second)
+	w.planner = New(w.cfg, w.now) // a new planner starts counting again
+	w.run(50 * time.Second)
+	if m, _ := w.plan.Member(name(1)); !m.Down || !reflect.DeepEqual(before.Ranges, w.plan.Ranges) || !reflect.DeepEqual(before.Shards, w.plan.Shards) {
+		t.Fatalf("down: %v; moves: %q", m.Down, Moves(w.plan))
+	}
+	w.run(11 * time.Second)
+	w.settle(time.Minute)
+	if m, _ := w.plan.Member(name(1)); holders(w.plan)[name(1)] || m.Coordinator {
+		t.Fatal("the dead node still has duties")
+	}
+	w.machines[name(1)].dead = false
+	w.settle(time.Minute)
+	w.wantEven(22) // a node with a third log has 11 replicas fewer
+}
+
+func TestAnOutageMovesNothing(t *testing.T) {
+	w := newRegion(t, 9, 4, 64)
+	for i := 1; i <= 4; i++ {
+		w.machines[name(i)].dead = true
+	}
+	w.run(3 * time.Minute)
+	if w.copied > 0 {
+		t.Fatalf("%d copies", w.copied)
+	}
+}
+
+func TestAStoppingNodeLeadsNothing(t *testing.T) {
+	w := newRegion(t, 3, 4, 128)
+	m := w.machines[name(1)]
+	m.stopping = true
+	w.run(3 * time.Second)
+	if slices.Contains(w.lease, m.Name) || slices.ContainsFunc(w.voters, func(v []string) bool { return v[0] == m.Name }) {
+		t.Fatal("it still leads")
+	}
+	m.stopping = false
+	w.run(5 * time.Second)
+	if leases := len(w.lease) - len(without(w.lease, m.Name)); leases < 35 || w.copied > 0 {
+		t.Fatalf("back with %d leases, after %d copies", leases, w.copied)
+	}
+}
+
+func TestSteadyLoadMovesNothing(t *testing.T) {
+	for _, nodes := range []int{3, 8, 40} {
+		w := newRegion(t, nodes, 4, 128, zipf)
+		w.run(time.Minute)
+		before := w.plan.Version
+		w.run(3 * time.Minute)
+		if w.plan.Version != before {
+			t.Errorf("%d nodes: %d more plans", nodes, w.plan.Version-before)
+		}
+	}
+}
+
+func TestAHotRangeEndsUpNearlyAlone(t *testing.T) {
+	w := newRegion(t, 8, 4, 128)
+	for i := range w.rates {
+		w.rates[i] = 300
+	}
+	w.run(30 * time.Second)
+	w.rates[7] = 50_000
+	w.run(90 * time.Second)
+	for _, name := range w.plan.Ranges[7].Replicas {
+		if n := w.shares()[name]; n > 3 {
+			t.Errorf("%s has the hot range and %d others", name, n-1)
+		}
+	}
+}
+
+func TestSharesFollowCores(t *testing.T) {
+	w := newRegion(t, 6, 4, 128)
+	w.machines[name(6)].cores = 2
+	w.settle(time.Minute)
+	if shares := w.shares(); shares[name(6)] < shares[name(5)]*3/2 {
+		t.Fatal(shares)
+	}
+}
+
+func TestCopiesSpreadOverDomains(t *testing.T) {
+	w := newRegion(t, 3, 4, 64, racks(1))
+	w.domains = 3
+	w.add(6)
+	w.settle(3 * time.Minute)
+	spread := func(names []string) {
+		seen := map[string]bool{}
+		for _, name := range names {
+			seen[w.machines[name].Domain] = true
+		}
+		if len(seen) != plan.Copies {
+			t.Fatalf("%v lie in %v", names, seen)
+		}
+	}
+	for i := range w.plan.Ranges {
+		spread(w.plan.Holders(event.Range(i)))
+	}
+	for _, s := range w.plan.Shards {
+		spread(s.Nodes)
+	}
+}
+
+func TestGrowth(t *testing.T) {
+	for _, size := range []struct{ nodes, shards, ranges int }{{100, 4, 128}, {500, 32, 1024}} {
+		t.Run(fmt.Sprint(size.nodes), func(t *testing.T) {
+			w := newRegion(t, 3, size.shards, size.ranges)
+			w.add(size.nodes - 3)
+			took := w.settle(10 * time.Minute)
+			logs, shares := map[string]bool{}, w.shares()
+			for _, s := range w.plan.Shards {
+				for _, name := range s.Nodes {
+					logs[name] = true
+				}
+			}
+			most := slices.Max(slices.Collect(maps.Values(shares)))
+			t.Logf("%v, %d plans, %d copies; %d log nodes, %d state nodes with up to %d replicas", took, w.plan.Version, w.copied, len(logs), len(shares), most)
+			for _, m := range w.plan.Members {
+				if apart := logs[m.Name] || m.Coordinator; apart && shares[m.Name] > 1 || !apart && shares[m.Name] == 0 {
+					t.Errorf("%+v (log: %v) has %d replicas", m, logs[m.Name], shares[m.Name])
+				}
+			}
+			if len(logs) != 3*size.shards || most > 2*size.ranges/len(shares)+2 {
+				t.Error("load is not spread")
+			}
+		})
+	}
+}
+
+// churn adds, removes, kills and revives nodes and replaces the planner, in
+// the middle of moves, and returns the plan that the region settles on.
+func churn(t *testing.T, seed uint64) *plan.Plan {
+	w := newRegion(t, 5, 3, 24, zipf, racks(int(seed%4)), func(w *region) { w.cfg.ReplaceAfter = 8 * time.Second })
+	w.rng = rand.New(rand.NewPCG(seed, 0))
+	for range 30 {
+		m := w.machines[w.plan.Members[w.rng.IntN(len(w.plan.Members))].Name]
+		switch w.rng.IntN(6) {
+		case 0:
+			w.add(1)
+		case 1:
+			_ = w.remove(m.Name) // may rightly be refused
+		case 2:
+			m.dead = true
+		case 3:
+			w.planner = New(w.cfg, w.now)
+		default:
+			m.dead = false
+		}
+		w.run(time.Duration(w.rng.IntN(6000)) * time.Millisecond)
+	}
+	for _, m := range w.machines {
+		m.dead = false
+	}
+	w.settle(3 * time.Minute)
+	return w.plan
+}
+
+func TestChurn(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { churn(t, seed) })
+	}
+	if !reflect.DeepEqual(churn(t, 1), churn(t, 1)) {
+		t.Fatal("the same reports gave different plans")
+	}
+}
+
+func BenchmarkRoundOf500(b *testing.B) {
+	w := newRegion(b, 500, 64, 1024)
+	zipf(w)
+	w.run(2 * time.Minute)
+	for b.Loop() {
+		w.planner.Next(w.plan, w.now)
+	}
+}
