@@ -1,0 +1,151 @@
+package checkpoint
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// What one round may spend on upkeep. The counts bound a slow disk's operations.
+const (
+	relocateBytes  = 32 << 20
+	relocatePieces = 256
+	scrubBytes     = 32 << 20
+	scrubPacks     = 8
+
+	// A pack that wastes less than this isn't worth emptying.
+	minWasteBytes = 64 << 10
+	// The catalog before the one in force is kept, in case that one is damaged.
+	catalogsKept = 2
+)
+
+// needed returns, for each pack, the pieces in it that a manifest in force or
+// one of the others refers to. The caller holds the lock.
+func (s *store) needed(others []*Manifest) map[*pack]map[window.PieceID]bool {
+	needed := map[*pack]map[window.PieceID]bool{}
+	for _, m := range slices.AppendSeq(slices.Clone(others), maps.Values(s.manifests)) {
+		for _, piece := range m.Pieces {
+			if at, ok := s.pieces[piece.ID]; ok {
+				if needed[at.pack] == nil {
+					needed[at.pack] = map[window.PieceID]bool{}
+				}
+				needed[at.pack][piece.ID] = true
+			}
+		}
+	}
+	return needed
+}
+
+// sweep deletes the packs that neither it nor the sweep before found a use
+// for. That delay lets reads and copies of a replaced manifest finish. Pieces
+// of the pinned manifests, which are being fetched, count as used.
+func (s *store) sweep(pinned []*Manifest) {
+	for ; len(s.catalogs) > catalogsKept; s.catalogs = s.catalogs[1:] {
+		s.remove(s.catalogs[0], catalogSuffix)
+	}
+	for _, p := range s.unlistUnused(pinned) {
+		p.close()
+		s.remove(p.number, packSuffix)
+	}
+}
+
+func (s *store) unlistUnused(pinned []*Manifest) (gone []*pack) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	needed := s.needed(pinned)
+	s.packs = slices.DeleteFunc(s.packs, func(p *pack) bool {
+		// Without its own pack, the catalog in force would look cut short.
+		vouches := len(s.catalogs) > 0 && p.number == s.catalogs[len(s.catalogs)-1]
+		wasUnused := p.unused
+		if p.unused = needed[p] == nil && !vouches; !p.unused || !wasUnused {
+			return false
+		}
+		for _, e := range p.extents {
+			if s.pieces[e.id].pack == p {
+				delete(s.pieces, e.id)
+			}
+		}
+		gone = append(gone, p)
+		return true
+	})
+	return gone
+}
+
+// relocate copies into the batch what is still needed of packs that are mostly
+// waste or partly damaged, so that a later sweep can delete them.
+func (b *batch) relocate(pinned []*Manifest) {
+	var moved int64
+	for i, e := range b.store.stragglers(pinned) {
+		if moved >= relocateBytes || i >= relocatePieces {
+			return
+		}
+		piece := make([]byte, e.size)
+		if _, err := b.store.Piece(e.id).ReadAt(piece, 0); err == nil {
+			b.write(e.id, piece)
+		}
+		moved += e.size
+	}
+}
+
+func (s *store) stragglers(pinned []*Manifest) (all []extent) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	needed := s.needed(pinned)
+	for _, p := range s.packs {
+		var live []extent
+		var liveBytes int64
+		for _, e := range p.extents {
+			if needed[p][e.id] && !s.pieces[e.id].damaged {
+				live, liveBytes = append(live, e), liveBytes+storedSize(e.size)
+			}
+		}
+		if p.suspect || p.size-liveBytes > max(2*liveBytes, minWasteBytes) {
+			all = append(all, live...)
+		}
+	}
+	return all
+}
+
+// verify reads every piece, and marks those that are damaged.
+func (s *store) verify() {
+	for _, p := range s.allPacks() {
+		s.verifyPack(p)
+	}
+}
+
+// scrub verifies the next few packs, and reports whether it learned anything.
+func (s *store) scrub() (news bool) {
+	packs := s.allPacks()
+	next := max(0, slices.IndexFunc(packs, func(p *pack) bool { return p.number > s.scrubbed }))
+	var read int64
+	for i := 0; i < min(len(packs), scrubPacks) && read < scrubBytes; i++ {
+		p := packs[(next+i)%len(packs)]
+		news = s.verifyPack(p) || news
+		read, s.scrubbed = read+p.size, p.number
+	}
+	return news
+}
+
+func (s *store) verifyPack(p *pack) (news bool) {
+	for i, sound := range p.check() {
+		news = s.mark(p, p.extents[i].id, !sound) || news
+	}
+	// The pieces can be read now, but without its name and table not after a restart.
+	if s.checkSeal(p.number, packSuffix, packMagic) != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		p.suspect = true
+	}
+	return news
+}
+
+func (s *store) checkSeal(number uint64, suffix, magic string) error {
+	file, size, err := openSized(s.fs, s.path(number, suffix))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = unseal(file, size, magic)
+	return err
+}
