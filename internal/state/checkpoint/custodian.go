@@ -3,12 +3,18 @@
 package checkpoint
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 )
 
 // Config sets up a Custodian. Numbers left at zero take their defaults.
@@ -17,18 +23,302 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string // made if missing; the Custodian's alone
 
-	Interval time.Duration // between checkpoints; 15 s
-	CopyRate int64         // bytes a second fetched from other nodes; 64 MiB
+	Interval time.Duration // between checkpoints; 15 s. Every other period follows from it.
+	CopyRate int64         // bytes a second to other nodes, and as many from them; 64 MiB
 }
 
-// Custodian is the actor.Checkpoints actor.
-type Custodian struct{}
+// Custodian is the actor.Checkpoints actor. It saves the ranges that run on this
+// node, fetches those that it lacks or only keeps, and drops those that have moved.
+//
+// Once a log is trimmed, checkpoints are the only copy of its events. So,
+// whatever the plan says:
+//   - A checkpoint is reported or offered only when it is durable, and every
+//     block of it has been verified since the node started.
+//   - It is replaced only by one at or past it in every shard, unless it has
+//     first been reported lost.
+//   - It is dropped only when three other nodes say that they hold one at or
+//     past it, and are meant to under a plan no older than ours. Of two nodes
+//     that count on each other, at most one can hear that.
+//
+// Every message and timer only records a fact; reconcile then decides what to do.
+type Custodian struct {
+	env      actor.Env
+	cfg      Config
+	patience time.Duration // how long a peer is waited for
+	view     *plan.View    // nil until there is a plan
+
+	store    *store // nil until opened
+	verified bool
+	holdings []*holding // in order of range
+	attempts uint64
+	wakeAt   time.Duration
+
+	stranger int // where the search among unplanned members goes on
+	writer   writer
+	fetcher  fetcher
+	server   server
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// damageFound is sent by a reader that met a damaged piece.
+type damageFound struct{}
 
 // NewCustodian returns at once, and opens the store in the background.
-func NewCustodian(env actor.Env, cfg Config) *Custodian { return &Custodian{} }
-
-// Receive implements actor.Actor.
-func (c *Custodian) Receive(from actor.Addr, msg any) {}
+func NewCustodian(env actor.Env, cfg Config) *Custodian {
+	cfg.Interval, cfg.CopyRate = cmp.Or(cfg.Interval, 15*time.Second), cmp.Or(cfg.CopyRate, 64<<20)
+	c := &Custodian{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
+	c.fetcher.pace.rate, c.server.pace.rate = cfg.CopyRate, cfg.CopyRate
+	// A random phase keeps nodes from writing all at once.
+	c.writer.roundAt = env.Uptime() + time.Duration(env.Rand().Int64N(int64(cfg.Interval)))
+	env.After(0, c.open)
+	return c
+}
 
 // Close releases the store's files. Call it once the node's actors have stopped.
-func (c *Custodian) Close() {}
+func (c *Custodian) Close() {
+	if c.store != nil {
+		c.store.close()
+	}
+}
+
+// Receive implements actor.Actor.
+func (c *Custodian) Receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *plan.View:
+		c.replan(m)
+	case Loaded:
+		c.loaded(m)
+	case Lost:
+		c.lost(m)
+	case damageFound:
+		c.assess()
+	case *pb.Ask:
+		c.answer(from, m)
+	case *pb.Offers:
+		c.takeOffers(from, m)
+	case *pb.Advanced:
+		c.sourceAdvanced(from)
+	case *pb.Fetch:
+		c.queueFetch(from, m)
+	case *pb.Fetched:
+		c.takeFetched(from, m)
+	}
+	c.reconcile()
+}
+
+// background runs work outside the actor, then done and whatever follows from it.
+func (c *Custodian) background(work, done func()) {
+	c.env.Go(work, func() {
+		done()
+		c.reconcile()
+	})
+}
+
+// open lets ranges load while the store is still being verified, since every
+// read is checked anyway.
+func (c *Custodian) open() {
+	var s *store
+	var err error
+	env, self := c.env, c.env.Self()
+	c.background(func() {
+		s, err = openStore(c.cfg.FS, c.cfg.Dir, c.cfg.Cluster, func() { env.Send(self, damageFound{}) })
+	}, func() {
+		if err != nil {
+			c.env.Logger().Error("can't open the checkpoint store; will try again", "err", err)
+			c.env.After(c.patience, c.open)
+			return
+		}
+		c.store = s
+		for r, m := range s.held() {
+			c.hold(r).saved = m
+		}
+		c.replan(c.view)
+		c.assess()
+		c.background(s.verify, c.verifiedAll)
+	})
+}
+
+func (c *Custodian) verifiedAll() {
+	c.verified = true
+	c.assess()
+	for _, h := range c.holdings {
+		if h.saved != nil && h.savedAt == 0 {
+			h.savedAt = c.env.Now()
+		}
+	}
+}
+
+// assess brings each holding up to date with what the store knows of its pieces.
+func (c *Custodian) assess() {
+	for _, h := range c.holdings {
+		damaged := h.saved != nil && len(c.store.lacking(h.saved)) > 0
+		switch {
+		case damaged && !h.damaged:
+			c.env.Logger().Warn("a checkpoint is damaged; fetching it again", "range", h.id)
+			h.damaged, h.repairTried, h.askAt = true, false, 0
+		case !damaged && !h.inCommit: // what is replacing it may be lower, so it must stay lost
+			h.damaged = false
+		}
+	}
+}
+
+func (c *Custodian) search(r event.Range) (int, bool) {
+	return slices.BinarySearchFunc(c.holdings, r, func(h *holding, r event.Range) int { return cmp.Compare(h.id, r) })
+}
+
+// holding returns nil if this node has nothing to do with r.
+func (c *Custodian) holding(r event.Range) *holding {
+	if i, ok := c.search(r); ok {
+		return c.holdings[i]
+	}
+	return nil
+}
+
+func (c *Custodian) hold(r event.Range) *holding {
+	i, ok := c.search(r)
+	if !ok {
+		c.holdings = slices.Insert(c.holdings, i, &holding{id: r, role: Leaving})
+	}
+	return c.holdings[i]
+}
+
+func (c *Custodian) replan(view *plan.View) {
+	if view == nil || view.Local == nil || len(view.Local.Ranges) != c.cfg.Cluster.Ranges {
+		return
+	}
+	c.view = view
+	for r, placed := range view.Local.Ranges {
+		role := roleIn(placed, c.env.Self().Node)
+		if role == Leaving && c.holding(event.Range(r)) == nil {
+			continue
+		}
+		h := c.hold(event.Range(r))
+		if h.role != role {
+			h.role, h.askAt, h.inquiry = role, 0, nil
+		}
+		if h.source.Node != "" && !slices.Contains(placed.Replicas, h.source.Node) {
+			h.source, h.askAt = actor.Addr{}, 0
+		}
+	}
+}
+
+func roleIn(placed plan.Range, node string) Role {
+	switch {
+	case slices.Contains(placed.Replicas, node):
+		return Replica
+	case slices.Contains(placed.Keepers, node):
+		return Keeper
+	}
+	return Leaving
+}
+
+func (c *Custodian) reconcile() {
+	if c.store == nil || c.view == nil {
+		return
+	}
+	for _, h := range c.holdings {
+		c.direct(h)
+	}
+	c.report() // before a write can replace what is reported lost
+	c.holdings = slices.DeleteFunc(c.holdings, func(h *holding) bool { return h.role == Gone })
+	if c.verified {
+		c.inquire()
+		c.fetch()
+		c.serve()
+	}
+	c.write()
+}
+
+// due reports whether the time t has come, and if not, arranges to reconcile then.
+func (c *Custodian) due(t time.Duration) bool {
+	wait := t - c.env.Uptime()
+	if wait > 0 && t < c.wakeAt {
+		c.wakeAt = t
+		c.env.After(wait, func() {
+			if c.wakeAt == t {
+				c.wakeAt = never
+				c.reconcile()
+			}
+		})
+	}
+	return wait <= 0
+}
+
+// direct loads or unloads a range as its role asks.
+func (c *Custodian) direct(h *holding) {
+	if h.inCommit {
+		return
+	}
+	switch {
+	case h.role == Replica && h.attempt == 0 && h.sound():
+		c.load(h, h.saved)
+	case h.role == Keeper:
+		c.unload(h)
+	case h.role == Leaving && h.saved == nil && h.attempt == 0:
+		h.role = Gone
+	}
+	if h.role == Leaving || !h.needsPeers() {
+		h.transfer, h.pinned = nil, nil
+	}
+}
+
+func (c *Custodian) tellState(msg any) { c.env.Send(c.env.Self().Sibling(actor.State, 0), msg) }
+
+func (c *Custodian) load(h *holding, m *Manifest) {
+	c.attempts++
+	h.attempt, h.live, h.inquiry = c.attempts, nil, nil
+	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store})
+}
+
+func (c *Custodian) unload(h *holding) {
+	if h.attempt != 0 {
+		h.attempt, h.live = 0, nil
+		c.tellState(Unload{h.id})
+	}
+}
+
+func (c *Custodian) loaded(m Loaded) {
+	if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
+		h.live, h.hurry = m.Live, !h.sound()
+		if h.sound() {
+			h.stuck = stuck{}
+		}
+	}
+}
+
+func (c *Custodian) lost(m Lost) {
+	h := c.holding(m.Range)
+	if h == nil || h.attempt != m.Attempt {
+		return
+	}
+	c.assess()
+	h.attempt, h.live, h.askAt = 0, nil, 0
+	h.stuck.since, h.stuck.rebuilding = c.env.Uptime(), m.Rebuilding
+	if h.sound() { // it was loaded from there, and nothing on the disk explains the failure
+		h.stuck.addDeadEnd(h.saved.At)
+	}
+	if !h.damaged && m.At.Least() > 0 {
+		h.stuck.addDeadEnd(m.At)
+	}
+}
+
+func (c *Custodian) report() {
+	var changed []Report
+	for _, h := range c.holdings {
+		report := Report{Range: h.id, Role: h.role}
+		if c.verified && h.sound() {
+			report.Saved = h.saved
+		}
+		if report.Role == h.reported.Role && report.Saved == h.reported.Saved {
+			continue
+		}
+		if report.Saved != nil {
+			report.SavedAt, report.Bytes, report.AddedBytes = h.savedAt, sizeOf(h.saved.Pieces), h.added
+		}
+		h.reported, changed = report, append(changed, report)
+	}
+	if len(changed) > 0 {
+		c.tellState(changed)
+	}
+}

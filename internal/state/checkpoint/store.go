@@ -48,7 +48,7 @@ type store struct {
 	packs     []*pack // by number
 	pieces    map[window.PieceID]place
 	manifests map[event.Range]*Manifest
-	dropped   bool   // the catalog on disk lists a range that is no longer held
+	dropped   bool // the catalog on disk lists a range that is no longer held
 }
 
 // place is where a piece lies. A damaged piece keeps its place until a sound

@@ -114,22 +114,21 @@ func (s *store) verify() {
 	}
 }
 
-// scrub verifies the next few packs, and reports whether it learned anything.
-func (s *store) scrub() (news bool) {
+// scrub verifies the next few packs.
+func (s *store) scrub() {
 	packs := s.allPacks()
 	next := max(0, slices.IndexFunc(packs, func(p *pack) bool { return p.number > s.scrubbed }))
 	var read int64
 	for i := 0; i < min(len(packs), scrubPacks) && read < scrubBytes; i++ {
 		p := packs[(next+i)%len(packs)]
-		news = s.verifyPack(p) || news
+		s.verifyPack(p)
 		read, s.scrubbed = read+p.size, p.number
 	}
-	return news
 }
 
-func (s *store) verifyPack(p *pack) (news bool) {
+func (s *store) verifyPack(p *pack) {
 	for i, sound := range p.check() {
-		news = s.mark(p, p.extents[i].id, !sound) || news
+		s.mark(p, p.extents[i].id, !sound)
 	}
 	// The pieces can be read now, but without its name and table not after a restart.
 	if s.checkSeal(p.number, packSuffix, packMagic) != nil {
@@ -137,7 +136,6 @@ func (s *store) verifyPack(p *pack) (news bool) {
 		defer s.mu.Unlock()
 		p.suspect = true
 	}
-	return news
 }
 
 func (s *store) checkSeal(number uint64, suffix, magic string) error {

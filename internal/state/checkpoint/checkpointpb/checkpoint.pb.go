@@ -143,8 +143,8 @@ type Ask struct {
 	Survey uint64                 `protobuf:"fixed64,1,opt,name=survey,proto3" json:"survey,omitempty"`
 	// The asker may copy these, so it needs their lists of pieces.
 	Wanted []uint32 `protobuf:"varint,2,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
-	// The asker means to drop its own copies of these.
-	Leaving       []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The asker waits for others to reach these positions, so that it can drop its copies.
+	Leaving       []*Manifest `protobuf:"bytes,3,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,7 +193,7 @@ func (x *Ask) GetWanted() []uint32 {
 	return nil
 }
 
-func (x *Ask) GetLeaving() []uint32 {
+func (x *Ask) GetLeaving() []*Manifest {
 	if x != nil {
 		return x.Leaving
 	}
@@ -666,11 +666,11 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x04meta\x18\x03 \x01(\fR\x04meta\"b\n" +
 	"\aCatalog\x12<\n" +
 	"\tmanifests\x18\x01 \x03(\v2\x1e.twinsurge.checkpoint.ManifestR\tmanifests\x12\x19\n" +
-	"\bhas_pack\x18\x02 \x01(\bR\ahasPack\"O\n" +
+	"\bhas_pack\x18\x02 \x01(\bR\ahasPack\"o\n" +
 	"\x03Ask\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x06R\x06survey\x12\x16\n" +
-	"\x06wanted\x18\x02 \x03(\rR\x06wanted\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\rR\aleaving\"\xfe\x01\n" +
+	"\x06wanted\x18\x02 \x03(\rR\x06wanted\x128\n" +
+	"\aleaving\x18\x03 \x03(\v2\x1e.twinsurge.checkpoint.ManifestR\aleaving\"\xfe\x01\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x06R\x06survey\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\x04R\vplanVersion\x12:\n" +
@@ -722,14 +722,15 @@ var file_twinsurge_checkpoint_checkpoint_proto_depIdxs = []int32{
 	7,  // 0: twinsurge.checkpoint.Manifest.positions:type_name -> twinsurge.checkpoint.Manifest.Position
 	8,  // 1: twinsurge.checkpoint.Manifest.pieces:type_name -> twinsurge.checkpoint.Manifest.Piece
 	0,  // 2: twinsurge.checkpoint.Catalog.manifests:type_name -> twinsurge.checkpoint.Manifest
-	9,  // 3: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
-	10, // 4: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
-	0,  // 5: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0,  // 3: twinsurge.checkpoint.Ask.leaving:type_name -> twinsurge.checkpoint.Manifest
+	9,  // 4: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
+	10, // 5: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
+	0,  // 6: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_checkpoint_checkpoint_proto_init() }

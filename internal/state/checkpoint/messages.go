@@ -1,0 +1,74 @@
+package checkpoint
+
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// What a Custodian and its node's state actor tell each other. The Custodian
+// decides what is loaded; the state actor runs it.
+
+// Load asks for a range to be loaded and followed, in place of any loaded before.
+type Load struct {
+	*Manifest
+	Attempt uint64 // named in the replies
+	Disk    window.Disk
+}
+
+// Unload says that a range no longer needs to be served here.
+type Unload struct{ Range event.Range }
+
+// Loaded says that every shard's log has carried on from a Load, so the range
+// is worth checkpointing.
+type Loaded struct {
+	Range   event.Range
+	Attempt uint64
+	Live    Live
+}
+
+// Lost says that a Load failed, or was stranded later. The range is unloaded.
+type Lost struct {
+	Range      event.Range
+	Attempt    uint64
+	At         Positions // where it stood
+	Rebuilding bool      // a checkpoint of the twin's will do
+}
+
+// Live is a loaded range. It and its Cuts are used outside both actors, so that
+// a checkpoint never queues behind events.
+type Live interface {
+	// Cut marks everything applied so far. It returns nil if the range is gone.
+	Cut() Cut
+}
+
+// Cut is a checkpoint in the making.
+type Cut interface {
+	At() Positions
+	// Encode is window.Cut.Encode.
+	Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error)
+	// End must be called, once.
+	End(saved bool)
+}
+
+// Role is what the plan asks of this node for one range.
+type Role uint8
+
+// The roles.
+const (
+	Gone    Role = iota // nothing, and nothing is held
+	Leaving             // nothing, but the copy here isn't yet known to be spare
+	Keeper
+	Replica
+)
+
+// Report describes this node's copy of a range. The state actor is sent a
+// []Report of those that have changed.
+type Report struct {
+	Range event.Range
+	Role  Role
+	// Saved is the checkpoint on this disk, if it is whole, verified and of use.
+	Saved      *Manifest
+	SavedAt    event.Millis
+	Bytes      int64
+	AddedBytes int64 // what Saved has that the one before it hadn't
+}

@@ -1,0 +1,217 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+)
+
+// writer schedules the store's commits, one at a time. Each takes all that is
+// ready: this node's own cuts when a round is due, and whatever has been fetched.
+type writer struct {
+	busy      bool
+	roundAt   time.Duration
+	hurryAt   time.Duration // the earliest time for an extra round
+	flushAt   time.Duration // when finished transfers stop waiting for the others; zero if none has
+	slow      bool          // the last round took so long that the next does no upkeep
+	scrubbing bool
+}
+
+// job is one commit. While it runs, only its goroutine touches it.
+type job struct {
+	store   *store
+	pieces  [][]byte
+	entries []*entry
+	pinned  []*Manifest
+	round   bool
+	upkeep  bool
+	err     error
+}
+
+// entry is one range's part in a job: a cut of live, or else a fetched manifest.
+type entry struct {
+	holding  *holding // for the actor only
+	live     Live
+	floor    *Manifest // a cut below this isn't saved
+	cut      Cut
+	manifest *Manifest
+	set      bool
+	err      error
+}
+
+func (c *Custodian) write() {
+	w := &c.writer
+	if w.busy {
+		return
+	}
+	round := c.due(w.roundAt)
+	hurry := slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.hurry && h.advancing() }) && c.due(w.hurryAt)
+	if !round && !hurry && !c.flushDue() {
+		return
+	}
+	j, start := c.gather(round, hurry), c.env.Uptime()
+	w.busy, w.flushAt = true, 0
+	if round {
+		// A little early, so that a round slower than the last still ends within the interval.
+		w.roundAt = start + c.cfg.Interval*14/15
+	}
+	if round || hurry {
+		w.hurryAt = start + c.cfg.Interval/5
+	}
+	c.background(j.run, func() {
+		w.busy = false
+		c.finish(j)
+		if round {
+			w.slow = c.env.Uptime()-start > c.cfg.Interval/3
+			c.scrub()
+		}
+	})
+	c.fetch() // there is room again
+}
+
+// flushDue gathers finished transfers into few commits.
+func (c *Custodian) flushDue() bool {
+	var finished, running bool
+	for _, h := range c.holdings {
+		if t := h.transfer; t != nil {
+			finished, running = finished || t.done(), running || !t.done()
+		}
+	}
+	if finished && c.writer.flushAt == 0 {
+		c.writer.flushAt = c.env.Uptime() + c.patience
+	}
+	return c.fetcher.size >= stagedBytes || finished && (!running || c.due(c.writer.flushAt))
+}
+
+func (c *Custodian) gather(round, hurry bool) *job {
+	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow}
+	c.fetcher.staged, c.fetcher.size = nil, 0
+	for _, h := range c.holdings {
+		if h.pinned != nil {
+			j.pinned = append(j.pinned, h.pinned)
+		}
+		if t := h.transfer; t != nil && t.done() {
+			h.transfer = nil
+			if h.improvedBy(t.manifest) {
+				h.inCommit, j.entries = true, append(j.entries, &entry{holding: h, manifest: t.manifest})
+			} else {
+				c.failTransfer(h)
+				c.due(h.askAt)
+			}
+		}
+		if h.advancing() && !h.inCommit && (round || hurry && h.hurry) {
+			h.inCommit, h.hurry = true, false
+			j.entries = append(j.entries, &entry{holding: h, live: h.live, floor: c.savedOrEmpty(h)})
+		}
+	}
+	return j
+}
+
+func (j *job) run() {
+	// Cutting is quick, and locks one range at a time. Doing it all first leaves
+	// the ranges at nearly the same positions, so they replay the log together.
+	for _, e := range j.entries {
+		if e.live != nil {
+			e.cut = e.live.Cut()
+		}
+	}
+	b := j.store.begin()
+	for _, piece := range j.pieces {
+		_, _ = b.put(piece) // commit returns the error
+	}
+	for _, e := range j.entries {
+		if e.cut != nil && e.cut.At().covers(e.floor.At) {
+			e.encode(b)
+		}
+		e.set = e.manifest != nil && b.set(e.manifest)
+	}
+	if j.upkeep {
+		b.relocate(j.pinned)
+	}
+	j.err = b.commit()
+	for _, e := range j.entries {
+		if e.cut != nil {
+			e.cut.End(e.set && j.err == nil)
+		}
+	}
+	if j.round {
+		j.store.sweep(j.pinned)
+	}
+}
+
+func (e *entry) encode(b *batch) {
+	pieces, err := e.cut.Encode(b.put)
+	if err == nil {
+		e.manifest = &Manifest{Range: e.floor.Range, At: e.cut.At(), Pieces: pieces}
+	} else if !errors.Is(err, b.err) {
+		e.err = fmt.Errorf("range %d: %w", e.floor.Range, err)
+	}
+}
+
+func (c *Custodian) finish(j *job) {
+	var keepers []string
+	for _, e := range j.entries {
+		h := e.holding
+		h.inCommit = false
+		switch {
+		case e.err != nil:
+			c.env.Logger().Error("can't encode a checkpoint", "err", e.err)
+		case j.err != nil || !e.set:
+			h.askBy(c.env.Uptime() + 3*c.patience)
+		case e.live == nil:
+			c.adopt(h, e.manifest)
+		default:
+			h.install(e.manifest, c.env.Now())
+			if h.live == e.live {
+				h.stuck = stuck{}
+			}
+			keepers = append(keepers, c.view.Local.Ranges[h.id].Keepers...)
+		}
+	}
+	c.assess()
+	slices.Sort(keepers)
+	for _, keeper := range slices.Compact(keepers) {
+		c.env.Send(c.env.Self().At(keeper), &pb.Advanced{})
+	}
+	if j.err != nil {
+		c.writeFailed(j.err)
+	}
+}
+
+func (c *Custodian) adopt(h *holding, m *Manifest) {
+	if m == h.saved { // mended in place, under the range if it is running
+		h.pinned = nil
+		return
+	}
+	c.unload(h) // it stands on the pieces of the manifest that is replaced
+	h.install(m, c.env.Now())
+	h.adoptedAt = c.env.Uptime()
+}
+
+// writeFailed tries the round again soon, and stops fetching what can't be stored.
+func (c *Custodian) writeFailed(err error) {
+	c.env.Logger().Error("can't save checkpoints; will try again", "err", err)
+	retry := c.env.Uptime() + c.cfg.Interval/3
+	c.writer.roundAt = min(c.writer.roundAt, retry)
+	for _, h := range c.holdings {
+		if h.transfer != nil {
+			h.transfer, h.askAt = nil, retry
+		}
+	}
+}
+
+// scrub runs beside the commits, so that it never delays one.
+func (c *Custodian) scrub() {
+	w := &c.writer
+	if w.scrubbing || w.slow || !c.verified {
+		return
+	}
+	w.scrubbing = true
+	c.background(c.store.scrub, func() {
+		w.scrubbing = false
+		c.assess()
+	})
+}
