@@ -217,6 +217,8 @@ func (c *Custodian) reconcile() {
 	if c.store == nil || c.view == nil {
 		return
 	}
+	c.expireInquiries()
+	c.expireRequests()
 	for _, h := range c.holdings {
 		c.direct(h)
 	}

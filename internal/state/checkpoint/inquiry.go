@@ -35,14 +35,20 @@ type offer struct {
 	advancing   bool
 }
 
-// inquire concludes the inquiries that have run out of time, and starts those that are due.
-func (c *Custodian) inquire() {
-	var due []*holding
+// expireInquiries goes on without the peers that haven't answered in time.
+func (c *Custodian) expireInquiries() {
 	for _, h := range c.holdings {
 		if h.inquiry != nil && c.due(h.inquiry.deadline) {
 			c.conclude(h)
-			c.env.After(0, c.reconcile)
-		} else if h.idle() && h.needsPeers() && c.due(h.askAt) {
+		}
+	}
+}
+
+// inquire starts the inquiries that are due.
+func (c *Custodian) inquire() {
+	var due []*holding
+	for _, h := range c.holdings {
+		if h.idle() && h.needsPeers() && c.due(h.askAt) {
 			due = append(due, h)
 		}
 	}

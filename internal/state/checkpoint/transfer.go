@@ -67,12 +67,15 @@ func (c *Custodian) failTransfer(h *holding) {
 	h.askBy(c.env.Uptime() + c.patience/2)
 }
 
+func (c *Custodian) expireRequests() {
+	for f := &c.fetcher; len(f.requests) > 0 && c.due(f.requests[0].deadline); {
+		c.settle(0, nil)
+	}
+}
+
 // fetch keeps a few requests in flight.
 func (c *Custodian) fetch() {
 	f := &c.fetcher
-	for len(f.requests) > 0 && c.due(f.requests[0].deadline) {
-		c.settle(0, nil)
-	}
 	for len(f.requests) < fetchesInFlight && f.size < stagedBytes {
 		ready := c.readyTransfers()
 		if len(ready) == 0 || !c.due(f.pace.next) {
@@ -144,7 +147,6 @@ func (c *Custodian) settle(i int, parts [][]byte) {
 	for _, h := range c.holdings {
 		if t := h.transfer; t != nil && t.misses >= 2*len(t.sources) {
 			c.failTransfer(h)
-			c.due(h.askAt)
 		}
 	}
 }

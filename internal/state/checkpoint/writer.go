@@ -99,7 +99,6 @@ func (c *Custodian) gather(round, hurry bool) *job {
 				h.inCommit, j.entries = true, append(j.entries, &entry{holding: h, manifest: t.manifest})
 			} else {
 				c.failTransfer(h)
-				c.due(h.askAt)
 			}
 		}
 		if h.advancing() && !h.inCommit && (round || hurry && h.hurry) {

@@ -1,57 +1,251 @@
+// Package replica hosts a node's copies of ranges: it loads them, feeds them,
+// prices them and reads from them.
 package replica
 
 import (
-	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
+
+const (
+	loadsAtOnce = 4
+	// linger is how long a range that has moved is still served, while routes catch up.
+	linger = 2 * time.Second
+	// parallelEvents is the amount of work that repays waking other cores.
+	parallelEvents = 16 << 10
+	// historySlack covers a read that was in time by the gateway's clock.
+	historySlack event.Second = 5
+
+	endOfTime = event.Millis(math.MaxInt64)
+)
+
+// Leases is the part of a *lease.Holder that may be used from any goroutine.
+type Leases interface {
+	Right(r event.Range, load uint64, zone event.Cell) lease.Right
+	Term(r event.Range, load uint64) uint64
+	Changes() uint64
+}
 
 // Config sets up a Host.
 type Config struct {
 	Cluster *settings.Cluster
 	Policy  price.Policy
-	Leases  *lease.Holder
+	Leases  Leases
 }
 
-// Host is the actor.State actor. It needs a checkpoint.Custodian beside it,
-// which it reaches by messages.
-type Host struct{}
+// follower is a *feed.Follower.
+type follower interface {
+	actor.Actor
+	Follow(event.Range, []feed.Position)
+	Unfollow(event.Range)
+	Saved(event.Range, []feed.Position)
+}
+
+// Host is the actor.State actor. The checkpoint.Custodian beside it tells it
+// which ranges to run, and from what.
+//
+// Reads never pass through the actor: they take the lock of the one range that
+// they need. A range that has just loaded answers nothing until it is level with
+// the log. From then on it always answers, however far behind it falls, and its
+// watermarks say how far that is.
+type Host struct {
+	env      actor.Env
+	cfg      Config
+	region   event.Region
+	node     string
+	follower follower
+
+	slots   []atomic.Pointer[running] // by range
+	running []*running                // the same, without the gaps
+	queued  []checkpoint.Load
+	wanted  map[event.Range]uint64 // the attempt being loaded, if it is still wanted
+	loading int
+
+	ticking   bool
+	candidacy candidacy
+	audience  audience
+
+	mu      sync.Mutex // guards what Status and Ready read
+	plan    *plan.Plan
+	reports map[event.Range]checkpoint.Report
+}
 
 // New returns a Host of no ranges yet.
-func New(env actor.Env, cfg Config) *Host { return &Host{} }
-
-// Receive implements actor.Actor.
-func (h *Host) Receive(from actor.Addr, msg any) {}
-
-// Read implements gateway.State.
-func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error { return nil }
-
-// Await implements gateway.State.
-func (h *Host) Await(ctx context.Context, r event.Range, min event.Millis) {}
-
-// Multiplier implements gateway.State.
-func (h *Host) Multiplier(cell event.Cell) (Publication, error) { return Publication{}, nil }
-
-// Subscribe implements gateway.State.
-func (h *Host) Subscribe(fn func([]Publication)) (cancel func()) { return func() {} }
-
-// Scan implements gateway.State.
-func (h *Host) Scan(r event.Range, after event.Cell, limit int) ([]window.Row, Watermarks, error) {
-	return nil, Watermarks{}, nil
+func New(env actor.Env, cfg Config) *Host {
+	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
+		slots:  make([]atomic.Pointer[running], cfg.Cluster.Ranges),
+		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
+	return h
 }
 
-// Status describes this node's copies, in order of range. It may be called from any goroutine.
-func (h *Host) Status() []*apiv1.RangeCopy { return nil }
-
-// Ready reports whether every range that the plan has this node serve is being
-// served. It may be called from any goroutine.
-func (h *Host) Ready() bool { return false }
-
 // Close frees every range. Call it once the node's actors have stopped.
-func (h *Host) Close() {}
+func (h *Host) Close() {
+	for _, r := range h.running {
+		h.slots[r.id].Store(nil)
+		r.stop()
+	}
+	h.running = nil
+}
+
+// Receive implements actor.Actor.
+func (h *Host) Receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case checkpoint.Load:
+		h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
+		h.loadNext()
+	case checkpoint.Unload:
+		h.retire(m.Range)
+	case []checkpoint.Report:
+		h.record(m)
+	case *plan.View:
+		h.mu.Lock()
+		h.plan = m.Local
+		h.mu.Unlock()
+		h.follower.Receive(from, msg)
+	default:
+		h.follower.Receive(from, msg)
+	}
+}
+
+func (h *Host) tellCustodian(msg any) { h.env.Send(h.env.Self().Sibling(actor.Checkpoints, 0), msg) }
+
+func (h *Host) record(reports []checkpoint.Report) {
+	for _, report := range reports {
+		var at []feed.Position
+		if report.Saved != nil {
+			at = slices.Clone(report.Saved.At)
+		}
+		h.follower.Saved(report.Range, at)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, report := range reports {
+		if h.reports[report.Range] = report; report.Role == checkpoint.Gone {
+			delete(h.reports, report.Range)
+		}
+	}
+}
+
+func (h *Host) history() event.Second {
+	return event.Second(h.cfg.Cluster.History/time.Second) + historySlack
+}
+
+func (h *Host) loadNext() {
+	for h.loading < loadsAtOnce && len(h.queued) > 0 {
+		m := h.queued[0]
+		if h.queued = h.queued[1:]; h.wanted[m.Range] != m.Attempt {
+			continue
+		}
+		var windows *window.Range
+		var err error
+		h.loading++
+		h.env.Go(func() { windows, err = window.Load(m.Pieces, m.Disk, h.history()) }, func() {
+			h.loading--
+			h.loaded(m, windows, err)
+			h.loadNext()
+		})
+	}
+}
+
+func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
+	if h.wanted[m.Range] != m.Attempt {
+		if err == nil {
+			windows.Close()
+		}
+		return
+	}
+	delete(h.wanted, m.Range)
+	if err != nil {
+		h.env.Logger().Warn("can't load a checkpoint; looking for another", "range", m.Range, "err", err)
+		h.tellCustodian(checkpoint.Lost{Range: m.Range, Attempt: m.Attempt, At: m.At})
+		return
+	}
+	h.drop(h.slots[m.Range].Load())
+	r := &running{id: m.Range, attempt: m.Attempt, load: h.env.Rand().Uint64() | 1, windows: windows,
+		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
+	h.slots[r.id].Store(r)
+	h.running = append(h.running, r)
+	h.follower.Follow(r.id, slices.Clone(m.At))
+	h.keepTicking()
+}
+
+func (h *Host) retire(id event.Range) {
+	delete(h.wanted, id)
+	if r := h.slots[id].Load(); r != nil && !r.retired {
+		r.retired = true
+		h.env.After(linger, func() { h.drop(r) })
+	}
+}
+
+// drop stops r, unless it has been stopped already.
+func (h *Host) drop(r *running) {
+	if r == nil || !h.slots[r.id].CompareAndSwap(r, nil) {
+		return
+	}
+	h.follower.Unfollow(r.id)
+	h.running = slices.DeleteFunc(h.running, func(other *running) bool { return other == r })
+	r.stop()
+}
+
+// each calls fn for n ranges, on several cores if that many events are at stake.
+func (h *Host) each(n, events int, fn func(i int)) {
+	if events >= parallelEvents {
+		h.env.Parallel(n, fn)
+		return
+	}
+	for i := range n {
+		fn(i)
+	}
+}
+
+// sink is the Host as its Follower sees it.
+type sink Host
+
+func (s *sink) Apply(frame feed.Frame) {
+	h, now, events := (*Host)(s), s.env.Now(), 0
+	for _, part := range frame.Parts {
+		events += count(part.Events)
+	}
+	h.each(len(frame.Parts), events, func(i int) {
+		part := &frame.Parts[i]
+		h.slots[part.Range].Load().apply(frame.Shard, frame.Through, part.Events, now)
+	})
+	for _, part := range frame.Parts {
+		h.heard(h.slots[part.Range].Load(), frame.Shard)
+	}
+}
+
+// heard notes that a shard's log carries on from where r was loaded. Until all
+// have, the checkpoint may yet be stranded, or be the twin's, with the regions'
+// closed times the other way round.
+func (h *Host) heard(r *running, shard event.Shard) {
+	if r.unheard == nil {
+		return
+	}
+	if r.unheard[shard] = false; !slices.Contains(r.unheard, true) {
+		r.unheard = nil
+		h.tellCustodian(checkpoint.Loaded{Range: r.id, Attempt: r.attempt, Live: r})
+	}
+}
+
+func (s *sink) Stranded(id event.Range, rebuilding bool) {
+	h := (*Host)(s)
+	if r := h.slots[id].Load(); r != nil {
+		h.drop(r)
+		h.tellCustodian(checkpoint.Lost{Range: id, Attempt: r.attempt, At: r.at, Rebuilding: rebuilding})
+	}
+}

@@ -1,13 +1,20 @@
-// Package replica hosts a node's copies of ranges: it loads them, feeds them,
-// prices them, checkpoints them and reads from them.
 package replica
 
 import (
+	"context"
+	"maps"
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
+
+// Every exported method in this file may be called from any goroutine.
 
 // Watermarks holds, for each region, the commit time up to which every event
 // that it acknowledged is included.
@@ -27,4 +34,180 @@ type Publication struct {
 	price.Quote
 	Epoch     lease.Epoch
 	Watermark event.Millis // when the value was last found still right
+}
+
+var (
+	errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
+	errNoLease    = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
+	errNotOwner   = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
+)
+
+// lockServing returns the range locked, or nil if it isn't being served.
+func (h *Host) lockServing(id event.Range) *running {
+	if int(id) >= len(h.slots) {
+		return nil
+	}
+	r := h.slots[id].Load()
+	if r == nil {
+		return nil
+	}
+	if r.mu.Lock(); r.board == nil || r.stopped {
+		r.mu.Unlock()
+		return nil
+	}
+	return r
+}
+
+// unlockAndFinish runs the part of a read that needs the disk. If that fails,
+// the range's other replica has its own disk.
+func (r *running) unlockAndFinish(finish func() error) error {
+	if finish == nil {
+		r.mu.Unlock()
+		return nil
+	}
+	r.users++
+	r.mu.Unlock()
+	defer r.release()
+	if err := finish(); err != nil {
+		return refusal.New(refusal.Elsewhere, "this node can't read range %d from its disk: %v", r.id, err)
+	}
+	return nil
+}
+
+// Read implements gateway.State.
+func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
+	r := h.lockServing(cell.Range(len(h.slots)))
+	if r == nil {
+		return errNotServing
+	}
+	if oldest := r.closed - h.history(); end < oldest {
+		r.mu.Unlock()
+		return refusal.New(refusal.TooOld, "window_end_ms is %d, but windows that end before %d are no longer kept",
+			end.Millis(), oldest.Millis())
+	}
+	into.Watermarks = r.watermarks(h.region)
+	return r.unlockAndFinish(r.windows.Read(cell, end, &into.Reading))
+}
+
+// Scan implements gateway.State.
+func (h *Host) Scan(id event.Range, after event.Cell, limit int) (rows []window.Row, marks Watermarks, err error) {
+	r := h.lockServing(id)
+	if r == nil {
+		return nil, marks, errNotServing
+	}
+	marks = r.watermarks(h.region)
+	scan := r.windows.Scan(after, limit)
+	err = r.unlockAndFinish(func() (err error) {
+		rows, err = scan()
+		return err
+	})
+	return rows, marks, err
+}
+
+// Await implements gateway.State. It returns at once if the range isn't served here.
+func (h *Host) Await(ctx context.Context, id event.Range, min event.Millis) {
+	r := h.lockServing(id)
+	if r == nil {
+		return
+	}
+	if r.leastMark() >= min {
+		r.mu.Unlock()
+		return
+	}
+	w := waiter{min, make(chan struct{})}
+	r.waiters = append(r.waiters, w)
+	r.mu.Unlock()
+	select {
+	case <-w.wake:
+	case <-ctx.Done():
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.waiters = slices.DeleteFunc(r.waiters, func(other waiter) bool { return other == w })
+	}
+}
+
+// Multiplier implements gateway.State.
+func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
+	r := h.lockServing(cell.Range(len(h.slots)))
+	if r == nil {
+		return Publication{}, errNotServing
+	}
+	zone := cell.Zone()
+	before := h.cfg.Leases.Right(r.id, r.load, zone)
+	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt}
+	r.mu.Unlock()
+	switch after := h.cfg.Leases.Right(r.id, r.load, zone); {
+	case after.Owner != h.region:
+		return Publication{}, errNotOwner
+	case after.Epoch == 0 || after != before:
+		return Publication{}, errNoLease
+	}
+	return p, nil
+}
+
+// Ready reports whether every range that the plan has this node serve is being served.
+func (h *Host) Ready() bool {
+	h.mu.Lock()
+	plan := h.plan
+	h.mu.Unlock()
+	if plan == nil || len(plan.Ranges) == 0 {
+		return false
+	}
+	for id, placed := range plan.Ranges {
+		if slices.Contains(placed.Replicas, h.node) {
+			r := h.lockServing(event.Range(id))
+			if r == nil {
+				return false
+			}
+			r.mu.Unlock()
+		}
+	}
+	return true
+}
+
+// Status describes this node's copies, in order of range.
+func (h *Host) Status() (copies []*apiv1.RangeCopy) {
+	h.mu.Lock()
+	reports := maps.Clone(h.reports)
+	h.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		copies = append(copies, h.describe(reports[id]))
+	}
+	return copies
+}
+
+func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
+	out := &apiv1.RangeCopy{Range: uint32(report.Range), Node: h.node, CheckpointMs: int64(report.SavedAt),
+		CheckpointBytes: uint64(report.Bytes), CheckpointWrittenBytes: uint64(report.AddedBytes)}
+	var loaded, level bool
+	if r := h.slots[report.Range].Load(); r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if loaded = !r.stopped; loaded {
+			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.windows.MemoryBytes())
+		}
+		if level = loaded && r.board != nil; level {
+			marks := r.watermarks(h.region)
+			out.Watermarks = &apiv1.Watermarks{East: int64(marks[event.East]), West: int64(marks[event.West])}
+			out.PublisherTerm = h.cfg.Leases.Term(r.id, r.load)
+		}
+	}
+	out.State = stateName(report, loaded, level)
+	return out
+}
+
+func stateName(report checkpoint.Report, loaded, level bool) string {
+	switch replica := report.Role == checkpoint.Replica; {
+	case report.Role == checkpoint.Leaving:
+		return "leaving"
+	case replica && level:
+		return "serving"
+	case replica && loaded:
+		return "catching_up"
+	case report.Saved == nil:
+		return "fetching"
+	case replica:
+		return "loading"
+	}
+	return "keeping"
 }

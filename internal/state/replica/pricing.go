@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+)
+
+const (
+	// Ranges take their turns to be priced in slots through the second, so that
+	// the work doesn't come all at once.
+	slotMillis event.Millis = 100
+	slots                   = 1000 / slotMillis
+
+	// clockJump is how far back the clock must go for pricing to follow it
+	// instead of waiting for it.
+	clockJump event.Millis = 2000
+
+	candidacyEvery = 900 * time.Millisecond
+	rateSmoothing  = 0.3
+)
+
+// pricing is the actor's record of a range's publishing.
+type pricing struct {
+	turn      event.Millis // the nominal time of the last step
+	steppedAt time.Duration
+	fresh     []price.Quote // from that step, until subscribers have been told
+	announced announced
+}
+
+type candidacy struct {
+	sent   lease.Candidacy
+	sentAt time.Duration
+}
+
+// keepTicking wakes the actor at the start of each slot, while it runs any range.
+func (h *Host) keepTicking() {
+	if h.ticking || len(h.running) == 0 {
+		return
+	}
+	h.ticking = true
+	wait := slotMillis - h.env.Now()%slotMillis
+	h.env.After(time.Duration(wait)*time.Millisecond, func() {
+		h.ticking = false
+		h.tick()
+		h.keepTicking()
+	})
+}
+
+func (h *Host) tick() {
+	now, uptime, listening := h.env.Now(), h.env.Uptime(), h.audience.present()
+	var due []*running
+	var work uint64
+	for _, r := range h.running {
+		if r.takeTurn(now, uptime) {
+			due, work = append(due, r), work+r.applied
+		}
+	}
+	h.each(len(due), int(work), func(i int) { due[i].step(h.cfg.Policy, now, uptime, listening) })
+	h.stand(now, uptime)
+	h.publish()
+}
+
+// takeTurn reports whether r is to be priced now. A late tick takes the turn
+// that it missed, under that turn's time, so steps are whole seconds apart.
+func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
+	if r.board == nil {
+		if r.unheard != nil || r.retired || !r.progress.level(r.at.Least(), now, uptime) {
+			return false
+		}
+		r.pricing.turn = now
+		return true
+	}
+	offset := event.Millis(r.id) % slots * slotMillis
+	turn := (now - offset).Second().Millis() + offset
+	if turn < r.pricing.turn+1000 && now > r.pricing.turn-clockJump {
+		return false
+	}
+	r.pricing.turn = turn
+	return true
+}
+
+// step prices the range, and the first time starts it serving.
+func (r *running) step(policy price.Policy, now event.Millis, uptime time.Duration, listening bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := &r.pricing
+	r.advance(now)
+	if r.board == nil {
+		r.board = price.NewBoard(policy, r.windows, p.turn)
+	} else {
+		r.board.Step(p.turn, func(q price.Quote) {
+			if listening {
+				p.fresh = append(p.fresh, q)
+			}
+		})
+		rate := float64(r.applied) / max(uptime-p.steppedAt, time.Second).Seconds()
+		r.eventRate += rateSmoothing * (rate - r.eventRate)
+	}
+	r.pricedAt, r.applied, p.steppedAt = r.leastMark(), 0, uptime
+}
+
+// stand tells the lease actor which ranges this node is fit to publish.
+func (h *Host) stand(now event.Millis, uptime time.Duration) {
+	c := &h.candidacy
+	next := make(lease.Candidacy, len(h.running))
+	for _, r := range h.running {
+		if r.board != nil && !r.retired && !r.progress.lagging(r.newest(), now, uptime) {
+			next[r.id] = r.load
+		}
+	}
+	if uptime-c.sentAt >= candidacyEvery || !maps.Equal(next, c.sent) {
+		c.sent, c.sentAt = next, uptime
+		h.env.Send(h.env.Self().Sibling(actor.Lease, 0), maps.Clone(c.sent))
+	}
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// maxLead is how far the present may run ahead of the logs. It keeps a wrong
+// clock from emptying the windows that prices are made from.
+const maxLead event.Second = 3
+
+// running is one load of a range. The actor changes it, readers and the
+// checkpoint writer use it from their own goroutines, and one lock covers the
+// windows, the prices and the positions, so that each is true of the others.
+type running struct {
+	id      event.Range
+	attempt uint64
+	load    uint64 // names its run of price versions to the lease holder
+
+	// The actor's alone.
+	unheard  []bool // shards that have delivered nothing since the load
+	progress progress
+	pricing  pricing
+	retired  bool // it serves a little longer, but no longer publishes
+
+	// Written only by the actor, which may therefore read them without the lock.
+	mu        sync.Mutex
+	at        checkpoint.Positions
+	board     *price.Board // nil until it is level; until then it serves nothing
+	pricedAt  event.Millis // the least watermark at the board's last step
+	present   event.Second
+	closed    event.Second
+	applied   uint64 // events since the last step
+	eventRate float64
+
+	// Guarded by mu.
+	windows *window.Range
+	waiters []waiter
+	users   int  // cuts and disk reads in progress, which keep the windows' memory alive
+	stopped bool // it takes no new users
+}
+
+type waiter struct {
+	min  event.Millis
+	wake chan struct{}
+}
+
+// marks returns the least closed times of this region's logs, and of the twin's.
+func (r *running) marks() (own, twin event.Millis) {
+	own, twin = r.at[0].Closed, r.at[0].TwinClosed
+	for _, at := range r.at[1:] {
+		own, twin = min(own, at.Closed), min(twin, at.TwinClosed)
+	}
+	return own, twin
+}
+
+func (r *running) leastMark() event.Millis { return min(r.marks()) }
+
+func (r *running) watermarks(region event.Region) (w Watermarks) {
+	w[region], w[region.Twin()] = r.marks()
+	return w
+}
+
+// newest returns the closed time of the shard that is furthest ahead.
+func (r *running) newest() (closed event.Millis) {
+	for _, at := range r.at {
+		closed = max(closed, at.Closed)
+	}
+	return closed
+}
+
+func (r *running) apply(shard event.Shard, through feed.Position, events [][]event.Event, now event.Millis) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.at[shard] = through
+	r.advance(now)
+	if len(events) > 0 {
+		r.windows.Apply(events...)
+		r.applied += uint64(count(events))
+	}
+	if len(r.waiters) > 0 {
+		r.wake(r.leastMark())
+	}
+}
+
+func count(events [][]event.Event) (n int) {
+	for _, run := range events {
+		n += len(run)
+	}
+	return n
+}
+
+// advance lets the clock say what is kept ready, but only the logs what is forgotten.
+func (r *running) advance(now event.Millis) {
+	closed := max(r.closed, r.newest().Second())
+	present := max(r.present, min(max(now.Second(), closed), closed+maxLead))
+	if present != r.present || closed != r.closed {
+		r.present, r.closed = present, closed
+		r.windows.Advance(present, closed)
+	}
+}
+
+func (r *running) wake(mark event.Millis) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
+		if w.min <= mark {
+			close(w.wake)
+		}
+		return w.min <= mark
+	})
+}
+
+// release ends a use that was counted under the lock.
+func (r *running) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.users--; r.users == 0 && r.stopped {
+		r.windows.Close()
+	}
+}
+
+// stop frees the range once its last user has gone.
+func (r *running) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stopped = true
+	r.wake(endOfTime)
+	if r.users == 0 {
+		r.windows.Close()
+	}
+}
+
+// Cut implements checkpoint.Live.
+func (r *running) Cut() checkpoint.Cut {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped {
+		return nil
+	}
+	r.users++
+	return &cut{Cut: r.windows.Cut(), of: r, at: slices.Clone(r.at)}
+}
+
+type cut struct {
+	*window.Cut
+	of *running
+	at checkpoint.Positions
+}
+
+func (c *cut) At() checkpoint.Positions { return c.at }
+
+func (c *cut) End(saved bool) {
+	defer c.of.release()
+	c.of.mu.Lock()
+	defer c.of.mu.Unlock()
+	if saved {
+		c.of.windows.Saved(c.Cut)
+	} else {
+		c.of.windows.Abandon(c.Cut)
+	}
+}
