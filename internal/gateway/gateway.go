@@ -1,11 +1,17 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
+	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -27,30 +33,74 @@ type Config struct {
 	Ready func() error
 	// Console serves the paths that the API doesn't. It may be nil.
 	Console http.Handler
-	// PeerTransport is copied for each peer. Peers are called over HTTPS if it
-	// has a TLSClientConfig. It may be nil.
-	PeerTransport *http.Transport
+	// PeerDial opens connections to other nodes. It may be nil.
+	PeerDial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// PeerTLS secures those connections, unless it is nil.
+	PeerTLS *tls.Config
 	// Resolution is that of the cells that lat and lng stand in for; 9 if zero.
 	Resolution int
+	// MaxBytesInFlight bounds the memory that requests may hold, and again that
+	// which slow subscribers may; 256 MiB if zero.
+	MaxBytesInFlight int64
 }
 
-// Gateway serves one node's share of the API.
-type Gateway struct{ Config }
+// The limits of one request.
+const (
+	maxEvents    = 50_000
+	maxCells     = 1000
+	maxSendBytes = 16 << 20
+	maxReadBytes = 1 << 20 // of any other request; far more than maxCells need
+)
+
+const (
+	// partialAge is the age from which a watermark makes an answer partial.
+	partialAge = 2 * time.Second
+	// clockSkew is how far a client's clock may be from ours.
+	clockSkew = 250 * time.Millisecond
+)
+
+// Gateway serves one node's share of the API. It keeps no answer from one
+// request to the next, only hints about which node to ask.
+type Gateway struct {
+	Config
+	life  context.Context // ends with Close
+	close context.CancelFunc
+
+	self     *peer
+	routing  atomic.Pointer[routing] // nil until the first view
+	viewing  sync.Mutex              // orders calls to SetView
+	requests *budget
+	watches  *hub
+	handler  func() http.Handler
+}
 
 // New returns a gateway that answers "unavailable" until it is given a view.
-func New(c Config) *Gateway { return &Gateway{c} }
+func New(c Config) *Gateway {
+	c.Resolution = cmp.Or(c.Resolution, 9)
+	c.MaxBytesInFlight = cmp.Or(c.MaxBytesInFlight, 256<<20)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, requests: newBudget(c.MaxBytesInFlight)}
+	g.life, g.close = context.WithCancel(context.Background())
+	g.watches = newHub(g)
+	g.handler = sync.OnceValue(g.newHandler)
+	return g
+}
 
-// SetView tells the gateway where things live now.
-func (g *Gateway) SetView(*plan.View) {}
+// Close ends the watch streams and the probing of peers. Call it before
+// shutting the servers down, which would otherwise wait for the streams.
+func (g *Gateway) Close() { g.close() }
 
-// Handler serves the client port.
-func (g *Gateway) Handler() http.Handler { return http.NotFoundHandler() }
+// partial reports whether an answer given now with that watermark is partial.
+func partial(watermark, now event.Millis) bool { return now-watermark >= millis(partialAge) }
 
-// Server returns a server for the client port, with the protocols and time limits that Handler counts on.
-func (g *Gateway) Server() *http.Server { return &http.Server{Handler: g.Handler()} }
+func millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()) }
 
-// MountPeer adds what other nodes' gateways call to the peer port, which must accept HTTP/1.1.
-func (g *Gateway) MountPeer(*http.ServeMux) {}
-
-// Close ends the watch streams and the connections to peers. Call it before shutting the servers down.
-func (g *Gateway) Close() {}
+// sleep waits for d, and reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

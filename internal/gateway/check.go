@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/uber/h3-go/v4"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+var scratchEvents = sync.Pool{New: func() any { return new([]event.Event) }}
+
+var errTooManyEvents = refusal.New(refusal.TooLarge, "a request may hold at most %d events: split it", maxEvents)
+
+// countEvents counts a request's events without unpacking any.
+func countEvents(req *apiv1.SendRequest) (int, error) {
+	total := 0
+	for b, batch := range req.Batches {
+		total += len(batch.GetEvents())
+		if len(batch.GetPacked()) > 0 {
+			n, err := event.BlockLen(batch.Packed)
+			if err != nil {
+				return 0, within(invalid("packed", "%v", err), "batches[%d]", b)
+			}
+			total += n
+		}
+	}
+	switch {
+	case total > maxEvents || len(req.Batches) > maxEvents:
+		return 0, errTooManyEvents
+	case total == 0:
+		return 0, invalid("batches", "there are no events: send at least one batch with at least one of them")
+	}
+	return total, nil
+}
+
+// spansOf checks every event of a request, and cuts its batches into spans.
+func (g *Gateway) spansOf(req *apiv1.SendRequest) ([]event.Span, error) {
+	scratch := scratchEvents.Get().(*[]event.Event)
+	defer scratchEvents.Put(scratch)
+	now := g.Clock.Now()
+	spans := make([]event.Span, 0, len(req.Batches))
+	for b, batch := range req.Batches {
+		events, err := g.eventsOf(batch, (*scratch)[:0], now)
+		if err != nil {
+			return nil, within(err, "batches[%d]", b)
+		}
+		*scratch = events
+		for seq, page := range event.Pages(batch.FirstSeq, events) {
+			span := event.Span{Source: batch.Source, FirstSeq: seq, Summary: event.Summarize(seq, page), Block: batch.Packed}
+			if len(span.Block) == 0 || len(page) < len(events) {
+				span.Block = event.AppendBlock(nil, page)
+			}
+			spans = append(spans, span)
+		}
+	}
+	return spans, nil
+}
+
+// eventsOf appends a batch's events to dst, if all is well with them.
+func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Millis) ([]event.Event, *refusal.Error) {
+	if err := checkSource(batch.GetSource()); err != nil {
+		return nil, err
+	}
+	if len(batch.Packed) > 0 {
+		if len(batch.Events) > 0 {
+			return nil, invalid("packed", "give either events or packed, not both")
+		}
+		var err *refusal.Error
+		if dst, err = unpack(dst, batch.Packed); err != nil {
+			return nil, err
+		}
+	}
+	for i, in := range batch.Events {
+		e, err := g.eventOf(in)
+		if err != nil {
+			return nil, within(err, "events[%d]", i)
+		}
+		dst = append(dst, e)
+	}
+	if len(dst) > 0 && batch.FirstSeq > math.MaxUint64-uint64(len(dst)-1) {
+		return nil, invalid("first_seq", "the seqs of %d events from %d don't fit in 64 bits: go on under a new source", len(dst), batch.FirstSeq)
+	}
+	return dst, g.checkAges(dst, now)
+}
+
+func checkSource(source string) *refusal.Error {
+	if len(source) == 0 || len(source) > event.MaxSourceBytes || !utf8.ValidString(source) {
+		return invalid("source", "it must be 1 to %d bytes of UTF-8, and has %d", event.MaxSourceBytes, len(source))
+	}
+	return nil
+}
+
+// unpack appends a block's events to dst, and checks what the format can't.
+func unpack(dst []event.Event, block []byte) ([]event.Event, *refusal.Error) {
+	dst, err := event.DecodeBlock(dst, block)
+	if err != nil {
+		return nil, invalid("packed", "%v", err)
+	}
+	for i := range dst {
+		switch e := &dst[i]; {
+		case !e.Cell.Valid():
+			return nil, within(invalid("cell", "%v is not an H3 cell index", e.Cell), "events[%d]", i)
+		case e.Origin != 0:
+			return nil, within(invalid("origin", "only the log sets it: leave it zero"), "events[%d]", i)
+		}
+	}
+	return dst, nil
+}
+
+func (g *Gateway) eventOf(in *apiv1.Event) (event.Event, *refusal.Error) {
+	if kind := in.GetKind(); kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED {
+		return event.Event{}, invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
+	}
+	if in.TimeMs == 0 {
+		return event.Event{}, invalid("time_ms", "it is missing: say when the event happened, in Unix milliseconds")
+	}
+	cell, err := g.cellOf(in)
+	return event.Event{Time: event.Millis(in.TimeMs), Cell: cell, Actor: in.Actor, FareCents: in.FareCents,
+		Kind: event.Kind(in.Kind - apiv1.Kind_DRIVER_AVAILABLE)}, err
+}
+
+func (g *Gateway) cellOf(in *apiv1.Event) (event.Cell, *refusal.Error) {
+	switch {
+	case in.Cell != "":
+		return parseCell("cell", in.Cell)
+	case in.Lat == nil && in.Lng == nil:
+		return 0, invalid("cell", "it is missing: give an H3 index in hex, or lat and lng")
+	case in.Lat == nil || !(math.Abs(*in.Lat) <= 90):
+		return 0, invalid("lat", "give degrees from -90 to 90")
+	case in.Lng == nil || !(math.Abs(*in.Lng) <= 180):
+		return 0, invalid("lng", "give degrees from -180 to 180")
+	}
+	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(*in.Lat, *in.Lng), g.Resolution))
+	if !cell.Valid() {
+		return 0, invalid("lat", "no cell of resolution %d lies there", g.Resolution)
+	}
+	return cell, nil
+}
+
+func (g *Gateway) checkAges(events []event.Event, now event.Millis) *refusal.Error {
+	oldest, newest := now-millis(g.Cluster.MaxAge), now+millis(g.Cluster.MaxAhead)
+	for i := range events {
+		if t := events[i].Time; t < oldest {
+			return mistimed(refusal.TooOld, i, t, g.Cluster.MaxAge, "before", now)
+		} else if t > newest {
+			return mistimed(refusal.TooNew, i, t, g.Cluster.MaxAhead, "after", now)
+		}
+	}
+	return nil
+}
+
+func mistimed(reason refusal.Reason, i int, t event.Millis, limit time.Duration, side string, now event.Millis) *refusal.Error {
+	return refusal.New(reason, "events[%d].time_ms: %d is more than %v %s now (%d): leave the event out, or check the sender's clock and units",
+		i, t, limit, side, now)
+}
+
+func parseCell(field, hex string) (event.Cell, *refusal.Error) {
+	cell, err := event.ParseCell(hex)
+	if err != nil {
+		return 0, invalid(field, "%v", err)
+	}
+	return cell, nil
+}
+
+func parseCells(hexes []string) ([]event.Cell, error) {
+	if len(hexes) > maxCells {
+		return nil, refusal.New(refusal.TooLarge, "cells: a request may name at most %d, and this one has %d: split it", maxCells, len(hexes))
+	}
+	cells := make([]event.Cell, len(hexes))
+	for i, hex := range hexes {
+		var err error
+		if cells[i], err = event.ParseCell(hex); err != nil {
+			return nil, invalid(fmt.Sprintf("cells[%d]", i), "%v", err)
+		}
+	}
+	return cells, nil
+}
+
+// invalid refuses a field. Its message starts with the field's name.
+func invalid(field, format string, args ...any) *refusal.Error {
+	return refusal.New(refusal.Invalid, "%s: %s", field, fmt.Sprintf(format, args...))
+}
+
+// within extends a refused field's name to a path, such as batches[2].events[7].kind.
+func within(err *refusal.Error, parent string, index int) *refusal.Error {
+	return refusal.New(err.Reason, "%s.%s", fmt.Sprintf(parent, index), err.Message)
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const reasonHeader = "Twinsurge-Reason"
+
+// outcomes gives each reason its status over REST and its code over gRPC.
+var outcomes = map[refusal.Reason]struct {
+	status int
+	code   connect.Code
+}{
+	refusal.Invalid:         {http.StatusBadRequest, connect.CodeInvalidArgument},
+	refusal.TooOld:          {http.StatusBadRequest, connect.CodeInvalidArgument},
+	refusal.TooNew:          {http.StatusBadRequest, connect.CodeInvalidArgument},
+	refusal.Unauthenticated: {http.StatusUnauthorized, connect.CodeUnauthenticated},
+	refusal.Forbidden:       {http.StatusForbidden, connect.CodePermissionDenied},
+	refusal.IdentityReused:  {http.StatusConflict, connect.CodeAlreadyExists},
+	refusal.TooLarge:        {http.StatusRequestEntityTooLarge, connect.CodeOutOfRange},
+	refusal.Overloaded:      {http.StatusTooManyRequests, connect.CodeResourceExhausted},
+	refusal.DiskFull:        {http.StatusTooManyRequests, connect.CodeResourceExhausted},
+	refusal.Unavailable:     {http.StatusServiceUnavailable, connect.CodeUnavailable},
+	refusal.NotOwner:        {http.StatusServiceUnavailable, connect.CodeUnavailable},
+}
+
+// refusalOf returns the refusal behind err, and nil for nil.
+func refusalOf(err error) *refusal.Error {
+	if err == nil {
+		return nil
+	}
+	if r, ok := errors.AsType[*refusal.Error](err); ok {
+		return r
+	}
+	if e, ok := errors.AsType[*connect.Error](err); ok {
+		switch e.Code() {
+		case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition:
+			return refusal.New(refusal.Invalid, "%s", e.Message())
+		}
+	}
+	return refusal.New(refusal.Unavailable, "%v", err)
+}
+
+// public returns r as a client may see it.
+func public(r *refusal.Error) *refusal.Error {
+	reason := r.Reason
+	if _, known := outcomes[reason]; !known {
+		reason = refusal.Unavailable
+	}
+	return &refusal.Error{Reason: reason, Message: printable(r.Message)}
+}
+
+// printable makes a message that quotes bad input fit for a protobuf string.
+func printable(message string) string {
+	const longest = 2000
+	return strings.ToValidUTF8(message[:min(len(message), longest)], "?")
+}
+
+func setRefusalHeaders(h http.Header, reason refusal.Reason) {
+	h.Set(reasonHeader, string(reason))
+	switch reason {
+	case refusal.Overloaded:
+		h.Set("Retry-After", "1")
+	case refusal.DiskFull:
+		h.Set("Retry-After", "5")
+	case refusal.Unauthenticated:
+		h.Set("WWW-Authenticate", "Bearer")
+	}
+}
+
+func connectError(r *refusal.Error) *connect.Error {
+	r = public(r)
+	err := connect.NewError(outcomes[r.Reason].code, r)
+	setRefusalHeaders(err.Meta(), r.Reason)
+	return err
+}
+
+// writeRefusal answers a REST request.
+func writeRefusal(w http.ResponseWriter, r *refusal.Error) {
+	r = public(r)
+	writeError(w, outcomes[r.Reason].status, r)
+}
+
+func writeError(w http.ResponseWriter, status int, r *refusal.Error) {
+	setRefusalHeaders(w.Header(), r.Reason)
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(map[string]string{"reason": string(r.Reason), "message": r.Message})
+}

@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+const (
+	// ownerPatience is how long a read waits while a lease or a zone changes hands.
+	ownerPatience = 3 * time.Second
+	handoverPause = 50 * time.Millisecond
+
+	wanHedge = 250 * time.Millisecond
+	// twinSilence without a word from any of a range's replicas means a cut. It
+	// leaves time to open a connection, with TLS, and use it.
+	twinSilence = 600 * time.Millisecond
+
+	bytesPerQuote = 1 << 10
+)
+
+// quote is a node's answer about a cell's multiplier.
+type quote struct {
+	replica.Publication
+	region  event.Region // the owner, as far as is known
+	node    string
+	refused *refusal.Error
+}
+
+var (
+	errNoPublisher = refusal.New(refusal.Unavailable, "the cell's multiplier is changing hands, or its publishers are down: try again")
+	errCutOff      = [2]*refusal.Error{cutOff(event.East), cutOff(event.West)} // by owner
+)
+
+func cutOff(owner event.Region) *refusal.Error {
+	return refusal.New(refusal.NotOwner, "%[1]v owns this cell's multiplier, and can't be reached from here: ask a node of %[1]v", owner)
+}
+
+func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierRequest) (*apiv1.Multiplier, error) {
+	cell, refused := parseCell("cell", req.Cell)
+	if refused != nil {
+		return nil, refused
+	}
+	q := g.quoteHere(cell)
+	if q.refused != nil {
+		if err := g.placed(); err != nil {
+			return nil, err
+		}
+		q = g.quote(ctx, []event.Cell{cell})[0]
+	}
+	if q.refused != nil {
+		return nil, q.refused
+	}
+	return q.message(g.Clock.Now()), nil
+}
+
+func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultipliersRequest) (*apiv1.ReadMultipliersResponse, error) {
+	cells, err := parseCells(req.Cells)
+	if err != nil {
+		return nil, err
+	}
+	if err := visitOf(ctx).hold(len(cells) * bytesPerQuote); err != nil {
+		return nil, err
+	}
+	if err := g.placed(); err != nil {
+		return nil, err
+	}
+	quotes := g.quote(ctx, cells)
+	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
+	for i := range quotes {
+		if q := &quotes[i]; q.refused == nil {
+			res.Multipliers = append(res.Multipliers, q.message(now))
+		} else {
+			res.Refused = append(res.Refused, &apiv1.Refused{Cell: cells[i].String(), Reason: string(q.refused.Reason), OwnerRegion: q.region.String()})
+		}
+	}
+	return res, nil
+}
+
+// quote gets each cell's multiplier from its owner. It asks this region, then
+// the twin about the cells that this region disowned, and so on by turns while
+// a handover leaves both disowning some. No value is ever kept: a read is in
+// order with all others because the owner answered it after it began.
+func (g *Gateway) quote(ctx context.Context, cells []event.Cell) []quote {
+	quotes, open := make([]quote, len(cells)), make([]int, len(cells))
+	for i, cell := range cells {
+		quotes[i].Cell, open[i] = cell, i
+	}
+	for start, again := time.Now(), false; ; again = true {
+		open = g.askRegion(ctx, g.Region, quotes, open, again)
+		open = g.askRegion(ctx, g.Region.Twin(), quotes, open, again)
+		if len(open) == 0 || time.Since(start) >= ownerPatience || !sleep(ctx, handoverPause) {
+			return quotes
+		}
+	}
+}
+
+// askRegion fills in the open quotes, and returns those that the region
+// disowned. One replica's word for that is enough, unless thorough: then all
+// are asked, in case one of them is behind on a handover.
+func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []quote, open []int, thorough bool) (disowned []int) {
+	remote := region != g.Region
+	cells := make([]event.Cell, len(open))
+	for at, i := range open {
+		cells[at] = quotes[i].Cell
+		quotes[i].region, quotes[i].refused = region, errNoPublisher
+	}
+	if len(open) == 0 || remote && g.knownCut(ctx, cells) {
+		for _, i := range open {
+			quotes[i].refused = errCutOff[region]
+		}
+		return nil
+	}
+
+	type progress struct {
+		heard    time.Duration // since start
+		disowned bool
+	}
+	start, seen := time.Now(), make([]progress, len(open))
+	s := search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
+		nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).chiefFirst()) },
+		settle: func(at int, from *peer, q *quote) bool {
+			there := g.placement(region)
+			there.learn(there.rangeOf(cells[at]), from, q.refused)
+			if q.refused == nil {
+				quotes[open[at]], seen[at].disowned = *q, false
+				return true
+			}
+			seen[at] = progress{time.Since(start), seen[at].disowned || q.refused.Reason == refusal.NotOwner}
+			return seen[at].disowned && !thorough
+		},
+		enough: func(at int) bool {
+			if remote && !seen[at].disowned && time.Since(start)-seen[at].heard >= twinSilence {
+				quotes[open[at]].refused = errCutOff[region]
+				return true
+			}
+			return seen[at].disowned
+		}}
+	if remote {
+		s.hedge = wanHedge
+	}
+	s.run(ctx)
+	for at, i := range open {
+		if seen[at].disowned {
+			disowned = append(disowned, i)
+		}
+	}
+	return disowned
+}
+
+// knownCut reports whether asking the twin about these cells would only waste
+// the caller's time. Failed probes aren't enough, as they trail a heal: once a
+// client can see that the region is no longer partial, it must not be refused.
+func (g *Gateway) knownCut(ctx context.Context, cells []event.Cell) bool {
+	twin := g.placement(g.Region.Twin())
+	if twin.plan == nil {
+		return true
+	}
+	for _, cell := range cells {
+		if slices.ContainsFunc(twin.rangeOf(cell).planned, (*peer).reachable) {
+			return false
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readHedge)
+	defer cancel()
+	now := g.Clock.Now()
+	readings, err := g.read(ctx, cells[:1], now.Second()+1, 0)
+	return err == nil && partial(readings[0].Watermarks[g.Region.Twin()], now-millis(clockSkew))
+}
+
+func (g *Gateway) askQuotes(to *peer, cells []event.Cell, done func([]quote, error)) {
+	if to == g.self {
+		done(g.quotesHere(cells), nil)
+		return
+	}
+	to.quotes.ask(cells, done)
+}
+
+func (g *Gateway) quotesHere(cells []event.Cell) []quote {
+	quotes := make([]quote, len(cells))
+	for i, cell := range cells {
+		quotes[i] = g.quoteHere(cell)
+	}
+	return quotes
+}
+
+func (g *Gateway) quoteHere(cell event.Cell) quote {
+	p, err := g.State.Multiplier(cell)
+	p.Cell = cell
+	return quote{p, g.Region, g.Node, refusalOf(err)}
+}
+
+func (q *quote) message(now event.Millis) *apiv1.Multiplier {
+	return &apiv1.Multiplier{Cell: q.Cell.String(), Multiplier: float64(q.Value) / 10, Previous: float64(q.Previous) / 10,
+		Demand: q.Demand, Supply: q.Supply, Epoch: uint64(q.Epoch), Version: q.Version,
+		OwnerRegion: q.region.String(), OwnerNode: q.node, PublishedMs: int64(q.Published),
+		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now)}
+}

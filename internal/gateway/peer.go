@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
+)
+
+const (
+	// Questions for one peer leave at most this often, and so share calls. A
+	// call costs about a hundred times what one more question in it does.
+	localGap, wanGap = 2 * time.Millisecond, 20 * time.Millisecond
+
+	quickCallLimit = time.Second      // for what a peer answers from memory
+	slowCallLimit  = 10 * time.Second // for what may wait on its disk
+	idleLimit      = 30 * time.Second // after which a connection closes
+
+	probeInterval = 100 * time.Millisecond
+	probeLimit    = 600 * time.Millisecond
+	probeInterest = 10 * time.Second // probing stops when no request has wanted the peer for this long
+)
+
+// standing is what recent calls say about a peer. It only orders attempts.
+type standing = int32
+
+const (
+	trusted     standing = iota
+	doubted              // a call failed or was slow, and a probe is on its way
+	unreachable          // the last probe failed
+)
+
+// peer is a node of either region, this one included. Connections are made on
+// demand and close when idle, so they follow the traffic: clients that use the
+// routes leave only a range's replicas talking to its replicas in the twin.
+//
+// Calls use HTTP/1.1, where giving up on a call closes its connection. Over
+// HTTP/2, later calls would queue on a connection that a cut had swallowed.
+type peer struct {
+	name   string
+	region event.Region
+	addr   string
+
+	life      context.Context
+	transport *http.Transport
+	relay     relaypbconnect.RelayClient
+	oneOff    relaypbconnect.RelayClient // for probes and streams: dials afresh, and so waits behind nothing
+	reads     batcher[query, reading]
+	quotes    batcher[event.Cell, quote]
+
+	standing atomic.Int32
+	wanted   atomic.Bool // by a request, since the prober last looked
+}
+
+func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
+	p := &peer{name: name, region: region, addr: addr, life: g.life}
+	p.transport = &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.PeerTLS}
+	url := "http://" + addr + relayPrefix(region)
+	if g.PeerTLS != nil {
+		url = "https://" + addr + relayPrefix(region)
+	}
+	p.transport.Protocols = new(http.Protocols)
+	p.transport.Protocols.SetHTTP1(true)
+	p.transport.DisableCompression = true
+	p.transport.MaxConnsPerHost, p.transport.MaxIdleConnsPerHost = 256, 64
+	p.transport.IdleConnTimeout, p.transport.TLSHandshakeTimeout = idleLimit, 2*time.Second
+	fresh := p.transport.Clone()
+	fresh.DisableKeepAlives = true
+
+	dial := func(t *http.Transport) relaypbconnect.RelayClient {
+		return relaypbconnect.NewRelayClient(&http.Client{Transport: t}, url,
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxRelayBytes))
+	}
+	p.relay, p.oneOff = dial(p.transport), dial(fresh)
+	gap := localGap
+	if region != g.Region {
+		gap = wanGap
+	}
+	p.reads.gap, p.reads.call = gap, func(qs []query) ([]reading, error) { return p.read(qs, 0, quickCallLimit) }
+	p.quotes.gap, p.quotes.call = gap, p.quote
+	return p
+}
+
+// relayPrefix puts the region in the path, so that a stale or mistaken address
+// can never land events in the wrong one.
+func relayPrefix(region event.Region) string { return "/" + region.String() }
+
+// call makes one call to a peer. It doesn't end with the request that caused
+// it, as that would close the connection of every hedge that lost its race.
+func call[Req, Res any](p *peer, limit time.Duration, req *Req,
+	method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) (*Res, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	res, err := method(ctx, connect.NewRequest(req))
+	if err != nil {
+		if !connect.IsWireError(err) {
+			p.transport.CloseIdleConnections() // whatever took this one may have taken them
+			p.doubt()
+		}
+		return nil, err
+	}
+	return res.Msg, nil
+}
+
+var errBadAnswer = errors.New("a peer's answer doesn't match the question")
+
+// doubt sends the peer to the back of every queue until it answers a probe.
+func (p *peer) doubt() {
+	if p.relay != nil && p.standing.CompareAndSwap(trusted, doubted) {
+		go p.probe()
+	}
+}
+
+func (p *peer) probe() {
+	defer p.standing.Store(trusted)
+	for lastWanted := time.Now(); time.Since(lastWanted) < probeInterest; {
+		if p.ping() == nil {
+			return
+		}
+		p.standing.Store(unreachable)
+		p.transport.CloseIdleConnections()
+		if !sleep(p.life, probeInterval) {
+			return
+		}
+		if p.wanted.Swap(false) {
+			lastWanted = time.Now()
+		}
+	}
+}
+
+func (p *peer) ping() error {
+	ctx, cancel := context.WithTimeout(p.life, probeLimit)
+	defer cancel()
+	_, err := p.oneOff.Ping(ctx, connect.NewRequest(&relaypb.PingRequest{}))
+	return err
+}
+
+// suspect reports whether the peer is less than trusted, and keeps that opinion up to date.
+func (p *peer) suspect() bool {
+	if p.standing.Load() == trusted {
+		return false
+	}
+	p.wanted.Store(true)
+	return true
+}
+
+func (p *peer) reachable() bool { return !p.suspect() || p.standing.Load() != unreachable }
+
+// byStanding moves suspects to the back. It doesn't change nodes.
+func byStanding(nodes []*peer) []*peer {
+	if !slices.ContainsFunc(nodes, (*peer).suspect) {
+		return nodes
+	}
+	var good, suspects []*peer
+	for _, p := range nodes {
+		if p.suspect() {
+			suspects = append(suspects, p)
+		} else {
+			good = append(good, p)
+		}
+	}
+	return append(good, suspects...)
+}

@@ -1,0 +1,244 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+const (
+	readHedge    = 150 * time.Millisecond
+	readPatience = 5 * time.Second
+
+	// staleAge is how old a replica's watermark for its own region may be before
+	// the other replica is asked too. The twin's watermark says nothing about
+	// the replica: in a cut it is old everywhere.
+	staleAge = 750 * time.Millisecond
+
+	// A read waits up to watermarkWait for min_watermark_ms, in turns of
+	// watermarkTurn at each replica, so that a stuck one can't use it all up.
+	watermarkWait, watermarkTurn = 2 * time.Second, 100 * time.Millisecond
+
+	bytesPerCell = 4 << 10 // a reading, its message and its JSON
+)
+
+// query asks for a cell's windows.
+type query struct {
+	cell event.Cell
+	end  event.Second
+}
+
+// reading is a replica's answer to a query.
+type reading struct {
+	replica.Reading
+	refused *refusal.Error
+}
+
+func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
+	cell, refused := parseCell("cell", req.Cell)
+	if refused != nil {
+		return nil, refused
+	}
+	cells, err := g.answerCells(ctx, []event.Cell{cell}, req.WindowEndMs, req.MinWatermarkMs)
+	if err != nil {
+		return nil, err
+	}
+	return cells[0], nil
+}
+
+func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*apiv1.ReadCellsResponse, error) {
+	cells, err := parseCells(req.Cells)
+	if err != nil {
+		return nil, err
+	}
+	if err := visitOf(ctx).hold(len(cells) * bytesPerCell); err != nil {
+		return nil, err
+	}
+	answers, err := g.answerCells(ctx, cells, req.WindowEndMs, req.MinWatermarkMs)
+	return &apiv1.ReadCellsResponse{Cells: answers}, err
+}
+
+func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, minWatermarkMs int64) ([]*apiv1.Cell, error) {
+	end, err := g.windowEnd(event.Millis(endMs))
+	if err != nil {
+		return nil, err
+	}
+	if minWatermarkMs < 0 {
+		return nil, invalid("min_watermark_ms", "give a time in Unix milliseconds, such as an ack's commit_ms")
+	}
+	readings, err := g.read(ctx, cells, end, event.Millis(minWatermarkMs))
+	if err != nil {
+		return nil, err
+	}
+	now := g.Clock.Now()
+	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
+	for i, r := range readings {
+		answers[i] = messages[i].fill(cells[i], end, r, now)
+	}
+	return answers, nil
+}
+
+func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
+	now := g.Clock.Now()
+	if end == 0 {
+		return now.Second() + 1, nil
+	}
+	// The second in which the limit falls is allowed too, as "15 minutes ago" is seldom whole.
+	earliest := (now - millis(g.Cluster.History+clockSkew)).Second().Millis()
+	latest := ((now + millis(clockSkew)).Second() + 1).Millis()
+	if end%1000 != 0 || end < earliest || end > latest {
+		return 0, invalid("window_end_ms", "%d must be a whole second from %d to %d (%v ago until the end of the second now open)",
+			end, earliest, latest, g.Cluster.History)
+	}
+	return end.Second(), nil
+}
+
+var errNoReplica = refusal.New(refusal.Unavailable, "no replica of the cell's range answered in time: try again, or ask the other region")
+
+// read returns a reading for each cell: the first that is fresh and has
+// reached minWatermark, or else the freshest that the replicas have.
+func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
+	if err := g.placed(); err != nil {
+		return nil, err
+	}
+	start, now := time.Now(), g.Clock.Now()
+	good := func(r *replica.Reading) bool {
+		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[g.Region] < millis(staleAge)
+	}
+	live := end >= now.Second() // and so in memory
+	if len(cells) == 1 && live {
+		if r := new(replica.Reading); g.State.Read(cells[0], end, r) == nil && good(r) {
+			return []*replica.Reading{r}, nil
+		}
+	}
+
+	queries, best := make([]query, len(cells)), make([]*replica.Reading, len(cells))
+	for i, cell := range cells {
+		queries[i] = query{cell, end}
+	}
+	var refused *refusal.Error
+	s := search[query, reading]{questions: queries, hedge: readHedge, patience: readPatience,
+		nodes: func(q query) []*peer { return g.selfFirst(g.placement(g.Region).rangeOf(q.cell).planned) },
+		ask: func(to *peer, queries []query, done func([]reading, error)) {
+			g.askRead(ctx, to, queries, live, minWatermark, done)
+		},
+		settle: func(i int, _ *peer, r *reading) bool {
+			if r.refused != nil {
+				if r.refused.Reason == refusal.Elsewhere {
+					return false
+				}
+				refused = r.refused
+				return !resendable(refused.Reason)
+			}
+			if good(&r.Reading) || best[i] == nil || g.fresher(r.Watermarks, best[i].Watermarks, minWatermark) {
+				best[i] = &r.Reading
+			}
+			return good(best[i])
+		},
+		enough: func(i int) bool {
+			return best[i] != nil && (best[i].Watermarks.Least() >= minWatermark || time.Since(start) >= watermarkWait)
+		}}
+	s.run(ctx)
+	for _, r := range best {
+		if r == nil {
+			return nil, cmp.Or(refused, errNoReplica)
+		}
+	}
+	return best, nil
+}
+
+// fresher reports whether a is at least as good as b. Reaching the wanted
+// watermark counts for most, and then our own region's.
+func (g *Gateway) fresher(a, b replica.Watermarks, wanted event.Millis) bool {
+	return cmp.Or(cmp.Compare(min(a.Least(), wanted), min(b.Least(), wanted)),
+		cmp.Compare(a[g.Region], b[g.Region]), cmp.Compare(a.Least(), b.Least())) >= 0
+}
+
+// askRead shares a call only among reads that wait for nothing.
+func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live bool, minWatermark event.Millis, done func([]reading, error)) {
+	switch {
+	case to == g.self:
+		go func() { done(g.readHere(ctx, queries, minWatermark), nil) }()
+	case live && minWatermark == 0:
+		to.reads.ask(queries, done)
+	default:
+		go func() { done(to.read(queries, minWatermark, slowCallLimit)) }()
+	}
+}
+
+// readHere answers from this node's replicas, waiting one turn for minWatermark.
+func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark event.Millis) []reading {
+	turn := ctx
+	if minWatermark > 0 {
+		var cancel context.CancelFunc
+		turn, cancel = context.WithTimeout(ctx, watermarkTurn)
+		defer cancel()
+	}
+	readings := make([]reading, len(queries))
+	for i, q := range queries {
+		if ctx.Err() != nil {
+			readings[i].refused = errNoReplica
+			continue
+		}
+		if minWatermark > 0 && turn.Err() == nil {
+			g.State.Await(turn, q.cell.Range(g.Cluster.Ranges), minWatermark)
+		}
+		readings[i].refused = refusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
+	}
+	return readings
+}
+
+// cellMessage holds the thirteen messages of an apiv1.Cell in one allocation.
+type cellMessage struct {
+	cell       apiv1.Cell
+	watermarks apiv1.Watermarks
+	list       [len(window.Lengths)]*apiv1.Window
+	windows    [len(window.Lengths)]apiv1.Window
+	counts     [len(window.Lengths)]apiv1.Counts
+	totals     apiv1.Counts
+	shards     shardsMessage
+}
+
+func (m *cellMessage) fill(cell event.Cell, end event.Second, r *replica.Reading, now event.Millis) *apiv1.Cell {
+	for i := range r.Windows {
+		from, w := &r.Windows[i], &m.windows[i]
+		w.Seconds, w.Drivers, w.Riders = uint32(window.Lengths[i]), from.Drivers, from.Riders
+		w.Counts, m.list[i] = fillCounts(&m.counts[i], from.Counts), w
+	}
+	c := &m.cell
+	c.Cell, c.WindowEndMs = cell.String(), int64(end.Millis())
+	c.WatermarkMs, c.Partial = int64(r.Watermarks.Least()), partial(r.Watermarks.Least(), now)
+	c.Watermarks = fillWatermarks(&m.watermarks, r.Watermarks)
+	c.Windows, c.Totals, c.Shards = m.list[:], fillCounts(&m.totals, r.Shards.Totals()), m.shards.fill(&r.Shards)
+	return c
+}
+
+type shardsMessage struct {
+	shards           apiv1.Shards
+	east, west, both apiv1.Counts
+}
+
+func (m *shardsMessage) fill(s *window.Shards) *apiv1.Shards {
+	m.shards.East = fillCounts(&m.east, s.ByRegion[event.East])
+	m.shards.West = fillCounts(&m.west, s.ByRegion[event.West])
+	m.shards.Both = fillCounts(&m.both, s.Both)
+	return &m.shards
+}
+
+func fillCounts(m *apiv1.Counts, c window.Counts) *apiv1.Counts {
+	m.DriverAvailable, m.DriverBusy = c.ByKind[event.DriverAvailable], c.ByKind[event.DriverBusy]
+	m.RideRequest, m.TripCompleted = c.ByKind[event.RideRequest], c.ByKind[event.TripCompleted]
+	m.FareCents = c.FareCents
+	return m
+}
+
+func fillWatermarks(m *apiv1.Watermarks, w replica.Watermarks) *apiv1.Watermarks {
+	m.East, m.West = int64(w[event.East]), int64(w[event.West])
+	return m
+}

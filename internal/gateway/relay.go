@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// maxRelayBytes leaves room for the largest Send, cut into spans.
+const maxRelayBytes = 2 * maxSendBytes
+
+// MountPeer adds what other nodes' gateways call to the peer port, which must
+// accept HTTP/1.1, and set no time limit that would end a stream.
+func (g *Gateway) MountPeer(mux *http.ServeMux) {
+	path, handler := relaypbconnect.NewRelayHandler(relay{g}, withoutGzip, connect.WithReadMaxBytes(maxRelayBytes))
+	prefix := relayPrefix(g.Region)
+	mux.Handle(prefix+path, http.StripPrefix(prefix, handler))
+}
+
+// relay answers other gateways from this node's replicas. It checks what they
+// send as it would a client's, apart from ages, on which their clock has ruled.
+type relay struct{ g *Gateway }
+
+var errMalformed = connectError(refusal.New(refusal.Invalid, "malformed request from a peer"))
+
+func (relay) Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*connect.Response[relaypb.PingResponse], error) {
+	return connect.NewResponse(&relaypb.PingResponse{}), nil
+}
+
+func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error) {
+	parts, size, ok := r.parts(req.Msg)
+	if !ok {
+		return nil, errMalformed
+	}
+	if !r.g.requests.take(size) {
+		return connect.NewResponse(encodeReceipts(slices.Repeat([]receipt{{refused: errOverloaded}}, len(parts)))), nil
+	}
+	answered := make(chan []receipt, 1)
+	r.g.appendHere(parts, func(receipts []receipt) {
+		r.g.requests.give(size)
+		answered <- receipts
+	})
+	select {
+	case receipts := <-answered:
+		return connect.NewResponse(encodeReceipts(receipts)), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// parts checks and summarizes forwarded spans, and returns about how many bytes they hold.
+func (r relay) parts(req *relaypb.AppendRequest) (parts []part, size int, ok bool) {
+	scratch := scratchEvents.Get().(*[]event.Event)
+	defer scratchEvents.Put(scratch)
+	total := 0
+	for _, in := range req.Parts {
+		var p part
+		for i, span := range in.Spans {
+			events, refused := unpack((*scratch)[:0], span.Block)
+			if refused != nil || checkSource(span.Source) != nil {
+				return nil, 0, false
+			}
+			*scratch, total, size = events, total+len(events), size+len(span.Block)+bytesPerBatch
+			shard := event.ShardOf(span.Source, span.FirstSeq, r.g.Cluster.Shards)
+			last := span.FirstSeq + uint64(len(events)) - 1
+			if len(events) == 0 || total > maxEvents || last>>event.PageBits != span.FirstSeq>>event.PageBits || i > 0 && shard != p.shard {
+				return nil, 0, false
+			}
+			p.shard, p.spans = shard, append(p.spans, event.Span{Source: span.Source, FirstSeq: span.FirstSeq,
+				Summary: event.Summarize(span.FirstSeq, events), Block: span.Block})
+		}
+		if len(p.spans) == 0 {
+			return nil, 0, false
+		}
+		parts = append(parts, p)
+	}
+	return parts, size, len(parts) > 0
+}
+
+func (r relay) Read(ctx context.Context, req *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error) {
+	cells, ok := checkCells(req.Msg.Cells)
+	if !ok || len(req.Msg.Ends) != len(cells) {
+		return nil, errMalformed
+	}
+	size := len(cells) * bytesPerQuote
+	if !r.g.requests.take(size) {
+		return nil, connectError(errOverloaded)
+	}
+	defer r.g.requests.give(size)
+	queries := make([]query, len(cells))
+	for i, cell := range cells {
+		queries[i] = query{cell, event.Second(req.Msg.Ends[i])}
+	}
+	return connect.NewResponse(encodeReadings(r.g.readHere(ctx, queries, event.Millis(req.Msg.MinWatermarkMs)))), nil
+}
+
+func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
+	cells, ok := checkCells(req.Msg.Cells)
+	if !ok {
+		return nil, errMalformed
+	}
+	return connect.NewResponse(encodeQuotes(r.g.quotesHere(cells), r.g.Node)), nil
+}
+
+func (r relay) Watch(ctx context.Context, req *connect.Request[relaypb.WatchRequest], stream *connect.ServerStream[relaypb.Quotes]) error {
+	return r.g.publicationsHere(ctx, event.Cell(req.Msg.Zone), func(quotes []quote) error {
+		for {
+			n := min(len(quotes), maxBatch)
+			if err := stream.Send(encodeQuotes(quotes[:n], r.g.Node)); err != nil || n == len(quotes) {
+				return err
+			}
+			quotes = quotes[n:]
+		}
+	})
+}
+
+func (r relay) Scan(_ context.Context, req *connect.Request[apiv1.ScanRangeRequest]) (*connect.Response[apiv1.ScanRangeResponse], error) {
+	res, err := r.g.scanAt(r.g.self, req.Msg)
+	if err != nil {
+		return nil, connectError(refusalOf(err))
+	}
+	return connect.NewResponse(res), nil
+}
+
+func checkCells(raw []uint64) ([]event.Cell, bool) {
+	if len(raw) > maxBatch {
+		return nil, false
+	}
+	cells := make([]event.Cell, len(raw))
+	for i, v := range raw {
+		if cells[i] = event.Cell(v); !cells[i].Valid() {
+			return nil, false
+		}
+	}
+	return cells, true
+}

@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/genproto/googleapis/api/annotations"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// router serves each method of the schema twice: through Connect, which speaks
+// gRPC too, and at the REST path that the method is annotated with.
+type router struct {
+	gateway *Gateway
+	mux     *http.ServeMux
+	rest    *runtime.ServeMux
+}
+
+// restHandler answers a REST request, or returns the error to answer with.
+type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]string) error
+
+// serve mounts a method that has one answer.
+func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, answer func(context.Context, *Req) (*Res, error)) {
+	overConnect := func(ctx context.Context, req *connect.Request[Req]) (*connect.Response[Res], error) {
+		res, err := answer(ctx, req.Msg)
+		if err != nil {
+			return nil, connectError(refusalOf(err))
+		}
+		return connect.NewResponse(res), nil
+	}
+	overREST := func(w http.ResponseWriter, r *http.Request, path map[string]string) error {
+		req := new(Req)
+		if err := decodeREST(r, path, any(req).(proto.Message)); err != nil {
+			return err
+		}
+		res, err := answer(r.Context(), req)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, any(res).(proto.Message))
+	}
+	r.mount(method, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
+}
+
+func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
+	overConnect := func(ctx context.Context, req *connect.Request[apiv1.WatchMultipliersRequest], stream *connect.ServerStream[apiv1.Multiplier]) error {
+		started := false
+		return connectError(refusalOf(r.gateway.watch(ctx, req.Msg, func(messages []*apiv1.Multiplier) error {
+			if !started {
+				started, messages = true, slices.Insert(messages, 0, nil) // nil sends the headers
+			}
+			return streamTo(visitOf(ctx).writer, messages, stream.Send)
+		})))
+	}
+	r.mount(method, connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
+}
+
+// watchOverREST writes one object a line. Once it has begun, an error can only
+// end the stream: a line of another shape would be taken for a publication.
+func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
+	var req apiv1.WatchMultipliersRequest
+	if err := decodeREST(hr, path, &req); err != nil {
+		return err
+	}
+	started := false
+	var line []byte
+	err := r.gateway.watch(hr.Context(), &req, func(messages []*apiv1.Multiplier) error {
+		if !started {
+			started = true
+			w.Header().Set("Content-Type", "application/x-ndjson")
+			w.Header().Set("Cache-Control", "no-store")
+		}
+		return streamTo(w, messages, func(m *apiv1.Multiplier) (err error) {
+			if line, err = appendJSON(line[:0], m); err == nil {
+				_, err = w.Write(append(line, '\n'))
+			}
+			return err
+		})
+	})
+	if started {
+		return nil
+	}
+	return err
+}
+
+// streamTo sends and flushes messages, and renews the server's time limits for each few of them.
+func streamTo(w http.ResponseWriter, messages []*apiv1.Multiplier, send func(*apiv1.Multiplier) error) error {
+	control := http.NewResponseController(w)
+	renew := func() { control.SetWriteDeadline(time.Now().Add(slowClientLimit)) }
+	control.SetReadDeadline(time.Time{})
+	renew()
+	for some := range slices.Chunk(messages, 100) {
+		for _, m := range some {
+			if err := send(m); err != nil {
+				return err
+			}
+		}
+		renew()
+	}
+	return control.Flush()
+}
+
+func procedure(method protoreflect.MethodDescriptor) string {
+	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
+}
+
+func connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, codecs)
+}
+
+func (r *router) mount(method protoreflect.MethodDescriptor, overConnect http.Handler, overREST restHandler) {
+	bodyLimit := maxReadBytes
+	if method.Name() == "Send" {
+		bodyLimit = maxSendBytes
+	}
+	errorWriter := connect.NewErrorWriter(codecs)
+	r.mux.HandleFunc(procedure(method), func(w http.ResponseWriter, hr *http.Request) {
+		v, hr, err := r.admit(w, hr, bodyLimit+envelopeBytes)
+		defer v.end()
+		if err != nil {
+			errorWriter.Write(w, hr, connectError(refusalOf(err)))
+			return
+		}
+		overConnect.ServeHTTP(w, hr)
+	})
+
+	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
+	verb := http.MethodPost
+	if rule.GetGet() != "" {
+		verb = http.MethodGet
+	}
+	err := r.rest.HandlePath(verb, cmp.Or(rule.GetGet(), rule.GetPost()), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
+		v, hr, err := r.admit(w, hr, bodyLimit)
+		defer v.end()
+		if err == nil {
+			err = overREST(w, hr, path)
+		}
+		if err != nil {
+			v.discardBody()
+			writeRefusal(w, refusalOf(err))
+		}
+	})
+	if err != nil {
+		panic(fmt.Sprintf("the schema gives %s a bad path: %v", method.FullName(), err))
+	}
+}
+
+// admit starts a visit, and returns the request as its handler should see it.
+func (r *router) admit(w http.ResponseWriter, hr *http.Request, bodyLimit int) (*visit, *http.Request, error) {
+	v := &visit{Context: hr.Context(), ReadCloser: hr.Body, writer: w, budget: r.gateway.requests, bodyLimit: bodyLimit}
+	hr = hr.WithContext(v)
+	hr.Body = v
+	if hr.ContentLength > int64(bodyLimit) {
+		return v, hr, v.tooLarge()
+	}
+	return v, hr, v.hold(bytesPerVisit)
+}
+
+// decodeREST fills a request from its body, query and path. The body is JSON
+// whatever its content type, as curl calls everything a form.
+func decodeREST(r *http.Request, path map[string]string, req proto.Message) error {
+	if r.Method == http.MethodPost {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return err
+		}
+		if err := decodeJSON(body, req); err != nil {
+			return err
+		}
+	}
+	if r.URL.RawQuery != "" {
+		if err := runtime.PopulateQueryParameters(req, r.URL.Query(), &utilities.DoubleArray{}); err != nil {
+			return refusal.New(refusal.Invalid, "query: %v", err)
+		}
+	}
+	for field, value := range path {
+		if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
+			return invalid(field, "%v", err)
+		}
+	}
+	return nil
+}
+
+func writeJSON(w http.ResponseWriter, m proto.Message) error {
+	body, err := appendJSON(nil, m)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	w.Header().Set("Cache-Control", "no-store")
+	w.Write(append(body, '\n'))
+	return nil
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	defaultScanRows, maxScanRows = 1000, 20_000
+	bytesPerRow                  = 1 << 10
+	scanHedge                    = time.Second
+)
+
+// scanRange has a page read by one of the range's replicas.
+func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
+	_, limit, err := g.checkScan(req)
+	if err = cmp.Or(err, g.placed()); err != nil {
+		return nil, err
+	}
+	if err := visitOf(ctx).hold(limit * bytesPerRow); err != nil {
+		return nil, err
+	}
+	type page = *apiv1.ScanRangeResponse
+	var found page
+	s := search[*apiv1.ScanRangeRequest, page]{questions: []*apiv1.ScanRangeRequest{req}, hedge: scanHedge, patience: slowCallLimit,
+		nodes: func(*apiv1.ScanRangeRequest) []*peer {
+			return g.selfFirst(g.placement(g.Region).ranges[req.Range].planned)
+		},
+		ask: func(to *peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
+			go func() {
+				res, err := g.scanAt(to, req)
+				done([]page{res}, err)
+			}()
+		},
+		settle: func(_ int, _ *peer, p *page) bool {
+			found = *p
+			return true
+		}}
+	if s.run(ctx); found == nil {
+		return nil, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", req.Range)
+	}
+	return found, nil
+}
+
+func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limit int, err error) {
+	if int64(req.Range) >= int64(g.Cluster.Ranges) {
+		return 0, 0, invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
+	}
+	if req.After != "" {
+		if after, err = event.ParseCell(req.After); err != nil {
+			return 0, 0, invalid("after", "%v", err)
+		}
+	}
+	return after, int(min(cmp.Or(req.Limit, defaultScanRows), maxScanRows)), nil
+}
+
+func (g *Gateway) scanAt(node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
+	if node != g.self {
+		return call(node, slowCallLimit, req, node.relay.Scan)
+	}
+	after, limit, err := g.checkScan(req)
+	if err != nil {
+		return nil, err
+	}
+	rows, watermarks, err := g.State.Scan(event.Range(req.Range), after, limit)
+	if err != nil {
+		return nil, err
+	}
+	res := &apiv1.ScanRangeResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, watermarks)}
+	for i := range rows {
+		res.Rows = append(res.Rows, &apiv1.ScanRangeResponse_Row{Cell: uint64(rows[i].Cell), Shards: new(shardsMessage).fill(&rows[i].Shards)})
+	}
+	return res, nil
+}

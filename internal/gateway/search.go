@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The pause between laps starts short, as a leader is often just a hint away.
+const firstPause, longestPause = 10 * time.Millisecond, 100 * time.Millisecond
+
+// search gets each of a request's questions answered by one of several nodes.
+// Appends, reads, multipliers and scans all fail over through it.
+//
+// It goes in laps. In a lap, each open question visits its nodes in order, in
+// waves: one call to each node, carrying all the questions whose turn it is. A
+// wave ends when its calls have, or after the hedge. A call that outlives its
+// wave still counts when it returns, and until then its node isn't asked again.
+// So a frozen node costs one hedge, and a slow one is never sent anything twice.
+type search[Q, A any] struct {
+	questions []Q
+	hedge     time.Duration
+	patience  time.Duration
+
+	// nodes returns whom to ask, best first. It is consulted anew for each lap.
+	nodes func(Q) []*peer
+	// ask calls done once, with one answer for each question or with an error.
+	ask func(to *peer, questions []Q, done func([]A, error))
+	// settle takes an answer to the i-th question, and reports whether it is final.
+	settle func(i int, from *peer, answer *A) bool
+	// enough, if set, reports after a lap whether to stop asking the i-th question.
+	enough func(i int) bool
+
+	settled []bool
+	open    int
+	busy    []*errand[Q, A] // calls that haven't returned
+	faults  int             // calls that failed
+
+	mu       sync.Mutex
+	returned []*errand[Q, A]
+	wake     chan struct{}
+	timer    *time.Timer
+}
+
+// errand is one call to one node.
+type errand[Q, A any] struct {
+	to        *peer
+	indexes   []int
+	questions []Q
+	answers   []A
+	err       error
+	overdue   bool
+}
+
+// run returns when every question is settled, patience has run out, or ctx has ended.
+func (s *search[Q, A]) run(ctx context.Context) {
+	s.settled, s.open = make([]bool, len(s.questions)), len(s.questions)
+	s.wake, s.timer = make(chan struct{}, 1), time.NewTimer(s.patience)
+	defer s.timer.Stop()
+	start := time.Now()
+	routes := make([][]*peer, len(s.questions))
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		s.route(routes, pause == firstPause)
+		for ctx.Err() == nil && s.launch(routes) {
+			s.awaitWave(ctx)
+		}
+		s.dropEnough()
+		if s.open == 0 || ctx.Err() != nil || time.Since(start) >= s.patience {
+			return
+		}
+		if s.await(ctx, pause, func() bool { return false }); s.open == 0 {
+			return
+		}
+	}
+}
+
+// route plans a lap. The first leaves out nodes known to be unreachable, unless there is no other.
+func (s *search[Q, A]) route(routes [][]*peer, first bool) {
+	for i, q := range s.questions {
+		if s.settled[i] {
+			continue
+		}
+		nodes := byStanding(s.nodes(q))
+		for first && len(nodes) > 1 && !nodes[len(nodes)-1].reachable() {
+			nodes = nodes[:len(nodes)-1]
+		}
+		routes[i] = nodes
+	}
+}
+
+// launch starts a wave, and reports false if the lap is over.
+func (s *search[Q, A]) launch(routes [][]*peer) bool {
+	earlier := len(s.busy)
+	for i, route := range routes {
+		for ; !s.settled[i] && len(route) > 0; route = route[1:] {
+			at := slices.IndexFunc(s.busy, func(e *errand[Q, A]) bool { return e.to == route[0] })
+			if at < 0 {
+				at, s.busy = len(s.busy), append(s.busy, &errand[Q, A]{to: route[0]})
+			}
+			if at >= earlier {
+				e := s.busy[at]
+				e.indexes, e.questions = append(e.indexes, i), append(e.questions, s.questions[i])
+				route = route[1:]
+				break
+			}
+		}
+		routes[i] = route
+	}
+	for _, e := range s.busy[earlier:] {
+		s.ask(e.to, e.questions, func(answers []A, err error) {
+			s.mu.Lock()
+			e.answers, e.err = answers, err
+			s.returned = append(s.returned, e)
+			s.mu.Unlock()
+			signal(s.wake)
+		})
+	}
+	return len(s.busy) > earlier
+}
+
+func (s *search[Q, A]) awaitWave(ctx context.Context) {
+	current := func(e *errand[Q, A]) bool { return !e.overdue }
+	s.await(ctx, s.hedge, func() bool { return !slices.ContainsFunc(s.busy, current) })
+	if s.open == 0 || ctx.Err() != nil {
+		return
+	}
+	for _, e := range s.busy {
+		if current(e) {
+			e.overdue = true
+			e.to.doubt()
+		}
+	}
+}
+
+// await takes in answers for up to limit, or until over or all is settled.
+func (s *search[Q, A]) await(ctx context.Context, limit time.Duration, over func() bool) {
+	s.timer.Reset(limit)
+	for s.collect(); s.open > 0 && !over(); s.collect() {
+		select {
+		case <-s.wake:
+		case <-s.timer.C:
+			s.collect()
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *search[Q, A]) collect() {
+	s.mu.Lock()
+	returned := s.returned
+	s.returned = nil
+	s.mu.Unlock()
+	for _, e := range returned {
+		s.busy = slices.DeleteFunc(s.busy, func(b *errand[Q, A]) bool { return b == e })
+		if e.err != nil {
+			s.faults++
+			continue
+		}
+		for at, i := range e.indexes {
+			if !s.settled[i] && s.settle(i, e.to, &e.answers[at]) {
+				s.close(i)
+			}
+		}
+	}
+}
+
+func (s *search[Q, A]) dropEnough() {
+	for i := range s.questions {
+		if s.enough != nil && !s.settled[i] && s.enough(i) {
+			s.close(i)
+		}
+	}
+}
+
+func (s *search[Q, A]) close(i int) {
+	s.settled[i] = true
+	s.open--
+}
+
+// heardAll reports whether every call was answered, so that none can have had an unknown effect.
+func (s *search[Q, A]) heardAll() bool { return s.faults == 0 && len(s.busy) == 0 }
+
+// signal leaves a token in a channel of capacity one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	// A hedged append reaches a follower, which does nothing. So it changes the
+	// count of duplicates only if a leader committed and was lost before it could say so.
+	appendHedge    = 200 * time.Millisecond
+	appendPatience = 5 * time.Second
+
+	// What a request is charged beyond its body, which may be packed very small.
+	bytesPerEvent, bytesPerBatch = 16, 512
+)
+
+// part is the spans of one request that belong to one shard.
+type part struct {
+	shard event.Shard
+	spans []event.Span
+}
+
+// receipt is a shard's answer to a part.
+type receipt struct {
+	shard.Ack
+	refused *refusal.Error
+}
+
+// send checks the whole request before any of it goes to a log.
+func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.SendResponse, error) {
+	events, err := countEvents(req)
+	if err != nil {
+		return nil, err
+	}
+	if err := visitOf(ctx).hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
+		return nil, err
+	}
+	spans, err := g.spansOf(req)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.placed(); err != nil {
+		return nil, err
+	}
+	return g.store(ctx, g.partsOf(spans))
+}
+
+func (g *Gateway) partsOf(spans []event.Span) []part {
+	var parts []part
+	for _, span := range spans {
+		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
+		i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
+		if i < 0 {
+			i, parts = len(parts), append(parts, part{shard: s})
+		}
+		parts[i].spans = append(parts[i].spans, span)
+	}
+	return parts
+}
+
+var errNoLeader = refusal.New(refusal.Unavailable, "no leader of the log answered in time, so the events may or may not be stored: send them again")
+
+// store takes each part to its shard's leader.
+func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse, error) {
+	receipts := make([]receipt, len(parts))
+	for i := range receipts {
+		receipts[i].refused = errNoLeader
+	}
+	inDoubt := false // whether some attempt may have stored events without saying so
+	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience, ask: g.askAppend,
+		nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
+		settle: func(i int, from *peer, r *receipt) bool {
+			here := g.placement(g.Region)
+			here.learn(&here.shards[parts[i].shard], from, r.refused)
+			if r.refused != nil && r.refused.Reason == refusal.Elsewhere {
+				return false
+			}
+			receipts[i] = *r
+			lost := r.refused != nil && r.refused.Reason == refusal.Unavailable
+			inDoubt = inDoubt || lost
+			return !lost
+		}}
+	s.run(ctx)
+	return sum(receipts, inDoubt || !s.heardAll())
+}
+
+// sum makes one answer of the shards'. A refusal that asks for a resend comes
+// first, as the sender would otherwise give up on events that are fine.
+func sum(receipts []receipt, inDoubt bool) (*apiv1.SendResponse, error) {
+	res := &apiv1.SendResponse{}
+	var final *refusal.Error
+	for _, r := range receipts {
+		switch {
+		case r.refused == nil:
+			res.CommitMs = max(res.CommitMs, int64(r.Commit))
+			res.Accepted += uint64(r.Accepted)
+			res.Duplicates += uint64(r.Duplicates)
+			inDoubt = true
+		case resendable(r.refused.Reason):
+			return nil, r.refused
+		case r.refused.Reason == refusal.IdentityReused:
+			final, inDoubt = r.refused, true
+		case final == nil:
+			final = r.refused
+		}
+	}
+	switch {
+	case final == nil:
+		return res, nil
+	case final.Reason != refusal.IdentityReused && inDoubt:
+		// The log judged an event's age otherwise than we did. Passing that
+		// on would promise that nothing of the request was stored.
+		return nil, refusal.New(refusal.Unavailable, "some events may be stored, but the log refused others (%v): send them again", final)
+	}
+	return nil, final
+}
+
+func resendable(reason refusal.Reason) bool {
+	return reason == refusal.Unavailable || reason == refusal.Overloaded || reason == refusal.DiskFull
+}
+
+func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error)) {
+	if to == g.self {
+		g.appendHere(parts, func(receipts []receipt) { done(receipts, nil) })
+		return
+	}
+	go func() { done(to.append(parts)) }()
+}
+
+// appendHere gives one or more parts to this node's logs, without blocking.
+func (g *Gateway) appendHere(parts []part, done func([]receipt)) {
+	receipts := make([]receipt, len(parts))
+	var answered atomic.Int32
+	for i, p := range parts {
+		// The log keeps the slice, and we may need ours for another node.
+		g.Log.Append(p.shard, slices.Clone(p.spans), func(ack shard.Ack, err error) {
+			receipts[i] = receipt{ack, refusalOf(err)}
+			if int(answered.Add(1)) == len(parts) {
+				done(receipts)
+			}
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// This file holds each of the relay's calls as its caller sees it, next to the
+// encoding of its answer.
+
+func (p *peer) append(parts []part) ([]receipt, error) {
+	req := &relaypb.AppendRequest{}
+	for _, from := range parts {
+		to := &relaypb.AppendRequest_Part{}
+		for _, span := range from.spans {
+			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block})
+		}
+		req.Parts = append(req.Parts, to)
+	}
+	res, err := call(p, appendPatience, req, p.relay.Append)
+	if err != nil || len(res.Receipts) != len(parts) {
+		return nil, cmp.Or(err, errBadAnswer)
+	}
+	receipts := make([]receipt, len(parts))
+	for i, r := range res.Receipts {
+		ack := shard.Ack{Commit: event.Millis(r.CommitMs), Accepted: int(r.Accepted), Duplicates: int(r.Duplicates)}
+		receipts[i] = receipt{ack, decodeRefusal(r.Refusal)}
+	}
+	return receipts, nil
+}
+
+func encodeReceipts(receipts []receipt) *relaypb.AppendResponse {
+	res := &relaypb.AppendResponse{}
+	for _, r := range receipts {
+		res.Receipts = append(res.Receipts, &relaypb.AppendResponse_Receipt{Refusal: encodeRefusal(r.refused),
+			CommitMs: int64(r.Commit), Accepted: uint32(r.Accepted), Duplicates: uint32(r.Duplicates)})
+	}
+	return res
+}
+
+func (p *peer) read(queries []query, minWatermark event.Millis, limit time.Duration) ([]reading, error) {
+	req := &relaypb.ReadRequest{Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark)}
+	for i, q := range queries {
+		req.Cells[i], req.Ends[i] = uint64(q.cell), int64(q.end)
+	}
+	res, err := call(p, limit, req, p.relay.Read)
+	if err != nil || len(res.Numbers) != len(queries)*numbersPerReading {
+		return nil, cmp.Or(err, errBadAnswer)
+	}
+	readings := make([]reading, len(queries))
+	for i := range readings {
+		r, numbers := &readings[i], res.Numbers[i*numbersPerReading:]
+		r.Watermarks = replica.Watermarks{event.Millis(numbers[0]), event.Millis(numbers[1])}
+		for at, count := range countsOf(&r.Reading.Reading) {
+			*count = numbers[2+at]
+		}
+		r.refused = decodeRefusal(res.Refusals[uint32(i)])
+	}
+	return readings, nil
+}
+
+func encodeReadings(readings []reading) *relaypb.ReadResponse {
+	res := &relaypb.ReadResponse{Numbers: make([]uint64, 0, len(readings)*numbersPerReading), Refusals: map[uint32]*relaypb.Refusal{}}
+	for i := range readings {
+		r := &readings[i]
+		res.Numbers = append(res.Numbers, uint64(r.Watermarks[0]), uint64(r.Watermarks[1]))
+		for _, count := range countsOf(&r.Reading.Reading) {
+			res.Numbers = append(res.Numbers, *count)
+		}
+		if r.refused != nil {
+			res.Refusals[uint32(i)] = encodeRefusal(r.refused)
+		}
+	}
+	return res
+}
+
+const (
+	countsPerReading  = len(window.Lengths)*(event.Kinds+3) + 3*(event.Kinds+1)
+	numbersPerReading = 2 + countsPerReading // the watermarks come first
+)
+
+// countsOf lists a reading's counts in the order in which they travel.
+func countsOf(r *window.Reading) (all [countsPerReading]*uint64) {
+	list := all[:0]
+	add := func(c *window.Counts) {
+		list = append(list, &c.ByKind[0], &c.ByKind[1], &c.ByKind[2], &c.ByKind[3], &c.FareCents)
+	}
+	for i := range r.Windows {
+		add(&r.Windows[i].Counts)
+		list = append(list, &r.Windows[i].Drivers, &r.Windows[i].Riders)
+	}
+	add(&r.Shards.ByRegion[event.East])
+	add(&r.Shards.ByRegion[event.West])
+	add(&r.Shards.Both)
+	return all
+}
+
+func (p *peer) quote(cells []event.Cell) ([]quote, error) {
+	req := &relaypb.QuoteRequest{Cells: make([]uint64, len(cells))}
+	for i, cell := range cells {
+		req.Cells[i] = uint64(cell)
+	}
+	res, err := call(p, quickCallLimit, req, p.relay.Quote)
+	if err != nil || len(res.Quotes) != len(cells) {
+		return nil, cmp.Or(err, errBadAnswer)
+	}
+	return decodeQuotes(res, p.region), nil
+}
+
+// publications passes on what the peer publishes in a zone, until it fails or falls silent.
+func (p *peer) publications(ctx context.Context, zone event.Cell, deliver func([]quote) error) error {
+	const silence = 2 * heartbeat
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	watchdog := time.AfterFunc(silence, hangUp)
+	defer watchdog.Stop()
+	stream, err := p.oneOff.Watch(ctx, connect.NewRequest(&relaypb.WatchRequest{Zone: uint64(zone)}))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		watchdog.Reset(silence)
+		if err := deliver(decodeQuotes(stream.Msg(), p.region)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(stream.Err(), io.EOF)
+}
+
+func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
+	messages := make([]relaypb.Quotes_Quote, len(quotes))
+	res := &relaypb.Quotes{Quotes: make([]*relaypb.Quotes_Quote, len(quotes)), Node: node}
+	for i := range quotes {
+		q, m := &quotes[i], &messages[i]
+		m.Refusal, m.Cell, m.Tenths, m.PreviousTenths = encodeRefusal(q.refused), uint64(q.Cell), uint32(q.Value), uint32(q.Previous)
+		m.Demand, m.Supply, m.Epoch, m.Version = q.Demand, q.Supply, uint64(q.Epoch), q.Version
+		m.PublishedMs, m.WatermarkMs = int64(q.Published), int64(q.Watermark)
+		res.Quotes[i] = m
+	}
+	return res
+}
+
+func decodeQuotes(res *relaypb.Quotes, region event.Region) []quote {
+	quotes := make([]quote, len(res.Quotes))
+	for i, m := range res.Quotes {
+		quoted := price.Quote{Cell: event.Cell(m.Cell), Value: price.Tenths(m.Tenths), Previous: price.Tenths(m.PreviousTenths),
+			Demand: m.Demand, Supply: m.Supply, Version: m.Version, Published: event.Millis(m.PublishedMs)}
+		published := replica.Publication{Quote: quoted, Epoch: lease.Epoch(m.Epoch), Watermark: event.Millis(m.WatermarkMs)}
+		quotes[i] = quote{published, region, res.Node, decodeRefusal(m.Refusal)}
+	}
+	return quotes
+}
+
+func encodeRefusal(r *refusal.Error) *relaypb.Refusal {
+	if r == nil {
+		return nil
+	}
+	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode}
+}
+
+func decodeRefusal(r *relaypb.Refusal) *refusal.Error {
+	if r == nil {
+		return nil
+	}
+	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode}
+}
