@@ -79,6 +79,9 @@ func New(c Config) *Gateway {
 	c.Resolution = cmp.Or(c.Resolution, 9)
 	c.MaxBytesInFlight = cmp.Or(c.MaxBytesInFlight, 256<<20)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.Admin == nil {
+		c.Admin = apiv1connect.UnimplementedAdminHandler{}
+	}
 	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, requests: newBudget(c.MaxBytesInFlight)}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
