@@ -19,6 +19,11 @@ import (
 // any part of an answer, while it holds a share of the budget.
 const slowClientLimit = 30 * time.Second
 
+var (
+	surgeMethods = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
+	adminMethods = apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
+)
+
 // Server returns a server for the client port. It speaks HTTP/1.1 and HTTP/2,
 // with or without TLS, so that REST and gRPC share the port.
 func (g *Gateway) Server() *http.Server {
@@ -49,24 +54,22 @@ func (g *Gateway) newHandler() http.Handler {
 		}))}
 	r.mux.Handle("/v1/", r.rest)
 
-	surge := apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
-	serve(r, surge.ByName("Send"), g.send)
-	serve(r, surge.ByName("GetCell"), g.getCell)
-	serve(r, surge.ByName("ReadCells"), g.readCells)
-	serve(r, surge.ByName("GetMultiplier"), g.getMultiplier)
-	serve(r, surge.ByName("ReadMultipliers"), g.readMultipliers)
-	serve(r, surge.ByName("GetRoutes"), g.getRoutes)
-	r.serveWatch(surge.ByName("WatchMultipliers"))
+	serve(r, surgeMethods.ByName("Send"), g.send)
+	serve(r, surgeMethods.ByName("GetCell"), g.getCell)
+	serve(r, surgeMethods.ByName("ReadCells"), g.readCells)
+	serve(r, surgeMethods.ByName("GetMultiplier"), g.getMultiplier)
+	serve(r, surgeMethods.ByName("ReadMultipliers"), g.readMultipliers)
+	serve(r, surgeMethods.ByName("GetRoutes"), g.getRoutes)
+	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
 
-	admin := apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
-	serve(r, admin.ByName("GetStatus"), plain(g.Admin.GetStatus))
-	serve(r, admin.ByName("RemoveNode"), plain(g.Admin.RemoveNode))
-	serve(r, admin.ByName("MoveZone"), plain(g.Admin.MoveZone))
-	serve(r, admin.ByName("TakeOver"), plain(g.Admin.TakeOver))
-	serve(r, admin.ByName("ResumePricing"), plain(g.Admin.ResumePricing))
-	serve(r, admin.ByName("RebuildTwin"), plain(g.Admin.RebuildTwin))
-	serve(r, admin.ByName("AbandonReplicas"), plain(g.Admin.AbandonReplicas))
-	serve(r, admin.ByName("ScanRange"), g.scanRange)
+	serve(r, adminMethods.ByName("GetStatus"), plain(g.Admin.GetStatus))
+	serve(r, adminMethods.ByName("RemoveNode"), plain(g.Admin.RemoveNode))
+	serve(r, adminMethods.ByName("MoveZone"), plain(g.Admin.MoveZone))
+	serve(r, adminMethods.ByName("TakeOver"), plain(g.Admin.TakeOver))
+	serve(r, adminMethods.ByName("ResumePricing"), plain(g.Admin.ResumePricing))
+	serve(r, adminMethods.ByName("RebuildTwin"), plain(g.Admin.RebuildTwin))
+	serve(r, adminMethods.ByName("AbandonReplicas"), plain(g.Admin.AbandonReplicas))
+	serve(r, adminMethods.ByName("ScanRange"), g.scanRange)
 
 	r.mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	r.mux.HandleFunc("/readyz", g.serveReady)

@@ -1,0 +1,191 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+func (n *node) cell(t *testing.T, minWatermark event.Millis) *apiv1.Cell {
+	t.Helper()
+	res, err := n.client.GetCell(t.Context(), connect.NewRequest(&apiv1.GetCellRequest{Cell: testCell.String(), MinWatermarkMs: int64(minWatermark)}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return res.Msg
+}
+
+func (n *node) multiplier(cell event.Cell) (*apiv1.Multiplier, error) {
+	res, err := n.client.GetMultiplier(context.Background(), connect.NewRequest(&apiv1.GetMultiplierRequest{Cell: cell.String()}))
+	if err != nil {
+		return nil, err
+	}
+	return res.Msg, nil
+}
+
+func (n *node) lag(east, west event.Millis) {
+	n.world.set(func() { n.watermarks = replica.Watermarks{testNow - east, testNow - west} })
+}
+
+func TestReadsThatShareCallsEachGetTheirOwnAnswers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var readers sync.WaitGroup
+	for i := range 60 {
+		readers.Go(func() {
+			cells, end := someCells[i:i+1+i*5], testNow.Second()+1-event.Second(i%3)
+			res, err := w.nodes[0][0].client.ReadCells(t.Context(), connect.NewRequest(&apiv1.ReadCellsRequest{Cells: hexes(cells), WindowEndMs: int64(end.Millis())}))
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			for at, cell := range cells {
+				want := new(cellMessage).fill(cell, end, &replica.Reading{Reading: madeUp(cell, end), Watermarks: replica.Watermarks{testNow - 100, testNow - 100}}, testNow)
+				if !proto.Equal(res.Msg.Cells[at], want) {
+					t.Errorf("got %v, want %v", res.Msg.Cells[at], want)
+					return
+				}
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestAStaleReplicaYieldsToTheFresher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for _, c := range []struct{ first, second, want event.Millis }{{5000, 100, 100}, {5000, 2000, 2000}, {1999, 5000, 1999}} {
+		w.nodes[0][1].lag(c.first, c.first)
+		w.nodes[0][2].lag(c.second, c.second)
+		for _, n := range w.nodes[0] {
+			if got := n.cell(t, 0); got.WatermarkMs != int64(testNow-c.want) || got.Partial != (c.want >= 2000) {
+				t.Errorf("%+v at %s: got a lag of %d, partial %v", c, n.Node, int64(testNow)-got.WatermarkMs, got.Partial)
+			}
+		}
+	}
+}
+
+func TestACutAloneSendsNoReadToAnotherNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.nodes[0][1].lag(100, 60_000)
+	if got := w.nodes[0][1].cell(t, 0); !got.Partial || w.nodes[0][2].peerCalls.Load() > 0 {
+		t.Errorf("got partial %v, and %d calls", got.Partial, w.nodes[0][2].peerCalls.Load())
+	}
+}
+
+func TestMinWatermarkWaitsForEitherReplicaButNotForEver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	time.AfterFunc(300*time.Millisecond, func() { w.nodes[0][2].lag(0, 0) })
+	if got := w.nodes[0][1].cell(t, testNow); got.WatermarkMs != int64(testNow) {
+		t.Errorf("got %d, want %d", got.WatermarkMs, testNow)
+	}
+	start := time.Now()
+	if got := w.nodes[0][0].cell(t, testNow+1); got.WatermarkMs != int64(testNow) || time.Since(start) < watermarkWait {
+		t.Errorf("got %d after %v", got.WatermarkMs, time.Since(start))
+	}
+}
+
+func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	asker, sleeper := w.nodes[0][0], w.nodes[0][1]
+	sleeper.lag(7, 7)
+	sleeper.frozen.Store(true)
+	if got := asker.cell(t, 0); got.WatermarkMs != int64(testNow-100) {
+		t.Errorf("got %v", got)
+	}
+	if !asker.placement(event.East).peers[sleeper.Node].suspect() {
+		t.Error("the next read would wait for the frozen node too")
+	}
+	sleeper.frozen.Store(false)
+	eventually(t, "it is asked again", func() bool { return asker.cell(t, 0).WatermarkMs == int64(testNow-7) })
+}
+
+func TestAMultiplierReadWaitsWhileItsLeaseMoves(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.nodes[0][1].frozen.Store(true)
+	w.set(func() { w.publisher[0] = -1 })
+	time.AfterFunc(1200*time.Millisecond, func() { w.set(func() { w.publisher[0] = 2 }) })
+	var readers sync.WaitGroup
+	for _, n := range []*node{w.nodes[0][0], w.nodes[0][2], w.nodes[1][0], w.nodes[1][1]} {
+		readers.Go(func() {
+			if m, err := n.multiplier(testCell); err != nil || m.OwnerNode != "east-2" {
+				t.Errorf("at %s: got %v, %v", n.Node, m, err)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestAHandoverIsWaitedForAndOneThatSticksIsUnavailable(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.set(func() { w.owns[event.East] = w.owns[event.West] })
+	if _, err := w.nodes[0][1].multiplier(testCell); reasonOf(err) != refusal.Unavailable {
+		t.Errorf("got %v", err)
+	}
+	time.AfterFunc(300*time.Millisecond, func() { w.giveAllTo(event.West) })
+	if m, err := w.nodes[1][0].multiplier(testCell); err != nil || m.OwnerRegion != "west" {
+		t.Errorf("got %v, %v", m, err)
+	}
+}
+
+func TestACutRefusesOnlyTheTwinsCellsAndOnlyWhileItLasts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.set(func() {
+		w.owns[event.West] = func(c event.Cell) bool { return c != testCell }
+		w.owns[event.East] = func(c event.Cell) bool { return c == testCell }
+	})
+	west := w.nodes[1][1]
+	w.cut.Store(true)
+	west.lag(5000, 100)
+	res, err := west.client.ReadMultipliers(t.Context(), connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: hexes([]event.Cell{testCell, someCells[0]})}))
+	want := &apiv1.Refused{Cell: testCell.String(), Reason: "not_owner", OwnerRegion: "east"}
+	if err != nil || len(res.Msg.Multipliers) != 1 || len(res.Msg.Refused) != 1 || !proto.Equal(res.Msg.Refused[0], want) {
+		t.Fatalf("got %v, %v", res, err)
+	}
+	eventually(t, "the cut is known", func() bool { return west.knownCut(t.Context(), []event.Cell{testCell}) })
+	if res, body := west.curl(t, "/v1/cells/892a100d2c3ffff/multiplier", ""); res.StatusCode != 503 || res.Header.Get(reasonHeader) != "not_owner" {
+		t.Errorf("got %s %s", res.Status, body)
+	}
+	w.cut.Store(false)
+	west.lag(100, 100)
+	if _, err := west.multiplier(testCell); err != nil {
+		t.Errorf("refused though no longer partial: %v", err)
+	}
+}
+
+func TestForwardedMultipliersShareCallsAndNeverGoBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	owner := w.nodes[0][1]
+	const readers, rounds = 50, 10
+	var all sync.WaitGroup
+	for _, cell := range someCells[:readers] {
+		all.Go(func() {
+			for version := uint64(1); version <= rounds; version++ {
+				owner.publish(publication(cell, 1, version, 20))
+				if m, err := w.nodes[1][1].multiplier(cell); err != nil || m.Version != version || m.Cell != cell.String() {
+					t.Errorf("got %v, %v; want version %d", m, err, version)
+				}
+			}
+		})
+	}
+	all.Wait()
+	if calls := owner.peerCalls.Load(); calls >= readers*rounds {
+		t.Errorf("%d reads took %d calls", readers*rounds, calls)
+	}
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+var someCells = cellsAround(1000)
+
+func someEvents(n int) []event.Event {
+	events := make([]event.Event, n)
+	for i := range events {
+		events[i] = event.Event{Time: testNow - rand.N[event.Millis](50), Cell: someCells[rand.N(len(someCells))],
+			Actor: rand.N[uint64](3e6), Kind: rand.N[event.Kind](event.Kinds), FareCents: rand.N[uint32](2) * 700}
+	}
+	return events
+}
+
+func packed(source string, firstSeq uint64, events []event.Event) *apiv1.Batch {
+	return &apiv1.Batch{Source: source, FirstSeq: firstSeq, Packed: event.AppendBlock(nil, events)}
+}
+
+func unpacked(source string, firstSeq uint64, events []event.Event) *apiv1.Batch {
+	batch := &apiv1.Batch{Source: source, FirstSeq: firstSeq}
+	for _, e := range events {
+		batch.Events = append(batch.Events, &apiv1.Event{TimeMs: int64(e.Time), Cell: e.Cell.String(), Kind: apiv1.Kind(e.Kind + 1), Actor: e.Actor, FareCents: e.FareCents})
+	}
+	return batch
+}
+
+func (n *node) send(batches ...*apiv1.Batch) (*apiv1.SendResponse, error) {
+	res, err := n.client.Send(context.Background(), connect.NewRequest(&apiv1.SendRequest{Batches: batches}))
+	if err != nil {
+		return nil, err
+	}
+	return res.Msg, nil
+}
+
+func TestAnyBatchingAtAnyNodeStoresEachEventOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	const firstSeq = 1<<event.PageBits - 300 // so that batches cross a page
+	events, want := someEvents(600), map[identity]event.Event{}
+	for round := range 200 {
+		var batches []*apiv1.Batch
+		known, sent := len(want), 0
+		for range 1 + rand.N(5) {
+			source, from := fmt.Sprint("source-", rand.N(20)), rand.N(len(events))
+			some := events[from : from+1+rand.N(len(events)-from)]
+			batches = append(batches, []func(string, uint64, []event.Event) *apiv1.Batch{packed, unpacked}[rand.N(2)](source, uint64(firstSeq+from), some))
+			for i, e := range some {
+				want[identity{source, uint64(firstSeq + from + i)}] = e
+			}
+			sent += len(some)
+		}
+		w.set(func() { w.leader = [2]int{rand.N(3), rand.N(3)} })
+		ack, err := w.nodes[round%2][round%3].send(batches...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var latest event.Millis
+		w.set(func() { latest = w.commitTime })
+		if fresh := len(want) - known; ack.Accepted != uint64(fresh) || ack.Duplicates != uint64(sent-fresh) || ack.CommitMs != int64(latest) {
+			t.Fatalf("got %v, want %d new of %d, at %d", ack, fresh, sent, latest)
+		}
+	}
+	if !maps.Equal(w.events(), want) {
+		t.Error("the log doesn't hold what was sent")
+	}
+}
+
+func TestPackedBytesReachTheLogUntouched(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	batch := packed("a", 5, someEvents(100))
+	batch.Packed = append([]byte{100 | 0x80, 0}, batch.Packed[1:]...) // a count that packing again would shorten
+	if _, err := w.nodes[0][0].send(batch); err != nil {
+		t.Fatal(err)
+	}
+	if w.events(); !bytes.Equal(w.blocks[0], batch.Packed) {
+		t.Error("the block was packed again")
+	}
+}
+
+func TestSendOutlastsTheLossOfALeader(t *testing.T) {
+	t.Parallel()
+	for fault, strike := range map[string]func(*node){
+		"frozen": func(n *node) { n.frozen.Store(true) },
+		"killed": func(n *node) { n.peerPort.Close() },
+	} {
+		w := newWorld(t)
+		strike(w.nodes[0][1])
+		w.set(func() { w.leader[0] = -1 })
+		time.AfterFunc(500*time.Millisecond, func() { w.set(func() { w.leader[0] = 2 }) })
+		if ack, err := w.nodes[0][0].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
+			t.Errorf("%s: got %v, %v", fault, ack, err)
+		}
+	}
+}
+
+func TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var batches []*apiv1.Batch
+	for i := range 50 {
+		batches = append(batches, packed(fmt.Sprint(i), 0, someEvents(1)))
+	}
+	const old, reused, full = refusal.TooOld, refusal.IdentityReused, refusal.DiskFull
+	for shards, want := range map[[4]refusal.Reason]refusal.Reason{
+		{old, old, old, old}:    old,
+		{old, "", "", ""}:       refusal.Unavailable, // too_old would promise that nothing was stored
+		{old, reused, old, old}: reused,
+		{"", reused, "", ""}:    reused,
+		{reused, "", "", full}:  full, // the rest must be sent again first
+	} {
+		w.set(func() {
+			clear(w.refusing)
+			for s, reason := range shards {
+				if reason != "" {
+					w.refusing[event.Shard(s)] = refusal.New(reason, "no")
+				}
+			}
+		})
+		if _, err := w.nodes[0][0].send(batches...); reasonOf(err) != want {
+			t.Errorf("%q: got %v, want %s", shards, err, want)
+		}
+	}
+}
