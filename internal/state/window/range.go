@@ -1,85 +1,144 @@
 package window
 
 import (
-	"io"
+	"runtime"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
-// PieceID names an immutable run of checkpoint bytes. It is a hash of them.
-type PieceID [16]byte
-
-// Piece is one link of a checkpoint. Meta is this package's own short note on
-// what the piece holds; a store keeps it and hands it back.
-type Piece struct {
-	ID   PieceID
-	Size int64
-	Meta []byte
-}
-
-// Disk reads stored pieces. It may be used from any goroutine. It never
-// returns damaged bytes: it returns an error.
-type Disk interface {
-	Piece(PieceID) io.ReaderAt
-}
+// grace is how long a window can still be read after it has left the history,
+// so that a read which a gateway accepted doesn't fail on its way here.
+const grace = 60
 
 // Range is the state of one range's cells. It is not safe for concurrent use:
 // the owner locks it. No method that is called under that lock touches the
 // disk; those that need the disk return a function to run without the lock.
-type Range struct{}
+//
+// Every event is kept twice. It is summed into the windows around the present,
+// in memory, which serve nearly all reads. And it is in the record that serves
+// any other read, and a restart: the stored pieces, then the unsaved log.
+type Range struct {
+	live    *live
+	cleanup runtime.Cleanup // frees live if the owner never calls Close; hence the KeepAlives
+	due     event.Second    // the present, which live reaches when it is next used
+	closed  event.Second
+	history event.Second
+	floor   event.Second // earlier seconds may be gone from the record
 
-// Load restores the range that a checkpoint describes; no pieces make an empty
-// one. Windows may end up to history before the closed time.
-func Load(checkpoint []Piece, disk Disk, history event.Second) (*Range, error) { return &Range{}, nil }
+	disk    Disk
+	pieces  []stored // replaced, never changed, so that reads can keep it
+	base    base
+	unsaved eventLog
+	cuts    uint32 // the number of the next Cut
+	partial []Slot // cells whose totals lack those in the base
 
-// Apply counts events, of any age. Their order makes no difference.
-func (r *Range) Apply(events ...[]event.Event) {}
+	swept    event.Second // the closed time when idle cells were last evicted
+	mayEvict func(Slot) bool
+}
+
+func newRange(disk Disk, history event.Second) *Range {
+	r := &Range{live: new(live), disk: disk, history: history, cuts: 1}
+	r.cleanup = runtime.AddCleanup(r, (*live).close, r.live)
+	return r
+}
 
 // Advance moves the present, which says what is kept ready in memory, and the
 // closed time, which alone says what may be forgotten. Neither moves back.
-func (r *Range) Advance(present, closed event.Second) {}
-
-// Read fills in the cell's windows ending at end. If finish is not nil, the
-// reading is whole only once finish, which reads the disk, has returned nil.
-// It is as of the call to Read either way.
-func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish func() error) {
-	return nil
+// The work is left to the next call that needs it.
+func (r *Range) Advance(present, closed event.Second) {
+	r.due = max(r.due, event.Second(storedSecond(present)))
+	r.closed = max(r.closed, event.Second(storedSecond(closed)))
+	r.floor = max(r.floor, r.closed-r.history-grace-longest)
 }
 
-// Scan returns, through a function that reads the disk, the totals as of now
-// of up to limit cells greater than after, in order.
-func (r *Range) Scan(after event.Cell, limit int) func() ([]Row, error) { return nil }
+func (r *Range) catchUp() {
+	if r.live.present < r.due {
+		r.live.advance(r.due)
+	}
+}
 
 // Distinct is a cell's distinct drivers and riders in each of the windows.
 type Distinct struct {
 	Drivers, Riders [len(Lengths)]uint32
 }
 
-// Changed calls fn for each cell whose Distinct, in the windows that end with
-// the present second, may differ from what the last call reported. After Load
-// that is every cell with any. The work follows the cells that changed.
-func (r *Range) Changed(fn func(event.Cell, Distinct)) {}
+// Change is a cell's Distinct in the windows that end with the present second.
+type Change struct {
+	Slot Slot
+	Distinct
+}
 
-// Cut is a checkpoint in the making.
-type Cut struct{}
+// Changed passes fn, a few at a time and in order of slot, each cell whose
+// Distinct may differ from what the last call reported. After Load that is
+// every cell with any. The work follows the cells that changed.
+func (r *Range) Changed(fn func([]Change)) {
+	defer runtime.KeepAlive(r)
+	r.catchUp()
+	cells := &r.live.cells
+	changes := make([]Change, 0, min(batchEvents, len(cells.ids)))
+	cells.changed.each(func(slot Slot) {
+		cells.changed.remove(slot)
+		if changes = append(changes, Change{Slot: slot}); len(changes) == batchEvents {
+			fn(cells.describe(changes))
+			changes = changes[:0]
+		}
+	})
+	if len(changes) > 0 {
+		fn(cells.describe(changes))
+	}
+}
 
-// Cut marks, quickly, everything applied so far for a checkpoint. One Cut is
-// open at a time: it ends with Saved, or with Abandon.
-func (r *Range) Cut() *Cut { return &Cut{} }
+func (t *cellTable) describe(changes []Change) []Change {
+	var lines [2 * batchEvents]unsafe.Pointer
+	for i := range changes {
+		state := t.state(changes[i].Slot)
+		lines[2*i], lines[2*i+1] = unsafe.Pointer(state), unsafe.Pointer(&state.windows[1])
+	}
+	arena.Prefetch(lines[:2*len(changes)])
+	for i := range changes {
+		c, state := &changes[i], (*cellState)(lines[2*i])
+		for w := range state.windows {
+			c.Drivers[w], c.Riders[w] = state.windows[w].distinct[drivers], state.windows[w].distinct[riders]
+		}
+	}
+	return changes
+}
 
-// Encode runs without the lock, and may read the disk. It passes each new
-// piece to put, which returns its ID, and returns the whole checkpoint: the new
-// pieces, and the old ones that are still needed.
-func (c *Cut) Encode(put func([]byte) (PieceID, error)) ([]Piece, error) { return nil, nil }
+// Repeat has the next call to Changed report a cell that the last one did.
+func (r *Range) Repeat(slot Slot) { r.live.cells.changed.add(slot) }
 
-// Saved says that the Cut's pieces can now be read from the Disk.
-func (r *Range) Saved(c *Cut) {}
+// Watch starts Changed afresh, for a new reader that keeps something for each
+// slot. From now on a slot is taken from its cell only if release, which then
+// must forget it, returns true.
+func (r *Range) Watch(release func(Slot) bool) {
+	r.mayEvict = release
+	copy(r.live.cells.changed, r.live.cells.used)
+}
 
-// Abandon says that the Cut could not be stored. The next one covers it.
-func (r *Range) Abandon(c *Cut) {}
+// Slot returns a cell's slot, or zero if it is not in memory.
+func (r *Range) Slot(cell event.Cell) Slot {
+	defer runtime.KeepAlive(r)
+	return r.live.cells.find(cell)
+}
+
+// Cell returns the cell that has a slot.
+func (r *Range) Cell(slot Slot) event.Cell { return r.live.cells.ids[slot] }
 
 // MemoryBytes returns about how much memory the range holds.
-func (r *Range) MemoryBytes() int64 { return 0 }
+func (r *Range) MemoryBytes() int64 {
+	defer runtime.KeepAlive(r)
+	return r.live.bytes() + r.UnsavedBytes() + int64(8*len(r.base.cells))
+}
 
-// Close frees the range's memory.
-func (r *Range) Close() {}
+// UnsavedBytes returns the part of MemoryBytes that only a saved Cut frees.
+func (r *Range) UnsavedBytes() int64 { return r.unsaved.bytes() }
+
+// Close frees the range's memory. Functions that it has returned, and an open
+// Cut's Encode, may still run; Saved and Abandon then do nothing.
+func (r *Range) Close() {
+	r.cleanup.Stop()
+	r.live.close()
+	*r = Range{live: r.live}
+}

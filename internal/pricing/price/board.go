@@ -1,0 +1,136 @@
+package price
+
+import (
+	"unsafe"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+)
+
+// recently is how long a return to par is still news.
+const recently event.Millis = 60_000
+
+// Quote is one publication of a cell's multiplier, with its inputs.
+type Quote struct {
+	Cell            event.Cell
+	Value, Previous Tenths
+	Demand, Supply  uint64
+	Version         uint64 // rises with each change of Value, and never falls
+	Published       event.Millis
+}
+
+// Board holds the current quotes of one range. It is locked with the range. A
+// range has one Board at a time: a new one ends the use of the old.
+type Board struct {
+	policy Policy
+	cells  *window.Range
+	now    event.Millis // of the last Step
+
+	// Both are by slot. Most changes leave the price alone, and touch only values.
+	values []Tenths
+	quotes []Quote // version 0 where the cell has none
+	// forgotten is the greatest version of any quote dropped with its idle cell.
+	// It stands in for the version of every cell without a quote, so none falls.
+	forgotten uint64
+
+	moves     []move // scratch
+	addresses []unsafe.Pointer
+}
+
+// move is a change of price that is about to be published.
+type move struct {
+	slot           window.Slot
+	value          Tenths
+	demand, supply uint64
+}
+
+// NewBoard prices a range that has just caught up. Each cell starts at its
+// target, where the previous publisher would have brought it. The policy is valid.
+func NewBoard(policy Policy, r *window.Range, now event.Millis) *Board {
+	b := &Board{policy: policy, cells: r}
+	r.Watch(b.release)
+	b.policy.MaxStep = policy.Max
+	b.Step(now, func(Quote) {})
+	b.policy = policy
+	for i := range b.quotes { // no step led here, so none may be claimed
+		b.quotes[i].Previous = b.quotes[i].Value
+	}
+	return b
+}
+
+// Step moves each cell that is off its target toward it, and passes the new
+// quotes to publish. Call it at most once a second, after Range.Advance.
+func (b *Board) Step(now event.Millis, publish func(Quote)) {
+	b.now = now
+	b.cells.Changed(func(changes []window.Change) {
+		for len(b.values) <= int(changes[len(changes)-1].Slot) {
+			b.values, b.quotes = append(b.values, par), append(b.quotes, Quote{})
+		}
+		for _, m := range b.decide(changes) {
+			q := &b.quotes[m.slot]
+			if q.Version == 0 {
+				q.Cell, q.Version = b.cells.Cell(m.slot), b.forgotten
+			}
+			q.Version++
+			q.Value, q.Previous, q.Demand, q.Supply, q.Published = m.value, b.values[m.slot], m.demand, m.supply, now
+			b.values[m.slot] = m.value
+			publish(*q)
+		}
+	})
+}
+
+// decide returns the prices that move, and starts loading their quotes.
+func (b *Board) decide(changes []window.Change) []move {
+	b.moves, b.addresses = b.moves[:0], b.addresses[:0]
+	for i := range changes {
+		c := &changes[i]
+		demand, supply := b.policy.Weigh(&c.Riders), b.policy.Weigh(&c.Drivers)
+		value, target := b.policy.Next(b.values[c.Slot], demand, supply)
+		if value != target {
+			b.cells.Repeat(c.Slot)
+		}
+		if value != b.values[c.Slot] {
+			b.moves = append(b.moves, move{c.Slot, value, demand, supply})
+			b.addresses = append(b.addresses, unsafe.Pointer(&b.quotes[c.Slot].Version))
+		}
+	}
+	arena.Prefetch(b.addresses)
+	return b.moves
+}
+
+// Quote returns a cell's current quote. A cell that never surged has version 0,
+// until the Board first forgets an idle cell.
+func (b *Board) Quote(cell event.Cell) Quote {
+	if slot := int(b.cells.Slot(cell)); slot < len(b.quotes) && b.quotes[slot].Version != 0 {
+		return b.quotes[slot]
+	}
+	return Quote{Cell: cell, Value: par, Previous: par, Version: b.forgotten}
+}
+
+// Recent passes fn each quote that is not 1.0 or changed in the last minute:
+// what a subscriber must be told when a new owner starts.
+func (b *Board) Recent(fn func(Quote)) {
+	for i := range b.quotes {
+		if b.isNews(&b.quotes[i]) {
+			fn(b.quotes[i])
+		}
+	}
+}
+
+func (b *Board) isNews(q *Quote) bool {
+	return q.Version != 0 && (q.Value != par || b.now-q.Published < recently)
+}
+
+// release forgets an idle cell, unless its price has yet to come to rest.
+func (b *Board) release(slot window.Slot) bool {
+	if int(slot) >= len(b.quotes) {
+		return true
+	}
+	q := &b.quotes[slot]
+	if b.isNews(q) {
+		return false
+	}
+	b.forgotten, *q = max(b.forgotten, q.Version), Quote{}
+	return true
+}

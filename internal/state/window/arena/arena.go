@@ -1,0 +1,162 @@
+// Package arena hands out memory that the garbage collector doesn't see.
+//
+// The windows are gigabytes of pointer-free tables. On the Go heap they would
+// take twice their size between collections, and each random access would miss
+// the TLB as well as the cache. Here they lie in huge pages that all ranges
+// share, cut into just two sizes so that nothing fragments.
+//
+// Memory must be freed exactly once, and never used after that.
+package arena
+
+import (
+	"fmt"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+const (
+	blockBytes  = 1 << 10  // what a List grows by, and the unit of a ref
+	pageBytes   = 16 << 10 // what an Array grows by
+	slabBytes   = 2 << 20  // a huge page: it holds one size, and returns to the system whole
+	regionBytes = 64 << 20 // mapped at once
+
+	slabUnits   = slabBytes / blockBytes
+	regionUnits = regionBytes / blockBytes
+	spareSlabs  = 8 // empty slabs kept resident, so that churn doesn't fault
+)
+
+// ref is an address in units of blockBytes. Unlike a pointer, a slice of them
+// costs the collector nothing.
+type ref uint32
+
+// regions is written under the heap's lock, before any ref into it exists.
+var regions [1 << 32 / regionUnits]unsafe.Pointer
+
+func (r ref) pointer() unsafe.Pointer {
+	return unsafe.Add(regions[r/regionUnits], uintptr(r%regionUnits)*blockBytes)
+}
+
+// slab is cut into parts of one size. The freed ones are chained through their
+// first word.
+type slab struct {
+	start, untouched, freed ref
+	used, chained           int
+	place                   int // in its pool's open list
+}
+
+// pool holds the slabs of one size that have room.
+type pool struct {
+	units ref
+	open  []*slab
+}
+
+var (
+	blocks = pool{units: 1}
+	pages  = pool{units: pageBytes / blockBytes}
+
+	heap struct {
+		sync.Mutex
+		slabs           []*slab
+		spare, released []*slab
+	}
+)
+
+// take returns memory with any contents.
+func (p *pool) take() ref {
+	heap.Lock()
+	defer heap.Unlock()
+	if len(p.open) == 0 {
+		p.add(emptySlab())
+	}
+	s := p.open[len(p.open)-1]
+	r := s.untouched
+	if s.chained > 0 {
+		r, s.freed = s.freed, *(*ref)(s.freed.pointer())
+		s.chained--
+	} else {
+		s.untouched += p.units
+	}
+	if s.used++; p.full(s) {
+		p.remove(s)
+	}
+	return r
+}
+
+func (p *pool) free(refs []ref) {
+	if len(refs) == 0 {
+		return
+	}
+	heap.Lock()
+	defer heap.Unlock()
+	for _, r := range refs {
+		s := heap.slabs[r/slabUnits]
+		if p.full(s) {
+			p.add(s)
+		}
+		*(*ref)(r.pointer()), s.freed = s.freed, r
+		s.chained++
+		if s.used--; s.used == 0 {
+			p.remove(s)
+			retire(s)
+		}
+	}
+}
+
+func (p *pool) full(s *slab) bool { return s.used*int(p.units) == slabUnits }
+
+func (p *pool) add(s *slab) {
+	s.place = len(p.open)
+	p.open = append(p.open, s)
+}
+
+func (p *pool) remove(s *slab) {
+	last := pop(&p.open)
+	if last != s {
+		p.open[s.place], last.place = last, s.place
+	}
+}
+
+func pop(slabs *[]*slab) *slab {
+	s := (*slabs)[len(*slabs)-1]
+	*slabs = (*slabs)[:len(*slabs)-1]
+	return s
+}
+
+func emptySlab() *slab {
+	if len(heap.spare) > 0 {
+		return pop(&heap.spare)
+	}
+	if len(heap.released) > 0 {
+		return pop(&heap.released)
+	}
+	start := ref(len(heap.slabs) * slabUnits)
+	if start%regionUnits == 0 {
+		regions[start/regionUnits] = mapRegion()
+	}
+	s := &slab{start: start, untouched: start}
+	heap.slabs = append(heap.slabs, s)
+	return s
+}
+
+func retire(s *slab) {
+	*s = slab{start: s.start, untouched: s.start}
+	if len(heap.spare) < spareSlabs {
+		heap.spare = append(heap.spare, s)
+		return
+	}
+	release(unsafe.Slice((*byte)(s.start.pointer()), slabBytes))
+	heap.released = append(heap.released, s)
+}
+
+// mapRegion returns a region that starts on a huge page. Like the Go heap, it
+// stops the process when the system has no memory left.
+func mapRegion() unsafe.Pointer {
+	memory, err := syscall.Mmap(-1, 0, regionBytes+slabBytes,
+		syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	if err != nil {
+		panic(fmt.Sprintf("out of memory for the windows: %v", err))
+	}
+	preferHugePages(memory)
+	return unsafe.Pointer(&memory[-uintptr(unsafe.Pointer(&memory[0]))%slabBytes])
+}

@@ -1,0 +1,116 @@
+package arena
+
+import (
+	"iter"
+	"unsafe"
+)
+
+// Array is a growable array whose elements never move. T holds no pointers,
+// and its size is a power of two. The zero Array is empty.
+type Array[T any] struct{ pages []ref }
+
+// At returns element i, which is below Len.
+func (a *Array[T]) At(i uint32) *T {
+	var element T
+	offset := uintptr(i) * unsafe.Sizeof(element)
+	return (*T)(unsafe.Add(a.pages[offset/pageBytes].pointer(), offset%pageBytes))
+}
+
+// Len returns the number of elements.
+func (a *Array[T]) Len() uint32 {
+	var element T
+	return uint32(uintptr(len(a.pages)) * (pageBytes / unsafe.Sizeof(element)))
+}
+
+// Grow adds zero elements, a page at a time, until there are at least n.
+func (a *Array[T]) Grow(n uint32) {
+	for a.Len() < n {
+		page := pages.take()
+		clear((*[pageBytes]byte)(page.pointer())[:])
+		a.pages = append(a.pages, page)
+	}
+}
+
+// Pages yields all elements, in order, a stretch at a time.
+func (a *Array[T]) Pages() iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		var element T
+		for _, page := range a.pages {
+			if !yield(unsafe.Slice((*T)(page.pointer()), pageBytes/unsafe.Sizeof(element))) {
+				return
+			}
+		}
+	}
+}
+
+// Bytes returns the memory held.
+func (a *Array[T]) Bytes() int64 { return int64(len(a.pages)) * pageBytes }
+
+// Free empties the Array.
+func (a *Array[T]) Free() {
+	pages.free(a.pages)
+	a.pages = nil
+}
+
+// BlockWords is the number of words by which a List grows.
+const BlockWords = blockBytes / 8
+
+// List is a sequence of words that grows in small steps. The zero List is empty.
+type List[T ~uint64] struct {
+	tail   *[BlockWords]T
+	n      uint
+	blocks []ref
+}
+
+// Len returns the number of words.
+func (l *List[T]) Len() int { return int(l.n) }
+
+// Full reports whether the next Append will take more memory.
+func (l *List[T]) Full() bool { return l.n%BlockWords == 0 }
+
+// Append adds a word at the end.
+func (l *List[T]) Append(word T) {
+	if l.Full() {
+		l.Extend()
+	}
+	l.Put(word)
+}
+
+// Extend makes room in a List that is Full. A Put must follow.
+func (l *List[T]) Extend() {
+	block := blocks.take()
+	l.blocks, l.tail = append(l.blocks, block), (*[BlockWords]T)(block.pointer())
+}
+
+// Put is Append for a List that has room.
+func (l *List[T]) Put(word T) {
+	l.tail[l.n%BlockWords] = word
+	l.n++
+}
+
+// At returns word i, which is below Len.
+func (l *List[T]) At(i int) T {
+	return (*[BlockWords]T)(l.blocks[i/BlockWords].pointer())[i%BlockWords]
+}
+
+// From yields the words from i on, a stretch of at most BlockWords at a time.
+func (l *List[T]) From(i int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for i < l.Len() {
+			block := (*[BlockWords]T)(l.blocks[i/BlockWords].pointer())
+			words := block[i%BlockWords : min(BlockWords, i%BlockWords+l.Len()-i)]
+			if i += len(words); !yield(words) {
+				return
+			}
+		}
+	}
+}
+
+// Bytes returns the memory held.
+func (l *List[T]) Bytes() int64 { return int64(len(l.blocks)) * blockBytes }
+
+// Free empties the List.
+func (l *List[T]) Free() {
+	blocks.free(l.blocks)
+	*l = List[T]{}
+}

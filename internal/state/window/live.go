@@ -1,0 +1,268 @@
+package window
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+)
+
+const (
+	shortest, longest = 60, 900 // of Lengths
+
+	// near is how far from the present, either way, a window's last second can
+	// be for memory alone to answer. It covers clocks that disagree.
+	near = 2
+	// kept is the age at which a second is in none of those windows.
+	kept = longest + near
+
+	wheelSeconds = 1024 // more than kept + near
+	edgeSeconds  = 8    // more than 2 * near
+
+	// settle is the age at which a second's tallies are combined. By then most
+	// drivers seen in it have been seen again, which cancels their tallies.
+	settle = 8
+	// maxLoose bounds the work of combining a busy second.
+	maxLoose = 32 << 10
+)
+
+// live keeps every cell's windows, as of the present second, ready to be read.
+//
+// A cell is only its running sums. What must later come off them lies on a
+// wheel with a sheet for each second, shared by the whole range, and each step
+// of the present takes three sheets off. So a cell has no history of its own to
+// allocate, grow or scan, and a hot cell is stored just as a cold one is.
+type live struct {
+	present event.Second
+	cells   cellTable
+	actors  [piece.Roles]actorTable
+
+	wheel   *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
+	edges   [edgeSeconds][]edge  // seconds in (present-near, present+near]
+	early   map[event.Second]*waiting
+	settled event.Second   // sheets up to this one have had their first combining
+	loose   []event.Second // sheets that are due another
+}
+
+// waiting is what is known of a second that is not yet near.
+type waiting struct {
+	tallies   []tally
+	sightings [piece.Roles][]sighting
+}
+
+func (l *live) sheet(at event.Second) *sheet { return &l.wheel[uint64(at)%wheelSeconds] }
+
+// admit gives a slot to a cell that has none.
+func (l *live) admit(cell event.Cell) Slot {
+	if l.wheel == nil {
+		l.wheel = new([wheelSeconds]sheet)
+	}
+	return l.cells.add(cell)
+}
+
+// record puts a tally on the sheet of a second that is on the wheel.
+func (l *live) record(at event.Second, t tally) {
+	s := l.sheet(at)
+	if s.tallies.Full() {
+		l.extend(at)
+	}
+	s.tallies.Put(t)
+}
+
+// extend makes room on a sheet. It asks for the sheet to be combined once there
+// are enough new tallies to pay for going over the old ones again.
+func (l *live) extend(at event.Second) {
+	s := l.sheet(at)
+	limit := arena.BlockWords + s.combined/2
+	if at > l.settled {
+		limit += maxLoose
+	}
+	if s.tallies.Len()-s.combined >= limit {
+		l.loose = append(l.loose, at)
+	}
+	s.tallies.Extend()
+}
+
+// tidy combines the sheets that are due. It is left to Apply, so that a read
+// never pays for it.
+func (l *live) tidy() {
+	for l.settled = max(l.settled, l.present-kept); l.settled < l.present-settle; l.settled++ {
+		l.sheet(l.settled + 1).combine(len(l.cells.ids))
+	}
+	for _, at := range l.loose {
+		l.sheet(at).combine(len(l.cells.ids))
+	}
+	l.loose = l.loose[:0]
+}
+
+// count adds a tally of events, or of fares, of any age.
+func (l *live) count(at event.Second, t tally) {
+	age := l.present - at
+	switch {
+	case age < -near:
+		w := l.waitingFor(at)
+		w.tallies = append(w.tallies, t)
+	case age < kept:
+		l.record(at, t)
+		state := l.cells.state(t.slot())
+		for w, length := range Lengths {
+			if 0 <= age && age < length {
+				state.windows[w].add(t, 1)
+			}
+		}
+	}
+}
+
+func (l *live) waitingFor(at event.Second) *waiting {
+	if l.early == nil {
+		l.early = map[event.Second]*waiting{}
+	}
+	if l.early[at] == nil {
+		l.early[at] = new(waiting)
+	}
+	return l.early[at]
+}
+
+// advance moves the present forward.
+func (l *live) advance(to event.Second) {
+	for end := min(to, l.present+kept+near); l.wheel != nil && l.present < end; {
+		l.step()
+	}
+	if l.present < to { // everything has expired, so the remaining steps would find nothing
+		l.present = to
+		l.actors[drivers].close()
+		l.actors[riders].close()
+	}
+	var due []event.Second
+	for at := range l.early {
+		if at <= to+near {
+			due = append(due, at)
+		}
+	}
+	slices.Sort(due)
+	for _, at := range due {
+		l.release(at)
+	}
+}
+
+// release counts a second that has been waiting.
+func (l *live) release(at event.Second) {
+	w := l.early[at]
+	delete(l.early, at)
+	for _, t := range w.tallies {
+		l.count(at, t)
+	}
+	for role, sightings := range w.sightings {
+		for batch := range slices.Chunk(sightings, batchEvents) {
+			l.sight(role, batch)
+		}
+	}
+}
+
+// step moves the present by a second. shift does the same to a copy of one cell.
+func (l *live) step() {
+	l.present++
+	for tallies := range l.sheet(l.present).tallies.From(0) {
+		for _, t := range tallies {
+			enter(&l.cells.state(t.slot()).windows, t, 1)
+		}
+	}
+	for _, e := range *l.edgesAt(l.present) {
+		l.cross(e)
+	}
+	for w, length := range Lengths {
+		for tallies := range l.sheet(l.present - length).tallies.From(0) {
+			l.expire(w, tallies)
+		}
+	}
+	l.sheet(l.present - kept).free()
+	*l.edgesAt(l.present + near) = (*l.edgesAt(l.present + near))[:0]
+	l.actors[drivers].tick(l.present)
+	l.actors[riders].tick(l.present)
+}
+
+func enter(windows *[len(Lengths)]sums, t tally, sign int32) {
+	for w := range windows {
+		windows[w].add(t.events(), sign)
+	}
+}
+
+// expire takes up to a block of tallies off one window.
+func (l *live) expire(w int, tallies []tally) {
+	var targets [arena.BlockWords]unsafe.Pointer
+	for i, t := range tallies {
+		targets[i] = unsafe.Pointer(&l.cells.state(t.slot()).windows[w])
+	}
+	arena.Prefetch(targets[:len(tallies)])
+	changed := l.cells.changed
+	for i, t := range tallies {
+		(*sums)(targets[i]).add(t, -1)
+		changed[t.slot()/64] |= oneIf[uint64](t&actorFields != 0) << (t.slot() % 64)
+	}
+}
+
+// oneIf stands in for a branch that the processor couldn't predict.
+func oneIf[N ~int | ~uint32 | ~uint64](condition bool) N {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// windows returns a cell's windows whose last second is near the present.
+func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
+	windows := l.cells.state(slot).windows
+	for at := l.present + 1; at <= last; at++ {
+		l.shift(slot, &windows, at, 1)
+	}
+	for at := l.present; at > last; at-- {
+		l.shift(slot, &windows, at, -1)
+	}
+	return windows
+}
+
+// shift does to one cell's windows what the step to a second does, or with a
+// sign of -1 undoes it.
+func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int32) {
+	l.sheet(at).each(slot, func(t tally) { enter(windows, t, sign) })
+	for _, e := range *l.edgesAt(at) {
+		if e.slot == slot {
+			e.apply(windows, sign)
+		}
+	}
+	for w, length := range Lengths {
+		l.sheet(at-length).each(slot, func(t tally) { windows[w].add(t, -sign) })
+	}
+}
+
+func (l *live) bytes() int64 {
+	if l.wheel == nil {
+		return 0
+	}
+	total := l.cells.bytes() + l.actors[drivers].bytes() + l.actors[riders].bytes() + int64(unsafe.Sizeof(*l.wheel))
+	for i := range l.wheel {
+		total += l.wheel[i].tallies.Bytes()
+	}
+	for _, edges := range l.edges {
+		total += int64(cap(edges)) * int64(unsafe.Sizeof(edge{}))
+	}
+	for _, w := range l.early {
+		sightings := cap(w.sightings[drivers]) + cap(w.sightings[riders])
+		total += int64(8*cap(w.tallies) + sightings*int(unsafe.Sizeof(sighting{})))
+	}
+	return total
+}
+
+func (l *live) close() {
+	if l.wheel != nil {
+		for i := range l.wheel {
+			l.wheel[i].free()
+		}
+	}
+	l.cells.close()
+	l.actors[drivers].close()
+	l.actors[riders].close()
+	*l = live{}
+}

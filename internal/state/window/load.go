@@ -1,0 +1,144 @@
+package window
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+)
+
+// Load restores the range that a checkpoint describes; no pieces make an empty
+// one. Windows may end up to history before the closed time.
+func Load(checkpoint []Piece, disk Disk, history event.Second) (*Range, error) {
+	r := newRange(disk, history)
+	if err := r.restore(checkpoint); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("loading a checkpoint: %w", err)
+	}
+	return r, nil
+}
+
+func (r *Range) restore(checkpoint []Piece) (err error) {
+	if r.pieces, err = parseCheckpoint(checkpoint); err != nil || len(r.pieces) == 0 {
+		return err
+	}
+	// The present starts at the closed time, so no other node's clock is inherited.
+	last := r.pieces[len(r.pieces)-1].meta
+	r.floor = last.Floor
+	r.Advance(last.Closed, last.Closed)
+	r.catchUp()
+
+	// Newest first: an actor's older sightings then change nothing.
+	uncovered := afterBase(r.pieces)
+	l := loader{live: r.live}
+	for i := range slices.Backward(r.pieces) {
+		if p := &r.pieces[i]; i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64) {
+			if err := l.load(p.open(r.disk), i >= uncovered); err != nil {
+				return err
+			}
+		}
+	}
+	if r.live.wheel != nil {
+		r.live.tidy()
+	}
+	if uncovered == 0 {
+		return nil
+	}
+	r.base.stored = &r.pieces[uncovered-1]
+	r.base.cells, err = l.loadBase(r.base.stored.open(r.disk))
+	return err
+}
+
+func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
+	pieces := make([]stored, len(checkpoint))
+	hasBase := false
+	for i, p := range checkpoint {
+		meta, err := piece.ParseMeta(p.Meta)
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 && meta.Sequence <= pieces[i-1].meta.Sequence || meta.Base && hasBase {
+			return nil, fmt.Errorf("piece %d is out of place: %w", meta.Sequence, piece.ErrMalformed)
+		}
+		pieces[i], hasBase = stored{p, meta}, hasBase || meta.Base
+	}
+	return pieces, nil
+}
+
+// loader puts pieces back into memory.
+type loader struct {
+	live      *live
+	record    piece.Record
+	sightings [piece.Roles][]sighting
+}
+
+// load counts a piece in the windows, and if the base lacks it, in the totals.
+func (l *loader) load(reader *piece.Reader, withTotals bool) error {
+	cells := &l.live.cells
+	for reader.Next() && reader.Decode(&l.record) {
+		slot := cells.find(l.record.Cell)
+		if slot == 0 {
+			slot = l.live.admit(l.record.Cell)
+		}
+		if withTotals {
+			cells.wide.At(uint32(slot)).Add(&l.record.Totals)
+			cells.state(slot).cut = 1
+		}
+		for i := range l.record.Seconds {
+			l.count(slot, &l.record.Seconds[i])
+		}
+		for role, runs := range l.record.Runs {
+			l.sight(slot, role, runs)
+		}
+	}
+	l.flush(drivers)
+	l.flush(riders)
+	return reader.Err()
+}
+
+func (l *loader) count(slot Slot, second *piece.Second) {
+	state := l.live.cells.state(slot)
+	state.latest = max(state.latest, uint32(second.At))
+	var rest sums
+	for kind := range rest.counts {
+		rest.counts[kind] = uint32(second.Counts[kind])
+	}
+	for !rest.onlyFare() {
+		l.live.count(second.At, rest.takeTally(slot))
+	}
+	for fare := second.Counts[piece.Fare]; fare > 0; fare -= min(fare, maxCents) {
+		l.live.count(second.At, fareTally(slot, min(fare, maxCents)))
+	}
+}
+
+func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
+	for _, run := range runs {
+		l.sightings[role] = append(l.sightings[role], sighting{run.Actor, slot, uint32(run.Last)})
+		if run.Last > l.live.present-near {
+			l.sightings[role] = append(l.sightings[role], sighting{run.Actor, slot, uint32(run.First)})
+		}
+		if len(l.sightings[role]) >= batchEvents-1 {
+			l.flush(role)
+		}
+	}
+}
+
+func (l *loader) flush(role int) {
+	l.live.sight(role, l.sightings[role])
+	l.sightings[role] = l.sightings[role][:0]
+}
+
+// loadBase adds the base's totals to the cells that are in memory.
+func (l *loader) loadBase(reader *piece.Reader) (cellFilter, error) {
+	var all []event.Cell
+	for reader.Next() {
+		all = append(all, reader.Cell())
+		if slot := l.live.cells.find(reader.Cell()); slot != 0 {
+			totals := reader.Totals()
+			l.live.cells.wide.At(uint32(slot)).Add(&totals)
+		}
+	}
+	return newCellFilter(all), reader.Err()
+}

@@ -1,0 +1,357 @@
+package window
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const (
+	testHistory              = 900
+	testStart   event.Second = 1_798_761_600
+)
+
+var modelSeeds = flag.Int("seeds", 40, "runs of the comparison with brute force")
+
+// memoryDisk holds pieces, and counts how often one is opened.
+type memoryDisk struct {
+	pieces map[PieceID][]byte
+	opened int
+}
+
+func newMemoryDisk() *memoryDisk { return &memoryDisk{pieces: map[PieceID][]byte{}} }
+
+func (d *memoryDisk) Piece(id PieceID) io.ReaderAt {
+	d.opened++
+	return bytes.NewReader(d.pieces[id])
+}
+
+func (d *memoryDisk) put(data []byte) (PieceID, error) {
+	sum := sha256.Sum256(data)
+	d.pieces[PieceID(sum[:16])] = bytes.Clone(data)
+	return PieceID(sum[:16]), nil
+}
+
+// keepOnly deletes what a checkpoint doesn't name, as a store would.
+func (d *memoryDisk) keepOnly(checkpoint []Piece) {
+	maps.DeleteFunc(d.pieces, func(id PieceID, _ []byte) bool {
+		return !slices.ContainsFunc(checkpoint, func(p Piece) bool { return p.ID == id })
+	})
+}
+
+func mustLoad(t testing.TB, checkpoint []Piece, disk Disk) *Range {
+	t.Helper()
+	r, err := Load(checkpoint, disk, testHistory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.Close)
+	return r
+}
+
+func mustSave(t testing.TB, r *Range, disk *memoryDisk) []Piece {
+	t.Helper()
+	cut := r.Cut()
+	checkpoint, err := cut.Encode(disk.put)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Saved(cut)
+	disk.keepOnly(checkpoint)
+	return checkpoint
+}
+
+func mustRead(t testing.TB, r *Range, cell event.Cell, end event.Second) (reading Reading) {
+	t.Helper()
+	if finish := r.Read(cell, end, &reading); finish != nil {
+		if err := finish(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return reading
+}
+
+func (c *Counts) addEvent(e event.Event) {
+	c.ByKind[e.Kind]++
+	c.FareCents += uint64(e.FareCents)
+}
+
+// bruteForce is the definition of a Reading.
+func bruteForce(events []event.Event, cell event.Cell, end event.Second) (reading Reading) {
+	type key struct {
+		window int
+		kind   event.Kind
+		actor  uint64
+	}
+	seen := map[key]bool{}
+	for _, e := range events {
+		if e.Cell != cell {
+			continue
+		}
+		reading.Shards.ByRegion[e.Origin.Region()].addEvent(e)
+		if e.Origin.Echo() {
+			reading.Shards.Both.addEvent(e)
+			continue
+		}
+		for w, length := range Lengths {
+			if e.Time < (end-length).Millis() || e.Time >= end.Millis() {
+				continue
+			}
+			reading.Windows[w].addEvent(e)
+			if k := (key{w, e.Kind, e.Actor}); !seen[k] && e.Kind == event.DriverAvailable {
+				reading.Windows[w].Drivers++
+			} else if !seen[k] && e.Kind == event.RideRequest {
+				reading.Windows[w].Riders++
+			}
+			seen[key{w, e.Kind, e.Actor}] = true
+		}
+	}
+	return reading
+}
+
+// model drives a Range at random, beside a plain list of its events.
+type model struct {
+	*testing.T
+	random          *rand.Rand
+	disk            *memoryDisk
+	r               *Range
+	events          []event.Event
+	present, closed event.Second
+	cells, actors   int
+	reported        map[event.Cell]Distinct
+
+	checkpoint []Piece
+	saved      int // events that it holds
+	cut        *Cut
+	atCut      int
+	unfinished []func() // reads whose disk part has yet to run
+	reached    map[string]int
+}
+
+func (m *model) pick(values ...int) int { return values[m.random.IntN(len(values))] }
+
+// cell favours a few, which change as time passes so that others fall idle.
+func (m *model) cell() event.Cell {
+	n := m.random.IntN(1 + m.random.IntN(m.cells))
+	return testCell(n + int(m.present/1500%3)*(m.cells-1))
+}
+
+func testCell(n int) event.Cell { return 0x89280000003ffff | event.Cell(n)<<18 }
+
+// age is mostly about zero, and otherwise favours the windows' edges.
+func (m *model) age() event.Second {
+	switch m.random.IntN(10) {
+	case 0, 1:
+		return event.Second(m.pick(60, 300, 900) + m.random.IntN(9) - 4)
+	case 2:
+		return event.Second(m.random.IntN(m.pick(100, 1000, 5000)))
+	case 3:
+		return -event.Second(m.random.IntN(m.pick(5, 200)))
+	}
+	return event.Second(m.random.IntN(6) - 2)
+}
+
+func (m *model) apply() {
+	batch := make([]event.Event, m.random.IntN(m.pick(3, 3, 10, 10, 10, 400)))
+	for i := range batch {
+		batch[i] = event.Event{
+			Time:      (m.present - m.age()).Millis() + event.Millis(m.pick(0, 1, 500, 999)),
+			Cell:      m.cell(),
+			Actor:     uint64(m.random.IntN(m.actors)) * uint64(m.pick(1, 1, 1, math.MaxInt64)),
+			FareCents: uint32(m.pick(0, 0, 0, 0, 1250, math.MaxUint32)),
+			Kind:      event.Kind(m.pick(0, 0, 0, 1, 2, 2, 3)),
+			Origin:    event.Origin(m.pick(0, 0, 0, 0, 1, 1, 1, 1, 2, 3)),
+		}
+	}
+	split := m.random.IntN(len(batch) + 1)
+	m.r.Apply(batch[:split], batch[split:])
+	m.events = append(m.events, batch...)
+}
+
+func (m *model) advance() {
+	if m.present++; m.random.IntN(8) == 0 {
+		m.present += event.Second(m.pick(1, 2, 20, 55, 56, 57, 58, 59, 60, 236, 238, 297, 598, 897, 903, 65535))
+	}
+	m.closed = max(m.closed, m.present-event.Second(m.pick(-3, 0, 1, 1, 30, 2000)))
+	m.r.Advance(m.present, m.closed)
+}
+
+func (m *model) read() {
+	cell, end := m.cell(), m.present+1+event.Second(m.random.IntN(2*near+1)-near)
+	if m.random.IntN(4) == 0 {
+		cell = testCell(m.random.IntN(3*m.cells + 1))
+	}
+	if m.random.IntN(4) == 0 {
+		end = m.closed - testHistory - grace + event.Second(m.random.IntN(m.pick(2, 1300))-1)
+	}
+	got, want := new(Reading), bruteForce(m.events, cell, end)
+	finish, tooOld := m.r.Read(cell, end, got), end < m.closed-testHistory-grace
+	check := func() {
+		var err error
+		if finish != nil {
+			err = finish()
+			m.reached["disk read"]++
+		}
+		if tooOld != errors.Is(err, ErrForgotten) || !tooOld && (err != nil || *got != want) {
+			m.Fatalf("cell %v at present%+d: error %v\n got %+v\nwant %+v", cell, end-m.present, err, *got, want)
+		}
+	}
+	m.unfinished = append(m.unfinished, check)
+}
+
+func (m *model) finishReads() {
+	for _, check := range m.unfinished {
+		check()
+	}
+	m.unfinished = nil
+}
+
+func (m *model) knownCells() []event.Cell {
+	cells := map[event.Cell]bool{}
+	for _, e := range m.events {
+		cells[e.Cell] = true
+	}
+	return slices.Sorted(maps.Keys(cells))
+}
+
+func (m *model) scan() {
+	after, limit := m.cell()-event.Cell(m.random.IntN(2)), 1+m.random.IntN(2*m.cells)
+	var want []Row
+	for _, cell := range m.knownCells() {
+		if cell > after && len(want) < limit {
+			want = append(want, Row{cell, bruteForce(m.events, cell, 0).Shards})
+		}
+	}
+	finish := m.r.Scan(after, limit)
+	m.unfinished = append(m.unfinished, func() {
+		if got, err := finish(); err != nil || !slices.Equal(got, want) {
+			m.Fatalf("scan after %v: error %v\n got %+v\nwant %+v", after, err, got, want)
+		}
+	})
+}
+
+func (m *model) watch() {
+	m.reported = map[event.Cell]Distinct{}
+	m.r.Watch(func(slot Slot) bool {
+		m.reached["eviction"]++
+		return m.reported[m.r.Cell(slot)] == Distinct{}
+	})
+}
+
+func (m *model) changed() {
+	m.r.Changed(func(changes []Change) {
+		for _, c := range changes {
+			m.reported[m.r.Cell(c.Slot)] = c.Distinct
+		}
+	})
+	for range 3 {
+		var want Distinct
+		cell := testCell(m.random.IntN(3 * m.cells))
+		for w, window := range bruteForce(m.events, cell, m.r.due+1).Windows {
+			want.Drivers[w], want.Riders[w] = uint32(window.Drivers), uint32(window.Riders)
+		}
+		if m.reported[cell] != want {
+			m.Fatalf("cell %v was last reported as %v, but is %v", cell, m.reported[cell], want)
+		}
+	}
+}
+
+// checkpointStep opens a Cut, or ends the open one in one of three ways.
+func (m *model) checkpointStep() {
+	cut := m.cut
+	if m.cut = nil; cut == nil {
+		m.cut, m.atCut = m.r.Cut(), len(m.events)
+		return
+	}
+	full := m.random.IntN(10) == 0
+	checkpoint, err := cut.Encode(func(data []byte) (PieceID, error) {
+		if full {
+			return PieceID{}, io.ErrShortWrite
+		}
+		return m.disk.put(data)
+	})
+	if err != nil && !full {
+		m.Fatal(err)
+	}
+	if err != nil || m.random.IntN(10) == 0 {
+		m.r.Abandon(cut)
+		return
+	}
+	m.reached["returning cell"] += len(cut.partial)
+	m.r.Saved(cut)
+	m.checkpoint, m.saved = checkpoint, m.atCut
+	m.finishReads()
+	m.disk.keepOnly(checkpoint)
+}
+
+// restart loads the last checkpoint, and replays the tail in another order.
+func (m *model) restart() {
+	m.r.Close()
+	m.r, m.cut = mustLoad(m, m.checkpoint, m.disk), nil
+	tail := m.events[m.saved:]
+	m.random.Shuffle(len(tail), func(i, j int) { tail[i], tail[j] = tail[j], tail[i] })
+	split := m.random.IntN(len(tail) + 1)
+	m.r.Apply(tail[:split])
+	m.checkLoadedFloor()
+	m.r.Advance(m.present, m.closed)
+	m.r.Apply(tail[split:])
+	m.watch()
+}
+
+// checkLoadedFloor reads before the loaded range has heard of the closed time.
+func (m *model) checkLoadedFloor() {
+	fresh := mustLoad(m, m.checkpoint, m.disk)
+	defer fresh.Close()
+	cell, end := m.cell(), m.present-event.Second(m.random.IntN(4000))
+	var got Reading
+	if finish := fresh.Read(cell, end, &got); finish != nil && errors.Is(finish(), ErrForgotten) {
+		return
+	}
+	if want := bruteForce(m.events[:m.saved], cell, end); got != want {
+		m.Fatalf("just loaded, cell %v:\n got %+v\nwant %+v", cell, got, want)
+	}
+}
+
+func runModel(t *testing.T, seed uint64, reached map[string]int) []Piece {
+	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 1)), disk: newMemoryDisk(), present: testStart, reached: reached}
+	m.cells, m.actors = m.pick(2, 4, 40), m.pick(2, 6, 50, 5000)
+	m.r = mustLoad(t, nil, m.disk)
+	defer func() { m.r.Close() }()
+	m.watch()
+	m.advance()
+	var actions []func()
+	for _, a := range []struct {
+		weight int
+		do     func()
+	}{{m.pick(4, 30), m.apply}, {25, m.advance}, {35, m.read}, {5, m.finishReads}, {1, m.scan},
+		{3, m.changed}, {8, m.checkpointStep}, {m.pick(0, 1), m.restart}} {
+		actions = append(actions, slices.Repeat([]func(){a.do}, a.weight)...)
+	}
+	for range 1200 {
+		actions[m.random.IntN(len(actions))]()
+	}
+	m.finishReads()
+	return m.checkpoint
+}
+
+func TestRangeEqualsBruteForce(t *testing.T) {
+	reached := map[string]int{}
+	for seed := range uint64(*modelSeeds) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runModel(t, seed, reached) })
+	}
+	for _, what := range []string{"disk read", "eviction", "returning cell"} {
+		if reached[what] == 0 {
+			t.Errorf("no run reached a %s", what)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package piece
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// Most numbers in a record are 0, 1 or 2, so they are written in an Elias gamma
+// code, lowest bit first: for v+1 of n+1 bits, n zeros, a one, and its low n
+// bits. A v of gammaLimit or more is escapeZeros zeros, a one, and v in full.
+const (
+	escapeZeros = 28
+	gammaLimit  = 1<<escapeZeros - 1
+	maxField    = 56 // bits that one shifted word always holds
+)
+
+type bitWriter struct {
+	bytes  []byte
+	word   uint64
+	filled uint
+}
+
+// put writes v, which fits in width bits, at most 64.
+func (w *bitWriter) put(v uint64, width uint) {
+	w.word |= v << (w.filled % 64)
+	if w.filled += width; w.filled >= 64 {
+		w.bytes = binary.LittleEndian.AppendUint64(w.bytes, w.word)
+		w.filled -= 64
+		w.word = v >> (width - w.filled)
+	}
+}
+
+func gamma(v uint64) (code uint64, width uint) {
+	n := uint(bits.Len64(v+1)-1) % 32
+	return ((v+1)<<1 | 1 - 2<<n) << n, 2*n + 1
+}
+
+func (w *bitWriter) number(v uint64) {
+	if v < gammaLimit {
+		w.put(gamma(v))
+		return
+	}
+	w.put(1<<escapeZeros, escapeZeros+1)
+	w.put(v, 64)
+}
+
+// counts writes five numbers; at once if they are small, as they mostly are.
+func (w *bitWriter) counts(c *Counts) {
+	if c[0]|c[1]|c[2]|c[3] >= 64 || c[Fare] != 0 {
+		for _, n := range c {
+			w.number(n)
+		}
+		return
+	}
+	var all uint64
+	var filled uint
+	for _, n := range c[:Fare] {
+		code, width := gamma(n)
+		all |= code << (filled % 64)
+		filled += width
+	}
+	w.put(all|1<<(filled%64), filled+1)
+}
+
+// finish returns the bytes written, which are valid until the next write.
+func (w *bitWriter) finish() []byte {
+	size := len(w.bytes) + int(w.filled+7)/8
+	all := binary.LittleEndian.AppendUint64(w.bytes, w.word)
+	*w = bitWriter{bytes: all[:0]}
+	return all[:size]
+}
+
+// bitReader reads zeros past the end of its bytes; ok then says so.
+type bitReader struct {
+	bytes []byte
+	at    uint
+	bad   bool
+}
+
+func (r *bitReader) ok() bool { return !r.bad && r.at <= 8*uint(len(r.bytes)) }
+
+// peek returns at least the next maxField bits.
+func (r *bitReader) peek() uint64 {
+	i := r.at / 8
+	if i+8 <= uint(len(r.bytes)) {
+		return binary.LittleEndian.Uint64(r.bytes[i:]) >> (r.at % 8)
+	}
+	var padded [8]byte
+	copy(padded[:], r.bytes[min(i, uint(len(r.bytes))):])
+	return binary.LittleEndian.Uint64(padded[:]) >> (r.at % 8)
+}
+
+func (r *bitReader) take(width uint) uint64 {
+	if width > maxField {
+		low := r.take(32)
+		return low | r.take(width-32)<<32
+	}
+	v := r.peek() & (1<<width - 1)
+	r.at += width
+	return v
+}
+
+func (r *bitReader) number() uint64 {
+	word := r.peek()
+	n := uint(bits.TrailingZeros64(word))
+	if n >= escapeZeros {
+		r.bad = r.bad || n > escapeZeros
+		r.at += escapeZeros + 1
+		return r.take(64)
+	}
+	r.at += 2*n + 1
+	return (word>>(n+1)&(1<<n-1) | 1<<n) - 1
+}
+
+func (r *bitReader) counts(c *Counts) {
+	for i := range c {
+		c[i] = r.number()
+	}
+}
+
+// length reads the number of things that follow, each of at least one bit.
+func (r *bitReader) length() int {
+	n := r.number()
+	if r.bad = r.bad || n > min(8*uint64(len(r.bytes)), MaxEvents); r.bad {
+		return 0
+	}
+	return int(n)
+}

@@ -1,0 +1,148 @@
+package window
+
+import (
+	"cmp"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+)
+
+// base is the piece that holds every cell's totals as of some Cut. A cell that
+// is not in memory has had no event since.
+type base struct {
+	stored *stored // nil until there is one
+	cells  cellFilter
+	cut    uint32 // the number of that Cut
+}
+
+// cellFilter is a Bloom filter with all of a cell's bits in one word. It saves
+// all but about one in 200 reads of unknown cells a trip to the disk.
+type cellFilter []uint64
+
+const cellsPerFilterWord = 4
+
+func newCellFilter(cells []event.Cell) cellFilter {
+	f := make(cellFilter, (len(cells)+cellsPerFilterWord-1)/cellsPerFilterWord)
+	for _, cell := range cells {
+		word, mask := f.locate(cell)
+		*word |= mask
+	}
+	return f
+}
+
+func (f cellFilter) locate(cell event.Cell) (word *uint64, mask uint64) {
+	hash := spread(uint64(cell))
+	bits := spread(hash) >> 34
+	for range 5 {
+		mask |= 1 << (bits % 64)
+		bits /= 64
+	}
+	return &f[hash>>32*uint64(len(f))>>32], mask
+}
+
+func (f cellFilter) mayHold(cell event.Cell) bool {
+	if len(f) == 0 {
+		return false
+	}
+	word, mask := f.locate(cell)
+	return *word&mask == mask
+}
+
+// heldTotals is a copy of the totals that memory has of a cell.
+type heldTotals struct {
+	cell    event.Cell
+	partial bool
+	totals  piece.Totals
+}
+
+func (t *cellTable) held(s Slot) heldTotals {
+	return heldTotals{cell: t.ids[s], partial: t.state(s).partial, totals: t.totals(s)}
+}
+
+// mergeTotals passes yield the whole totals of the cells from first on, in
+// order, until it returns false. held has no cell before first; base may be nil.
+func mergeTotals(held []heldTotals, base *stored, disk Disk, first event.Cell, yield func(event.Cell, *piece.Totals) bool) error {
+	order := make([]cellKey, len(held))
+	for i := range held {
+		order[i] = cellKey{held[i].cell, uint32(i)}
+	}
+	sortCells(order)
+	older := new(piece.Reader)
+	if base != nil {
+		older = base.open(disk)
+	}
+	var totals piece.Totals
+	for more := older.Seek(first); more || len(order) > 0; {
+		var cell event.Cell
+		if totals = (piece.Totals{}); more && (len(order) == 0 || older.Cell() <= order[0].cell) {
+			cell, totals = older.Cell(), older.Totals()
+			more = older.Next()
+		} else {
+			cell = order[0].cell
+		}
+		if len(order) > 0 && order[0].cell == cell {
+			if h := &held[order[0].index]; h.partial {
+				totals.Add(&h.totals)
+			} else {
+				totals = h.totals
+			}
+			order = order[1:]
+		}
+		if !yield(cell, &totals) {
+			break
+		}
+	}
+	return older.Err()
+}
+
+// cellKey stands for something large while it is sorted by cell.
+type cellKey struct {
+	cell  event.Cell
+	index uint32
+}
+
+func sortCells(keys []cellKey) {
+	slices.SortFunc(keys, func(a, b cellKey) int { return cmp.Compare(a.cell, b.cell) })
+}
+
+// Scan returns, through a function that reads the disk, the totals as of now
+// of up to limit cells greater than after, in order.
+func (r *Range) Scan(after event.Cell, limit int) func() ([]Row, error) {
+	defer runtime.KeepAlive(r)
+	if limit <= 0 || after == math.MaxUint64 {
+		return func() ([]Row, error) { return nil, nil }
+	}
+	held, base, disk := r.live.cells.firstAfter(after, limit), r.base.stored, r.disk
+	return func() (rows []Row, err error) {
+		err = mergeTotals(held, base, disk, after+1, func(cell event.Cell, totals *piece.Totals) bool {
+			rows = append(rows, Row{Cell: cell, Shards: shardsOf(totals)})
+			return len(rows) < limit
+		})
+		if err != nil {
+			return nil, err
+		}
+		return rows, nil
+	}
+}
+
+// firstAfter copies the totals of at least the limit least cells after one.
+func (t *cellTable) firstAfter(after event.Cell, limit int) []heldTotals {
+	var keys []cellKey
+	greatest := event.Cell(math.MaxUint64)
+	t.used.each(func(s Slot) {
+		if cell := t.ids[s]; cell > after && cell <= greatest {
+			if keys = append(keys, cellKey{cell, uint32(s)}); len(keys)/2 >= limit {
+				sortCells(keys)
+				keys, greatest = keys[:limit], keys[limit-1].cell
+			}
+		}
+	})
+	held := make([]heldTotals, len(keys))
+	for i, key := range keys {
+		held[i] = t.held(Slot(key.index))
+	}
+	return held
+}
