@@ -63,11 +63,10 @@ func printProcesses(out io.Writer, status local.Status) {
 
 func newClusterCutCommand(dir *local.Remote) *cobra.Command {
 	cmd := &cobra.Command{Use: "cut", Short: "Drop all traffic between the regions; clients still reach both", Args: cobra.NoArgs}
-	from := cmd.Flags().String("from", "", "drop only what this region sends")
-	completeRegion(cmd, "from")
+	from := regionFlag(cmd, "from", "drop only what this region sends")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *from != "" {
-			return confirmed(cmd, dir.CutFrom(*from), "Nothing from %s reaches the other region.", *from)
+			return confirmed(cmd, dir.CutFrom(from.String()), "Nothing from %s reaches the other region.", *from)
 		}
 		return confirmed(cmd, dir.Cut(), "The link is cut.")
 	}
@@ -105,12 +104,11 @@ func newClusterStartCommand(dir *local.Remote) *cobra.Command {
 
 func newClusterAddCommand(dir *local.Remote) *cobra.Command {
 	cmd := &cobra.Command{Use: "add", Short: "Add nodes to a region, and wait until they carry their share", Args: cobra.NoArgs}
-	region := cmd.Flags().String("region", "", "east or west")
+	region := regionFlag(cmd, "region", "the region to add them to")
 	count := cmd.Flags().Int("count", 1, "how many nodes")
 	cmd.MarkFlagRequired("region")
-	completeRegion(cmd, "region")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		added, err := dir.Add(cmd.Context(), *region, *count, progressTo(cmd))
+		added, err := dir.Add(cmd.Context(), region.String(), *count, progressTo(cmd))
 		if err != nil {
 			return err
 		}
@@ -149,8 +147,4 @@ func completeNode(dir *local.Remote) cobra.CompletionFunc {
 		}
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}
-}
-
-func completeRegion(cmd *cobra.Command, flag string) {
-	cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions([]string{"east", "west"}, cobra.ShellCompDirectiveNoFileComp))
 }

@@ -8,7 +8,10 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
@@ -61,3 +64,24 @@ func either(condition bool, yes, no string) string {
 	}
 	return no
 }
+
+// asInAPI makes a message come out in JSON as the API itself would send it.
+type asInAPI struct{ proto.Message }
+
+func (m asInAPI) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m.Message)
+}
+
+func size(bytes uint64) string { return humanize.IBytes(bytes) }
+
+func span(ms int64) string {
+	d := time.Duration(ms) * time.Millisecond
+	if d.Abs() >= 10*time.Second {
+		d = d.Round(time.Second)
+	}
+	return d.String()
+}
+
+func age(nowMs, thenMs int64) string { return either(thenMs == 0, "never", span(nowMs-thenMs)+" ago") }
+
+func timeOfDay(ms int64) string { return time.UnixMilli(ms).Format(time.TimeOnly) }

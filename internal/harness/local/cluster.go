@@ -76,6 +76,11 @@ func (s Status) URLs(region string) []string {
 	return urls
 }
 
+// Operator returns an operator's way into these nodes.
+func (s Status) Operator() operator.Cluster {
+	return operator.Cluster{{URLs: s.URLs(event.East.String())}, {URLs: s.URLs(event.West.String())}}
+}
+
 // Cluster is a running cluster. Its methods may be called concurrently.
 type Cluster struct {
 	config  Config

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+const dialTimeout = 10 * time.Second
+
+// connection is the flags by which a command finds a running cluster.
+type connection struct {
+	addresses []string
+	dir       string
+	token     string
+	caFile    string
+}
+
+func connectionFlags(cmd *cobra.Command) *connection {
+	c, flags := new(connection), cmd.Flags()
+	flags.StringSliceVar(&c.addresses, "addr", nil, "the URL of a node, or of several; the rest are found (or $TWINSURGE_ADDR)")
+	flags.StringVar(&c.dir, "dir", "", "the directory of a cluster on this machine, in place of --addr (or $TWINSURGE_DIR)")
+	flags.StringVar(&c.token, "token", "", "a bearer token (better: $TWINSURGE_TOKEN, which other users can't see)")
+	flags.StringVar(&c.caFile, "ca", "", "the certificate that signed the nodes' own, in PEM (or $TWINSURGE_CA)")
+	cmd.MarkFlagsMutuallyExclusive("addr", "dir")
+	cmd.MarkFlagDirname("dir")
+	return c
+}
+
+// config fills in from the environment what the flags left out.
+func (c *connection) config() (config client.Config, err error) {
+	if len(c.addresses) == 0 && c.dir == "" {
+		c.addresses = strings.FieldsFunc(os.Getenv("TWINSURGE_ADDR"), func(r rune) bool { return r == ',' })
+		if len(c.addresses) == 0 {
+			c.dir = os.Getenv("TWINSURGE_DIR")
+		}
+	}
+	config.Token = cmp.Or(c.token, os.Getenv("TWINSURGE_TOKEN"))
+	if caFile := cmp.Or(c.caFile, os.Getenv("TWINSURGE_CA")); caFile != "" {
+		if config.TLS, err = trusting(caFile); err != nil {
+			return config, err
+		}
+	}
+	if c.dir != "" {
+		status, err := local.Remote(c.dir).Status()
+		config.URLs = status.Operator().URLs()
+		return config, err
+	}
+	for _, address := range c.addresses {
+		if !strings.Contains(address, "://") {
+			address = either(config.TLS != nil, "https://", "http://") + address
+		}
+		config.URLs = append(config.URLs, strings.TrimSuffix(address, "/"))
+	}
+	if len(config.URLs) == 0 {
+		err = errors.New("say which cluster, with --addr URL or --dir DIR")
+	}
+	return config, err
+}
+
+func trusting(caFile string) (*tls.Config, error) {
+	pem, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no certificate in PEM", caFile)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+// dial returns a client. If a region is named it talks to no other.
+func (c *connection) dial(ctx context.Context, region regionValue) (*client.Client, error) {
+	config, err := c.config()
+	if err != nil {
+		return nil, err
+	}
+	config.Region, config.Pinned = string(region), region != ""
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return client.Dial(ctx, config)
+}
+
+// cluster returns an operator's way into both regions.
+func (c *connection) cluster(ctx context.Context) (operator.Cluster, error) {
+	config, err := c.config()
+	if err != nil {
+		return operator.Cluster{}, err
+	}
+	if c.dir != "" {
+		status, err := local.Remote(c.dir).Status()
+		cluster := status.Operator()
+		for r := range cluster {
+			cluster[r].HTTP = httpClient(config)
+		}
+		return cluster, err
+	}
+	return operator.Discover(ctx, config.URLs, httpClient(config))
+}
+
+func httpClient(config client.Config) *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config.TLS, 32
+	return &http.Client{Transport: bearer{config.Token, transport}}
+}
+
+// bearer adds a token, if there is one, to each request.
+type bearer struct {
+	token string
+	next  http.RoundTripper
+}
+
+func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
+	if b.token != "" {
+		request = request.Clone(request.Context())
+		request.Header.Set("Authorization", "Bearer "+b.token)
+	}
+	return b.next.RoundTrip(request)
+}
+
+// regionValue is a flag that is "east", "west", or empty if it wasn't given.
+type regionValue string
+
+func regionFlag(cmd *cobra.Command, name, usage string) *regionValue {
+	r := new(regionValue)
+	cmd.Flags().Var(r, name, usage)
+	cmd.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(regionNames, cobra.ShellCompDirectiveNoFileComp))
+	return r
+}
+
+var regionNames = []string{event.East.String(), event.West.String()}
+
+func (r *regionValue) Type() string   { return "east|west" }
+func (r *regionValue) String() string { return string(*r) }
+
+func (r *regionValue) Set(name string) error {
+	_, err := event.ParseRegion(name)
+	*r = regionValue(name)
+	return err
+}
+
+func (r *regionValue) region() event.Region {
+	region, _ := event.ParseRegion(string(*r)) // Set has checked it
+	return region
+}
+
+// orRegionOf returns the region that was given, or else the one that has the node.
+func (r *regionValue) orRegionOf(ctx context.Context, cluster operator.Cluster, node string) (event.Region, error) {
+	if *r != "" {
+		return r.region(), nil
+	}
+	return cluster.RegionOf(ctx, node)
+}
+
+// operate makes run the work of cmd, on the cluster that the flags name, and
+// within a time limit that the user can change.
+func operate(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, cluster operator.Cluster, args []string) error) *cobra.Command {
+	connection := connectionFlags(cmd)
+	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "stop waiting after this long; the command is safe to run again")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("gave up after %s", timeout))
+		defer cancel()
+		cluster, err := connection.cluster(ctx)
+		if err != nil {
+			return err
+		}
+		return run(ctx, cluster, args)
+	}
+	return cmd
+}

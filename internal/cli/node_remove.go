@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+func newNodeRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Drain a node of a running cluster, and wait until nothing depends on it",
+		Long: `Moves a node's ranges, log replicas and etcd membership to the others, copying
+first and switching after. The node may be dead already. A removal that would
+leave too few replicas is refused.
+
+To add a node, start it with --join and the address of any node of its region.`,
+		Example: "  twinsurge node remove east-4 --addr https://east-1.example.com:7400",
+		Args:    cobra.ExactArgs(1),
+	}
+	in := regionFlag(cmd, "region", "the node's region, if its name doesn't settle it")
+	return operate(cmd, time.Hour, func(ctx context.Context, cluster operator.Cluster, args []string) error {
+		region, err := in.orRegionOf(ctx, cluster, args[0])
+		if err != nil {
+			return err
+		}
+		return confirmed(cmd, cluster[region].RemoveNode(ctx, args[0], progressTo(cmd)),
+			"%s is drained. Its process can be stopped and its data deleted.", args[0])
+	})
+}

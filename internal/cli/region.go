@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+func newRegionCommand() *cobra.Command {
+	return withSubcommands(&cobra.Command{Use: "region", Short: "Go on after the loss of a region, or of part of one"},
+		newTakeoverCommand(), newResumeCommand(), newRebuildCommand(), newAbandonCommand())
+}
+
+const takeoverRisk = `%[1]s will price every zone of %[2]s, on your word that %[2]s is dead.
+The cluster can't check that: from %[1]s, a cut looks the same.
+
+If %[2]s is alive, both regions will publish different multipliers for the same cells
+until they are in touch again. They never share an epoch, but a client that reads
+from both without the client library can see a multiplier go back.
+Events that %[2]s had not passed on are missing from the prices until it returns.
+`
+
+func newTakeoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "takeover --by REGION",
+		Short: "Price a dead region's zones from the survivor",
+		Long: fmt.Sprintf(takeoverRisk, "the survivor", "its twin") + `
+When the twin is back, 'twinsurge zone move' gives it its zones again.`,
+		Example: "  twinsurge region takeover --by east --addr https://east-1.example.com:7400",
+		Args:    cobra.NoArgs,
+	}
+	by := regionFlag(cmd, "by", "the region that survives")
+	cmd.MarkFlagRequired("by")
+	consent := consentFlag(cmd)
+	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
+		survivor, dead := by.region(), by.region().Twin()
+		risk := fmt.Sprintf(takeoverRisk, survivor, dead)
+		if status, err := cluster[dead].Status(ctx); err == nil {
+			risk += fmt.Sprintf("\nWARNING: %s is NOT dead. Its node %s answered just now.\n", dead, status.Node)
+		}
+		if err := consent(ctx, risk); err != nil {
+			return err
+		}
+		return confirmed(cmd, cluster[survivor].TakeOver(ctx, progressTo(cmd)),
+			"%s prices every zone. When %s is back: twinsurge zone move %[2]s --to %[2]s", survivor, dead)
+	})
+}
+
+const resumeRisk = `After being wholly down, a region publishes nothing until it has heard from its twin,
+which may have taken its zones over meanwhile. This is your word that it took none.
+
+If it did, both regions will publish multipliers for those cells until they are in
+touch again, and a client without the client library can see one go back.
+`
+
+func newResumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:       "resume REGION",
+		Short:     "Let a restarted region price its zones though it can't reach its twin",
+		Long:      resumeRisk,
+		Example:   "  twinsurge region resume east --addr https://east-1.example.com:7400",
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: regionNames,
+	}
+	consent := consentFlag(cmd)
+	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, args []string) error {
+		region, err := event.ParseRegion(args[0])
+		if err != nil {
+			return err
+		}
+		if err := consent(ctx, resumeRisk); err != nil {
+			return err
+		}
+		return confirmed(cmd, cluster[region].ResumePricing(ctx, progressTo(cmd)), "%s prices its zones again.", region)
+	})
+}
+
+func newRebuildCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rebuild REGION",
+		Short: "Refill a region that lost all its disks from its twin",
+		Long: `Refills a region from its twin, which goes on serving. Start the region's nodes on
+empty disks first; they take no events until they are refilled. A region that is
+still paired with its twin is left as it is.
+
+Events that the lost region acknowledged but had not passed on are gone with its
+disks, unless their senders send them again. Its old disks are refused from now on.`,
+		Example: `  twinsurge region rebuild west --addr https://east-1.example.com:7400,https://west-1.example.com:7400
+  twinsurge compare --addr https://east-1.example.com:7400`,
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: regionNames,
+	}
+	return operate(cmd, 6*time.Hour, func(ctx context.Context, cluster operator.Cluster, args []string) error {
+		lost, err := event.ParseRegion(args[0])
+		if err != nil {
+			return err
+		}
+		for r, region := range cluster {
+			if len(region.URLs) == 0 {
+				return fmt.Errorf("no node of %s is known; add one to --addr", event.Region(r))
+			}
+		}
+		return confirmed(cmd, cluster.Rebuild(ctx, lost, progressTo(cmd)),
+			"%s has caught up with %s. 'twinsurge compare' checks every cell.", lost, lost.Twin())
+	})
+}
+
+const abandonRisk = `ACKNOWLEDGED EVENTS MAY BE LOST FOR GOOD.
+
+A restarted replica can't tell whether its disk is an old copy, so when too few are
+left running, a log waits for all of them. An abandoned node may hold the only copy
+of the last events that were acknowledged, and of the last leases: totals may then
+fall, the regions may differ, and an epoch may be used twice. Nothing is lost if the
+disks of the other nodes are as they were when they stopped, and none was away.
+
+If the node can be started again, on any disk that it had, do that instead.
+`
+
+func newAbandonCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "abandon NODE...",
+		Short:   "Let logs that wait for a lost node go on without it; this can lose events",
+		Long:    abandonRisk,
+		Example: "  twinsurge region abandon east-1 --addr https://east-2.example.com:7400",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
+	consent := consentFlag(cmd)
+	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
+		region, err := in.orRegionOf(ctx, cluster, nodes[0])
+		if err != nil {
+			return err
+		}
+		status, err := cluster[region].Status(ctx)
+		if err != nil {
+			return err
+		}
+		names, shards := strings.Join(nodes, ", "), operator.WaitingFor(status, nodes...)
+		if len(shards) == 0 {
+			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
+		}
+		if err := consent(ctx, fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, abandonRisk)); err != nil {
+			return err
+		}
+		return confirmed(cmd, cluster[region].Abandon(ctx, nodes, progressTo(cmd)),
+			"The logs go on without %s. Have senders resend their last events, then run 'twinsurge compare'.", names)
+	})
+}
+
+// consentFlag adds --yes, and returns a function that states a risk and fails
+// unless the user accepts it.
+func consentFlag(cmd *cobra.Command) func(ctx context.Context, risk string) error {
+	yes := cmd.Flags().Bool("yes", false, "accept the risk without being asked")
+	return func(ctx context.Context, risk string) error {
+		fmt.Fprintln(cmd.ErrOrStderr(), risk)
+		if *yes {
+			return nil
+		}
+		fmt.Fprint(cmd.ErrOrStderr(), "Type yes to go on: ")
+		answers := make(chan string, 1)
+		go func() {
+			answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+			answers <- strings.TrimSpace(answer)
+		}()
+		select {
+		case answer := <-answers:
+			if answer == "yes" {
+				return nil
+			}
+		case <-ctx.Done():
+		}
+		return errors.New("not confirmed, so nothing was done; a script can pass --yes")
+	}
+}

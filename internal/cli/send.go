@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/trace"
+)
+
+const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
+object a line, or is CSV with headings. The fields are time_ms (or time, in RFC 3339),
+cell (or lat and lng), kind, actor and fare_cents; others are ignored.
+
+The whole file is checked first, so a malformed record stops it before anything is sent.
+
+It is safe to run twice, or again after a failure: an event's identity is the file's
+content and its place in it, so it counts once. A file that has changed is another
+file, and counts afresh; for one that grows at its end, give the same --source each time.
+
+--replay plays an old trace as if it began now, at its own pace or --speed times that.
+Each replay is new events. To finish an interrupted one, repeat it with the --start
+that it printed.`
+
+func newSendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "send FILE", Short: "Send events from an NDJSON or CSV file", Long: sendHelp,
+		Example: `  twinsurge send events.ndjson --dir /tmp/surge
+  twinsurge send last-friday.csv --replay --speed 10 --addr https://east-1.example.com:7400`,
+		Args: cobra.ExactArgs(1),
+	}
+	connection, asJSON, flags := connectionFlags(cmd), jsonFlag(cmd), cmd.Flags()
+	region := regionFlag(cmd, "region", "send only to this region")
+	load := trace.Load{}
+	flags.StringVar(&load.Source, "source", "", "the events' source (default: from the file's content)")
+	flags.IntVar(&load.Resolution, "resolution", defaultResolution, "the H3 resolution of the cells for lat and lng")
+	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
+	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
+	replay := flags.Bool("replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !*replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {
+			return errors.New("--speed and --start go with --replay, and the speed must be above 0")
+		}
+		file, err := openSeekable(args[0], cmd.InOrStdin())
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		survey, err := trace.Check(file, load.Resolution)
+		if err != nil {
+			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
+		}
+		c, err := connection.dial(cmd.Context(), *region)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if *replay && load.Start.IsZero() {
+			load.Start = time.Now().UTC().Truncate(time.Second)
+			fmt.Fprintf(cmd.ErrOrStderr(), "Replaying with --start %s\n", load.Start.Format(time.RFC3339))
+		}
+		progress := progressTo(cmd)
+		load.Progress = func(acked int) { progress(fmt.Sprintf("%d of %d events stored", acked, survey.Events)) }
+		result, err := load.Send(cmd.Context(), c, io.NewSectionReader(file, 0, survey.Bytes), survey)
+		if err != nil {
+			return fmt.Errorf("%s: %w; %d of %d events are known to be stored", args[0], err, result.Events, survey.Events)
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), result)
+		}
+		return confirmed(cmd, nil, "%d events are stored, under the source %s.", result.Events, result.Source)
+	}
+	return cmd
+}
+
+// openSeekable opens a file to be read twice, copying it aside if it is a pipe.
+func openSeekable(path string, stdin io.Reader) (*os.File, error) {
+	pipe := stdin
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, nil
+		}
+		defer file.Close()
+		pipe = file
+	}
+	aside, err := os.CreateTemp("", "twinsurge-send-")
+	if err != nil {
+		return nil, err
+	}
+	os.Remove(aside.Name()) // it lasts while it is open
+	if _, err = io.Copy(aside, pipe); err == nil {
+		_, err = aside.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		aside.Close()
+		return nil, err
+	}
+	return aside, nil
+}

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say whether the cluster is healthy, why not, and what to do",
+		Long: `Gives a verdict on each region (healthy, degraded or unavailable), the reasons
+for it and the next step, then its nodes and log shards.
+It fails if no node answers, or if --wait runs out of time.`,
+		Example: `  twinsurge status --addr https://east-1.example.com:7400
+  twinsurge status --dir /tmp/surge --wait --timeout 2m
+  twinsurge status --dir /tmp/surge --json | jq -r .verdict`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	only := regionFlag(cmd, "region", "show only this region")
+	wait := cmd.Flags().Bool("wait", false, "wait until the verdict is healthy")
+	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
+		var statuses []*apiv1.Status
+		err := operator.Poll(ctx, progressTo(cmd), func() (string, error) {
+			both, err := cluster.Statuses(ctx)
+			if err != nil || ctx.Err() != nil {
+				return "", cmp.Or(err, context.Cause(ctx))
+			}
+			statuses = slices.DeleteFunc(both[:], func(s *apiv1.Status) bool { return *only != "" && s.Region != string(*only) })
+			return either(*wait, firstProblem(statuses), ""), nil
+		})
+		if statuses == nil {
+			return err
+		}
+		if err == nil && !slices.ContainsFunc(statuses, func(s *apiv1.Status) bool { return s.Node != "" }) {
+			err = errors.New("no node answers")
+		}
+		if *asJSON {
+			return errors.Join(err, printStatusesAsJSON(cmd.OutOrStdout(), statuses))
+		}
+		printStatuses(cmd.OutOrStdout(), statuses)
+		return err
+	})
+}
+
+// firstProblem returns "" if all are healthy.
+func firstProblem(statuses []*apiv1.Status) string {
+	for _, s := range statuses {
+		switch {
+		case s.Verdict == operator.Healthy:
+		case len(s.Problems) > 0:
+			return s.Region + ": " + s.Problems[0].What
+		default:
+			return s.Region + " isn't healthy"
+		}
+	}
+	return ""
+}
+
+func printStatusesAsJSON(out io.Writer, statuses []*apiv1.Status) error {
+	regions := make(map[string]json.Marshaler)
+	for _, s := range statuses {
+		regions[s.Region] = asInAPI{s}
+	}
+	return printJSON(out, map[string]any{"verdict": operator.Verdict(statuses...), "regions": regions})
+}
+
+// printStatuses puts what needs a decision first.
+func printStatuses(out io.Writer, statuses []*apiv1.Status) {
+	for _, s := range statuses {
+		fmt.Fprintf(out, "%s is %s\n", s.Region, s.Verdict)
+		for _, p := range s.Problems {
+			fmt.Fprintf(out, "  - %s\n    next: %s\n", p.What, p.NextStep)
+		}
+	}
+	for _, s := range statuses {
+		if s.Node != "" {
+			printSummary(out, s)
+			printNodes(out, s)
+			printShards(out, s)
+		}
+	}
+}
+
+func printSummary(out io.Writer, s *apiv1.Status) {
+	const movesShown = 5
+	watermark := "none yet"
+	if min(s.Watermarks.GetEast(), s.Watermarks.GetWest()) > 0 {
+		watermark = span(s.LagMs) + " old" + either(s.Partial, " (partial)", "")
+	}
+	fmt.Fprintf(out, "\n%s, as %s sees it\n", strings.ToUpper(s.Region), s.Node)
+	fmt.Fprintf(out, "watermark %s, backlog %s, %d of %d ranges served, oldest checkpoint %s, %d identity clashes\n",
+		watermark, size(s.BacklogBytes), operator.Served(s), len(s.Ranges), oldestCheckpoint(s), s.IdentityClashes)
+	for _, move := range s.Moves[:min(len(s.Moves), movesShown)] {
+		fmt.Fprintln(out, "moving:", move)
+	}
+	if more := len(s.Moves) - movesShown; more > 0 {
+		fmt.Fprintf(out, "and %d more moves\n", more)
+	}
+	fmt.Fprintln(out)
+}
+
+// oldestCheckpoint returns the age of the latest checkpoint of the range that has waited longest.
+func oldestCheckpoint(s *apiv1.Status) string {
+	var oldest int64
+	for i, r := range s.Ranges {
+		var latest int64
+		for _, c := range r.Copies {
+			latest = max(latest, c.CheckpointMs)
+		}
+		if i == 0 || latest < oldest {
+			oldest = latest
+		}
+	}
+	return age(s.NowMs, oldest)
+}
+
+func printNodes(out io.Writer, s *apiv1.Status) {
+	t := newTable(out, "NODE", "STATE", "RANGES", "MEMORY", "DISK USED", "DISK FREE", "URL")
+	for _, n := range s.Nodes {
+		state := either(n.Up, "up", "DOWN") + either(n.Draining, ", draining", "")
+		t.row(n.Name, state, operator.Serving(s, n.Name), size(n.RssBytes), size(n.DiskUsedBytes), size(n.DiskFreeBytes), n.Url)
+	}
+	t.flush()
+}
+
+func printShards(out io.Writer, s *apiv1.Status) {
+	fmt.Fprintln(out)
+	t := newTable(out, "SHARD", "LEADER", "VOTERS", "CLOSED", "TWIN CLOSED", "LOG", "BACKLOG", "STATE")
+	for _, shard := range s.Shards {
+		state := shard.Pairing + either(shard.PricingMuted, ", not pricing", "")
+		if len(shard.WaitingFor) > 0 {
+			state = "waiting for " + strings.Join(shard.WaitingFor, ", ")
+		}
+		t.row(shard.Shard, cmp.Or(shard.Leader, "none"), strings.Join(shard.Voters, ","), age(s.NowMs, shard.ClosedMs),
+			age(s.NowMs, shard.TwinClosedMs), size(shard.LogBytes), size(shard.BacklogBytes), state)
+	}
+	t.flush()
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+)
+
+func newWatchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "watch [ZONE]",
+		Short: "Print multipliers as they are published",
+		Long: `Prints multipliers as they change, until Ctrl-C. ZONE is an H3 cell of
+resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
+		Example: `  twinsurge watch 40.7505,-73.9934 --dir /tmp/surge
+  twinsurge watch --json --dir /tmp/surge | jq 'select(.multiplier >= 3)'`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	connection, asJSON := connectionFlags(cmd), jsonFlag(cmd)
+	region := regionFlag(cmd, "region", "ask only this region")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var zone client.Cell
+		if len(args) > 0 {
+			cell, err := parsePlace(args[0])
+			if err != nil {
+				return err
+			}
+			zone = cell.Zone()
+		}
+		c, err := connection.dial(cmd.Context(), *region)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return watch(cmd, c, zone, *asJSON)
+	}
+	return cmd
+}
+
+const publicationColumns = "%-10v%-18v%-14v%-9v%-9v%-12v%v\n"
+
+func watch(cmd *cobra.Command, c *client.Client, zone client.Cell, asJSON bool) error {
+	out := cmd.OutOrStdout()
+	if !asJSON {
+		fmt.Fprintf(out, publicationColumns, "TIME", "CELL", "MULTIPLIER", "DEMAND", "SUPPLY", "OWNER", "EPOCH/VERSION")
+	}
+	for m, err := range c.Watch(cmd.Context(), zone) {
+		switch {
+		case cmd.Context().Err() != nil:
+			return nil
+		case err == nil && asJSON:
+			err = printJSON(out, asInAPI{m})
+		case err == nil:
+			err = printPublication(out, m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printPublication(out io.Writer, m *apiv1.Multiplier) error {
+	_, err := fmt.Fprintf(out, publicationColumns, timeOfDay(m.PublishedMs), m.Cell, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier),
+		m.Demand, m.Supply, m.OwnerNode, fmt.Sprintf("%d/%d%s", m.Epoch, m.Version, either(m.Partial, "  partial", "")))
+	return err
+}

@@ -1,0 +1,115 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Cluster is a way to reach both regions, indexed by event.Region. A region
+// with no URLs is one that none of the nodes asked has heard of.
+type Cluster [2]Region
+
+// Discover finds the nodes of both regions, given some of either.
+func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster, error) {
+	c := Cluster{{HTTP: client}, {HTTP: client}}
+	for len(seeds) > 0 {
+		routes, err := ask(ctx, Region{URLs: seeds, HTTP: client}, node.GetRoutes, &apiv1.GetRoutesRequest{})
+		if err != nil && len(c.URLs()) == 0 {
+			return c, fmt.Errorf("no node answers: %w", err)
+		}
+		if err != nil || !c.learn(routes) || len(c[event.East].URLs) > 0 && len(c[event.West].URLs) > 0 {
+			break
+		}
+		// In a cut a region may not know its twin's nodes, but another seed may be one.
+		seeds = slices.DeleteFunc(slices.Clone(seeds), func(url string) bool { return slices.Contains(c.URLs(), url) })
+	}
+	return c, nil
+}
+
+// learn reports whether routes named a node that c didn't have.
+func (c *Cluster) learn(routes *apiv1.Routes) (news bool) {
+	for _, region := range routes.Regions {
+		r, err := event.ParseRegion(region.Name)
+		if err != nil {
+			continue
+		}
+		for _, n := range region.Nodes {
+			if !slices.Contains(c[r].URLs, n.Url) {
+				c[r].URLs, news = append(c[r].URLs, n.Url), true
+			}
+		}
+	}
+	return news
+}
+
+// URLs returns the nodes of both regions.
+func (c Cluster) URLs() []string { return slices.Concat(c[event.East].URLs, c[event.West].URLs) }
+
+// The verdicts of a Status, from best to worst.
+const (
+	Healthy     = "healthy"
+	Degraded    = "degraded"
+	Unavailable = "unavailable"
+)
+
+// Statuses returns each region's view of itself. One that doesn't answer gets
+// a Status that says so, with no Node. It fails only if it is turned away.
+func (c Cluster) Statuses(ctx context.Context) (statuses [2]*apiv1.Status, err error) {
+	var errs [2]error
+	var calls sync.WaitGroup
+	for r, region := range c {
+		calls.Go(func() { statuses[r], errs[r] = region.Status(ctx) })
+	}
+	calls.Wait()
+	for r, err := range errs {
+		if final(err) {
+			return statuses, err
+		} else if err != nil {
+			statuses[r] = &apiv1.Status{Region: event.Region(r).String(), Verdict: Unavailable, Problems: []*apiv1.Problem{{
+				What:     "no node answers: " + err.Error(),
+				NextStep: "check that its nodes run and can be reached from here; if the region is lost, see 'twinsurge region takeover --help'",
+			}}}
+		}
+	}
+	return statuses, nil
+}
+
+// Verdict returns the worst of the regions' verdicts.
+func Verdict(statuses ...*apiv1.Status) string {
+	order, worst := []string{Healthy, Degraded, Unavailable}, 0
+	for _, s := range statuses {
+		rank := slices.Index(order, s.Verdict)
+		if rank < 0 {
+			return Unavailable
+		}
+		worst = max(worst, rank)
+	}
+	return order[worst]
+}
+
+// RegionOf finds the region that has a node, or is waiting for it.
+func (c Cluster) RegionOf(ctx context.Context, name string) (event.Region, error) {
+	statuses, err := c.Statuses(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var found []event.Region
+	for r, status := range statuses {
+		if FindNode(status, name) != nil || len(WaitingFor(status, name)) > 0 {
+			found = append(found, event.Region(r))
+		}
+	}
+	switch len(found) {
+	case 0:
+		return 0, fmt.Errorf("no region that answers has a node called %q; 'twinsurge status' lists them", name)
+	case 1:
+		return found[0], nil
+	}
+	return 0, fmt.Errorf("both regions have a node called %q; say which with --region", name)
+}

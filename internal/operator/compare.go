@@ -1,0 +1,216 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const (
+	maxDifferences = 1000 // the cells that a Comparison names
+	sampleCells    = 1000 // the cells whose windows are compared: one read's worth
+	rangesAtOnce   = 32   // bounds the memory of a comparison, and its load
+	// Twice the 250 ms by which clocks may differ.
+	clockSlack   = 500 * time.Millisecond
+)
+
+// Windows that ended just now show recent events; older ones get few late
+// events, so they hold still and can be compared exactly even for a hot cell.
+var windowAges = []time.Duration{2 * time.Second, 2 * time.Minute}
+
+// Comparison says whether the regions agree.
+type Comparison struct {
+	Agree       bool         `json:"agree"`
+	Totals      Tally        `json:"totals"`  // of every cell
+	Windows     Tally        `json:"windows"` // of a sample of cells, at each of a few times
+	Differences []Difference `json:"differences"`
+}
+
+// Tally counts the outcomes of a comparison.
+type Tally struct {
+	Equal int `json:"equal"`
+	// Bounded ones took events meanwhile, and differ by no more than those.
+	Bounded int `json:"bounded"`
+	Differ  int `json:"differ"`
+}
+
+// Difference is the first counter of a cell in which west lies outside east's values.
+type Difference struct {
+	Cell       string `json:"cell"`
+	Counter    string `json:"counter"`
+	EastBefore uint64 `json:"east_before"`
+	West       uint64 `json:"west"`
+	EastAfter  uint64 `json:"east_after"`
+}
+
+// Compare checks that the regions agree, while traffic goes on.
+//
+// The regions never hold the same events at the same instant, but a cell's
+// counter shards only grow, and so do the windows that end at a given second.
+// So it reads east, then west once west's watermarks have passed the end of
+// that read, then east again in the same way. Each of west's counters must lie
+// between east's two, and for a cell that was idle that means equal.
+//
+// It can't see an error in a busy cell that is smaller than the cell's traffic
+// between the reads, one that both regions made, or one in the replica of a
+// range that didn't answer. Clocks that are far apart can cause a false alarm.
+func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, error) {
+	status, err := c[event.East].Status(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("east: %w", err)
+	}
+	if len(status.Ranges) == 0 {
+		return nil, errors.New("east has no ranges yet; see 'twinsurge status'")
+	}
+	result := &Comparison{Differences: []Difference{}}
+	var sample []event.Cell
+	groups, done := (len(status.Ranges)+rangesAtOnce-1)/rangesAtOnce, 0
+	for ranges := range slices.Chunk(status.Ranges, rangesAtOnce) {
+		reads, err := c.sandwich(ctx, scanRanges(ranges))
+		if err != nil {
+			return nil, err
+		}
+		reads.judge(result, &result.Totals, shardCounter)
+		sample = append(sample, reads.sample(max(1, sampleCells/groups))...)
+		if done += len(ranges); progress != nil {
+			progress(fmt.Sprintf("compared %d of %d ranges", done, len(status.Ranges)))
+		}
+	}
+	if err := c.compareWindows(ctx, sample[:min(len(sample), sampleCells)], result); err != nil {
+		return nil, err
+	}
+	result.Agree = len(result.Differences) == 0
+	return result, nil
+}
+
+func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, result *Comparison) error {
+	if len(cells) == 0 {
+		return nil
+	}
+	now, err := c.now(ctx)
+	if err != nil {
+		return err
+	}
+	for i, age := range windowAges {
+		end := (now - age.Milliseconds()) / 1000 * 1000
+		reads, err := c.sandwich(ctx, readWindows(cells, end))
+		if i > 0 && final(err) {
+			break // the cluster keeps less history than this
+		} else if err != nil {
+			return err
+		}
+		reads.judge(result, &result.Windows, func(i int) string { return windowCounter(i, end) })
+	}
+	return nil
+}
+
+// sandwich is a snapshot of west between two of east.
+type sandwich struct{ before, west, after snapshot }
+
+func (c Cluster) sandwich(ctx context.Context, read reader) (sandwich, error) {
+	var snapshots [3]snapshot
+	var upTo int64
+	for i, region := range []event.Region{event.East, event.West, event.East} {
+		if i > 0 {
+			now, err := c.now(ctx)
+			if err != nil {
+				return sandwich{}, err
+			}
+			upTo = now + clockSlack.Milliseconds()
+		}
+		var err error
+		if snapshots[i], err = read(ctx, c[region], upTo); err != nil {
+			return sandwich{}, fmt.Errorf("reading %s: %w", region, err)
+		}
+	}
+	return sandwich{snapshots[0], snapshots[1], snapshots[2]}, nil
+}
+
+// now returns the time by the cluster's clocks. Commit times never go back, so
+// after a clock has, they are ahead of it.
+func (c Cluster) now(ctx context.Context) (ms int64, _ error) {
+	for r, region := range c {
+		status, err := region.Status(ctx)
+		if err != nil {
+			return 0, fmt.Errorf("%s: %w", event.Region(r), err)
+		}
+		ms = max(ms, status.NowMs)
+		for _, s := range status.Shards {
+			ms = max(ms, s.ClosedMs)
+		}
+	}
+	return ms, nil
+}
+
+func (s sandwich) cells() []event.Cell {
+	cells := slices.Concat(slices.Collect(maps.Keys(s.before)), slices.Collect(maps.Keys(s.west)), slices.Collect(maps.Keys(s.after)))
+	slices.Sort(cells)
+	return slices.Compact(cells)
+}
+
+func (s sandwich) judge(result *Comparison, tally *Tally, counter func(int) string) {
+	for _, cell := range s.cells() {
+		width := max(len(s.before[cell]), len(s.west[cell]), len(s.after[cell]))
+		before, west, after := padded(s.before[cell], width), padded(s.west[cell], width), padded(s.after[cell], width)
+		switch i := firstOutside(before, west, after); {
+		case i >= 0:
+			tally.Differ++
+			if len(result.Differences) < maxDifferences {
+				result.Differences = append(result.Differences, Difference{cell.String(), counter(i), before[i], west[i], after[i]})
+			}
+		case slices.Equal(before, after):
+			tally.Equal++
+		default:
+			tally.Bounded++
+		}
+	}
+}
+
+func padded(counters []uint64, width int) []uint64 {
+	return append(counters, make([]uint64, width-len(counters))...)
+}
+
+func firstOutside(low, values, high []uint64) int {
+	for i, v := range values {
+		if v < low[i] || v > high[i] {
+			return i
+		}
+	}
+	return -1
+}
+
+// sample picks the cells whose totals moved most, which say least about
+// themselves, and as many spread evenly over the rest.
+func (s sandwich) sample(n int) []event.Cell {
+	cells := s.cells()
+	if len(cells) <= n {
+		return cells
+	}
+	moved := make(map[event.Cell]uint64, len(cells))
+	for _, cell := range cells {
+		moved[cell] = events(s.after[cell]) - events(s.before[cell])
+	}
+	slices.SortStableFunc(cells, func(a, b event.Cell) int { return cmp.Compare(moved[b], moved[a]) })
+	picked, rest := slices.Clone(cells[:n/2]), cells[n/2:]
+	for i := range n - n/2 {
+		picked = append(picked, rest[i*len(rest)/(n-n/2)])
+	}
+	return picked
+}
+
+// events sums the counter shards of a cell, leaving out the fares.
+func events(shards []uint64) (sum uint64) {
+	for i, n := range shards {
+		if i%len(countNames) < event.Kinds {
+			sum += n
+		}
+	}
+	return sum
+}
+

@@ -1,0 +1,101 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// MoveZone hands a zone to a region, and returns once that region prices it.
+// The zone is a cell of resolution 3, or a region's name for all at home there.
+func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, progress Progress) error {
+	return Poll(ctx, progress, func() (string, error) {
+		response, err := ask(ctx, c[to.Twin()], node.MoveZone, &apiv1.MoveZoneRequest{Zone: zone})
+		if err != nil || response.Done {
+			return setback(err)
+		}
+		return fmt.Sprintf("%s is handing over to %s, which takes both regions and the link between them", to.Twin(), to), nil
+	})
+}
+
+// TakeOver has the region price its twin's zones, on the word that the twin is dead.
+func (r Region) TakeOver(ctx context.Context, progress Progress) error {
+	_, err := insist(ctx, r, progress, node.TakeOver, &apiv1.TakeOverRequest{})
+	return err
+}
+
+// ResumePricing has a region that was wholly down price its zones again, on
+// the word that its twin took nothing over meanwhile.
+func (r Region) ResumePricing(ctx context.Context, progress Progress) error {
+	_, err := insist(ctx, r, progress, node.ResumePricing, &apiv1.ResumePricingRequest{})
+	return err
+}
+
+// Abandon lets the logs that wait for these nodes go on without them, and
+// returns once none is waiting.
+func (r Region) Abandon(ctx context.Context, names []string, progress Progress) error {
+	return Poll(ctx, progress, func() (string, error) {
+		if _, err := ask(ctx, r, node.AbandonReplicas, &apiv1.AbandonReplicasRequest{Nodes: names}); err != nil {
+			return setback(err)
+		}
+		status, err := r.Status(ctx)
+		if err != nil {
+			return setback(err)
+		}
+		if shards := WaitingFor(status, names...); len(shards) > 0 {
+			return fmt.Sprintf("log shards %v are still waiting", shards), nil
+		}
+		return "", nil
+	})
+}
+
+// WaitingFor returns the log shards that can't go on without one of these nodes.
+func WaitingFor(status *apiv1.Status, names ...string) (shards []uint32) {
+	for _, s := range status.Shards {
+		if slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(names, name) }) {
+			shards = append(shards, s.Shard)
+		}
+	}
+	return shards
+}
+
+// Rebuild refills a region that has started on empty disks from its twin, and
+// returns once it has caught up. It leaves a region that is paired alone.
+func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progress) error {
+	return Poll(ctx, progress, func() (string, error) {
+		status, err := c[lost].Status(ctx)
+		if err != nil {
+			return setback(err)
+		}
+		pairing := make(map[string]int)
+		for _, s := range status.Shards {
+			pairing[s.Pairing]++
+		}
+		if pairing["refused"] > 0 {
+			if _, err := ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{}); err != nil {
+				return setback(err)
+			}
+		}
+		switch paired := pairing["paired"]; {
+		case paired == 0 || paired < len(status.Shards):
+			return fmt.Sprintf("%d of %d log shards are paired, and %d are being refilled", paired, len(status.Shards), pairing["rebuilding"]), nil
+		case status.Partial || status.Verdict == Unavailable:
+			return fmt.Sprintf("the logs are paired, and %d of %d ranges are served; catching up", Served(status), len(status.Ranges)), nil
+		}
+		return "", nil
+	})
+}
+
+// Served counts the ranges that some node answers reads for.
+func Served(status *apiv1.Status) int {
+	count := 0
+	for _, r := range status.Ranges {
+		if slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" }) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,77 @@
+package trace
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+func readAll(input string) (records []Record, _ error) {
+	for record, err := range Read(strings.NewReader(input), 9) {
+		if err != nil {
+			return records, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+const (
+	asJSON = `
+{"time_ms": 1798761600123, "cell": "892a100d2c3ffff", "kind": "RIDE_REQUEST", "actor": "18446744073709551615", "fare_cents": null}
+
+{"time": "2027-01-01T01:00:01+01:00", "lat": 37.775938728915946, "lng": -122.41795063018799, "kind": "trip_completed", "actor": 7, "fare_cents": 1250, "note": {}}
+`
+	asCSV = "\ufeff" + `Kind,actor,time_ms,cell,lat,lng,fare_cents,note
+RIDE_REQUEST,18446744073709551615,1798761600123,892a100d2c3ffff,,,,"two
+lines"
+TRIP_COMPLETED, 7,1798761601000,,37.775938728915946,-122.41795063018799,1250,`
+)
+
+func TestBothFormatsGiveTheSameRecords(t *testing.T) {
+	want := []Record{
+		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2},
+		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4},
+	}
+	for _, input := range []string{asJSON, asCSV} {
+		if got, err := readAll(input); err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
+		}
+	}
+}
+
+func TestBadRecordIsNamedByLine(t *testing.T) {
+	const headings, good = "time_ms,lat,lng,kind,actor,fare_cents\n", "1,0,0,DRIVER_BUSY,1,\n"
+	for input, want := range map[string]string{
+		headings + good + "1,91,0,DRIVER_BUSY,1,":          `line 3: lat "91"`,
+		headings + good + "1,NaN,0,DRIVER_BUSY,1,":         `line 3: lat "NaN"`,
+		headings + "1,0,0,TAXI,1,":                         `line 2: kind is "TAXI"`,
+		headings + "1,0,0,DRIVER_BUSY,,":                   "line 2: actor is missing",
+		headings + "1,0,0,DRIVER_BUSY,1,4294967296":        "line 2: fare_cents",
+		headings + good + good + "1,0":                     "line 4: wrong number of fields",
+		headings + good + `"` + strings.Repeat(good, 1e5): "line 3: a record is over",
+		good:                           "line 1: expected a JSON object, or CSV headings",
+		asJSON + `{"time_ms": 1`:       "line 5: not a JSON object",
+		`{"time_ms": 1, "cell": "12"}`: `line 1: "12" is not an H3 cell`,
+		`{"time": "yesterday"}`:        `line 1: time is "yesterday"`,
+	} {
+		if _, err := readAll(input); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.80q: got %v, want %s", input, err, want)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(asJSON)
+	f.Add(asCSV)
+	f.Fuzz(func(t *testing.T, input string) {
+		records, _ := readAll(input)
+		for _, r := range records {
+			if !r.Cell.Valid() || r.Kind >= event.Kinds || r.Line < 1 {
+				t.Fatalf("accepted %+v", r)
+			}
+		}
+	})
+}
