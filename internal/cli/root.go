@@ -40,15 +40,15 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Run a cluster:") // node, certs
 
-	addGroup(root, "Send and read:") // send, get, watch
+	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand())
 
-	addGroup(root, "Operate:") // status, compare, zone, region
+	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())
 
 	addGroup(root, "Measure:") // bench
 
 	addGroup(root, "Break:") // chaos
 
-	addGroup(root, "On this machine:", newClusterCommand())
+	addGroup(root, "On this machine:", newDemoCommand(), newClusterCommand())
 
 	root.AddCommand(newVersionCommand())
 	return root
