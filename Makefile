@@ -1,10 +1,28 @@
-.PHONY: build test generate
+# Everything here needs only Go and a C compiler.
+.PHONY: build demo test race lint generate
+
+# The end-to-end tests run by themselves, since each starts six or more nodes.
+PACKAGES = $(shell go list ./... | grep -v '/twinsurge/test$$')
 
 build:
 	go build -trimpath -o bin/twinsurge ./cmd/twinsurge
 
+demo: build
+	bin/twinsurge demo
+
 test:
-	go test ./...
+	go test $(PACKAGES)
+	go test -timeout 20m ./test
+
+# The same, with the race detector in the tests and in the nodes that they start.
+race:
+	go test -race -timeout 20m $(PACKAGES)
+	go test -race -timeout 40m ./test
+
+lint:
+	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) tools); [ -z "$$files" ] || { echo "run gofmt -w on:" $$files; exit 1; }
+	go vet ./...
+	go tool -modfile=tools/go.mod staticcheck ./...
 
 generate:
 	cd tools && go run ./protogen

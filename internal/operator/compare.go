@@ -17,7 +17,7 @@ const (
 	sampleCells    = 1000 // the cells whose windows are compared: one read's worth
 	rangesAtOnce   = 32   // bounds the memory of a comparison, and its load
 	// Twice the 250 ms by which clocks may differ.
-	clockSlack   = 500 * time.Millisecond
+	clockSlack = 500 * time.Millisecond
 )
 
 // Windows that ended just now show recent events; older ones get few late
@@ -213,4 +213,3 @@ func events(shards []uint64) (sum uint64) {
 	}
 	return sum
 }
-

@@ -69,7 +69,9 @@ func scanRange(ctx context.Context, r Region, which uint32, upToMs int64) (snaps
 	cells := make(snapshot)
 	for after := ""; ; {
 		page, err := caughtUp(ctx, r, node.ScanRange, &apiv1.ScanRangeRequest{Range: which, After: after, Limit: scanPage}, upToMs,
-			func(page *apiv1.ScanRangeResponse) int64 { return min(page.Watermarks.GetEast(), page.Watermarks.GetWest()) })
+			func(page *apiv1.ScanRangeResponse) int64 {
+				return min(page.Watermarks.GetEast(), page.Watermarks.GetWest())
+			})
 		if err != nil || len(page.Rows) == 0 {
 			return cells, err
 		}

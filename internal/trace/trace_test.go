@@ -45,12 +45,12 @@ func TestBothFormatsGiveTheSameRecords(t *testing.T) {
 func TestBadRecordIsNamedByLine(t *testing.T) {
 	const headings, good = "time_ms,lat,lng,kind,actor,fare_cents\n", "1,0,0,DRIVER_BUSY,1,\n"
 	for input, want := range map[string]string{
-		headings + good + "1,91,0,DRIVER_BUSY,1,":          `line 3: lat "91"`,
-		headings + good + "1,NaN,0,DRIVER_BUSY,1,":         `line 3: lat "NaN"`,
-		headings + "1,0,0,TAXI,1,":                         `line 2: kind is "TAXI"`,
-		headings + "1,0,0,DRIVER_BUSY,,":                   "line 2: actor is missing",
-		headings + "1,0,0,DRIVER_BUSY,1,4294967296":        "line 2: fare_cents",
-		headings + good + good + "1,0":                     "line 4: wrong number of fields",
+		headings + good + "1,91,0,DRIVER_BUSY,1,":         `line 3: lat "91"`,
+		headings + good + "1,NaN,0,DRIVER_BUSY,1,":        `line 3: lat "NaN"`,
+		headings + "1,0,0,TAXI,1,":                        `line 2: kind is "TAXI"`,
+		headings + "1,0,0,DRIVER_BUSY,,":                  "line 2: actor is missing",
+		headings + "1,0,0,DRIVER_BUSY,1,4294967296":       "line 2: fare_cents",
+		headings + good + good + "1,0":                    "line 4: wrong number of fields",
 		headings + good + `"` + strings.Repeat(good, 1e5): "line 3: a record is over",
 		good:                           "line 1: expected a JSON object, or CSV headings",
 		asJSON + `{"time_ms": 1`:       "line 5: not a JSON object",

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	cityRings     = 15 // 721 cells, about 10 km across
-	cityDrivers   = 6000
-	cityRiders    = 1_000_000
-	pingsPerMove  = 60 // a driver changes cell and status about this often
-	resolution = 9
+	cityRings    = 15 // 721 cells, about 10 km across
+	cityDrivers  = 6000
+	cityRiders   = 1_000_000
+	pingsPerMove = 60 // a driver changes cell and status about this often
+	resolution   = 9
 )
 
 // city makes up the traffic around a stadium, thickest near the middle.
