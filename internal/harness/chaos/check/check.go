@@ -1,0 +1,207 @@
+// Package check judges the record of a chaos run against the contract.
+//
+// It shares no code with the system. Sends go into a ledger as they arrive.
+// A call is judged only once the horizon has passed its end: by then the ledger
+// has every send that could bear on it, with its answer. Calls are judged in
+// the order of their ends, so whatever returned before one began has been seen.
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// A Rule is one thing that is checked. docs/guarantees.md maps promises to rules.
+type Rule string
+
+// The rules.
+const (
+	Lost           Rule = "lost"
+	Invented       Rule = "invented"
+	ShardSum       Rule = "shard_sum"
+	Diverged       Rule = "diverged"
+	ClosedEarly    Rule = "closed_early"
+	AckCounts      Rule = "ack_counts"
+	Admission      Rule = "admission"
+	ReuseUnnoticed Rule = "reuse_unnoticed"
+	Form           Rule = "form"
+	Partial        Rule = "partial"
+	WindowEnd      Rule = "window_end"
+	MinWatermark   Rule = "min_watermark"
+	TwoOwners      Rule = "two_owners"
+	TwoValues      Rule = "two_values"
+	WentBack       Rule = "went_back"
+	PriceStep      Rule = "price_step"
+	PriceRate      Rule = "price_rate"
+	PriceInputs    Rule = "price_inputs"
+	PriceStale     Rule = "price_stale"
+	PriceReset     Rule = "price_reset"
+	AcrossCut      Rule = "across_cut"
+	Paused         Rule = "paused"
+	Stale          Rule = "stale"
+	Unexercised    Rule = "unexercised"
+)
+
+const examplesPerRule = 5
+
+// A Violation is one broken promise, with its evidence.
+type Violation struct {
+	Rule   Rule   `json:"rule"`
+	Detail string `json:"detail"`
+}
+
+// A Verdict says how much was checked and what was wrong.
+type Verdict struct {
+	EventsAcked int64 `json:"events_acked"`
+	// EventsInDoubt were sent and never acknowledged or refused.
+	EventsInDoubt int64 `json:"events_in_doubt"`
+	// ReadsChecked counts each cell of each answer, multipliers included.
+	ReadsChecked int64 `json:"reads_checked"`
+	CellReads    int64 `json:"cell_reads"`
+	// ExactReads are the cell reads for which the record allowed one answer only.
+	ExactReads   int64 `json:"exact_reads"`
+	PartialReads int64 `json:"partial_reads"`
+	StreamLines  int64 `json:"stream_lines"`
+	Publications int64 `json:"publications"`
+	EpochChanges int64 `json:"epoch_changes"`
+	ReusesCaught int64 `json:"reuses_refused"`
+	Clashes      int64 `json:"clashes"`
+	// LongestPauseMS is the longest that a request was held up, by mode.
+	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
+
+	Violations int64          `json:"violations"`
+	ByRule     map[Rule]int64 `json:"violations_by_rule"`
+	Examples   []Violation    `json:"examples"`
+}
+
+// Add counts a violation, and reports whether it was kept as an example.
+func (v *Verdict) Add(violation Violation) bool {
+	v.Violations++
+	v.ByRule[violation.Rule]++
+	if v.ByRule[violation.Rule] > examplesPerRule {
+		return false
+	}
+	v.Examples = append(v.Examples, violation)
+	return true
+}
+
+// A Checker consumes a record. It is not safe for concurrent use.
+type Checker struct {
+	verdict Verdict
+	notify  func(Violation)
+
+	setup    record.Setup
+	timeline timeline
+	ledger   ledger
+	waiting  []*record.Call
+
+	// shown[r][o] is the highest watermark for region o that region r has given out.
+	shown         [2][2]staircase[int64]
+	prices        map[string]*priceHistory
+	streams       map[streamCell]position
+	failingSince  map[nodeWork]record.Time
+	finals        map[string]*finalRead
+	clashReported bool
+}
+
+// New returns a checker that calls notify with each rule's first violations.
+func New(notify func(Violation)) *Checker {
+	return &Checker{
+		verdict:      Verdict{ByRule: map[Rule]int64{}, LongestPauseMS: map[record.Mode]int64{}, Examples: []Violation{}},
+		notify:       notify,
+		ledger:       newLedger(),
+		prices:       map[string]*priceHistory{},
+		streams:      map[streamCell]position{},
+		failingSince: map[nodeWork]record.Time{},
+		finals:       map[string]*finalRead{},
+	}
+}
+
+// Add takes the record's next entry.
+func (c *Checker) Add(entry record.Entry) {
+	switch {
+	case entry.Setup != nil:
+		c.setup = *entry.Setup
+	case entry.Conditions != nil:
+		c.timeline = append(c.timeline, *entry.Conditions)
+	case entry.Call != nil:
+		if entry.Call.Send != nil {
+			c.ledger.add(entry.Call)
+		}
+		c.waiting = append(c.waiting, entry.Call)
+	case entry.Clashes > 0:
+		c.clashReported = true
+	default:
+		c.judgeUpTo(entry.Horizon)
+	}
+}
+
+// Finish judges what is left, and the run as a whole.
+func (c *Checker) Finish() Verdict {
+	c.judgeUpTo(math.MaxInt64)
+	c.verdict.EventsAcked, c.verdict.EventsInDoubt, c.verdict.Clashes = c.ledger.census()
+	if c.verdict.Clashes > 0 && !c.clashReported {
+		c.fail(ReuseUnnoticed, "both regions acknowledged their own version of %d identities, and no status reported a clash", c.verdict.Clashes)
+	}
+	if c.verdict.EventsAcked == 0 || c.verdict.CellReads == 0 || c.verdict.Publications == 0 {
+		c.fail(Unexercised, "%d events, %d cell reads and %d publications", c.verdict.EventsAcked, c.verdict.CellReads, c.verdict.Publications)
+	}
+	c.checkFinalsCover()
+	return c.verdict
+}
+
+func (c *Checker) judgeUpTo(horizon record.Time) {
+	slices.SortStableFunc(c.waiting, func(a, b *record.Call) int { return cmp.Compare(a.End, b.End) })
+	ready := 0
+	for ; ready < len(c.waiting) && c.waiting[ready].End < horizon; ready++ {
+		c.judge(c.waiting[ready])
+	}
+	c.waiting = slices.Delete(c.waiting, 0, ready)
+}
+
+func (c *Checker) judge(call *record.Call) {
+	c.checkForm(call)
+	c.checkProgress(call)
+	switch {
+	case call.Send != nil:
+		c.checkSend(call)
+	case call.Read != nil:
+		c.checkRead(call)
+	case call.OK():
+		c.checkPrices(call)
+	}
+}
+
+func (c *Checker) fail(rule Rule, format string, args ...any) {
+	if violation := (Violation{rule, fmt.Sprintf(format, args...)}); c.verdict.Add(violation) {
+		c.notify(violation)
+	}
+}
+
+// blame fails a call, saying when and where it was made and what was going on.
+func (c *Checker) blame(call *record.Call, rule Rule, format string, args ...any) {
+	then := c.timeline.at(call.End)
+	c.fail(rule, "%s, %v to %v (%s: %s): %s", call.Node, call.Start, call.End, then.Mode, then.Note, fmt.Sprintf(format, args...))
+}
+
+// reasons are the errors that this workload can get, with their statuses.
+var reasons = map[string]int{
+	"invalid": 400, "too_old": 400, "too_new": 400, "identity_reused": 409,
+	"overloaded": 429, "disk_full": 429, "unavailable": 503, "not_owner": 503,
+}
+
+func (c *Checker) checkForm(call *record.Call) {
+	switch {
+	case call.Malformed != "":
+		c.blame(call, Form, "status %d: %s", call.Status, call.Malformed)
+	case call.Status == 0 || call.Status == 200:
+	case reasons[call.Reason] != call.Status || call.Message == "":
+		c.blame(call, Form, "status %d with reason %q and message %q", call.Status, call.Reason, call.Message)
+	case call.Reason == "not_owner" && call.Price == nil:
+		c.blame(call, Form, "not_owner, though no multiplier was asked for")
+	}
+}

@@ -1,0 +1,91 @@
+package check
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+const (
+	maxAhead = time.Minute
+	// Age is judged on commit time, which may trail the clock as a watermark does.
+	ageSlack = 2 * time.Second
+)
+
+func (c *Checker) checkSend(call *record.Call) {
+	switch send := call.Send; {
+	case call.OK() && send.Invalid:
+		c.blame(call, Admission, "an ill-formed event was acknowledged")
+	case call.OK():
+		c.checkAck(call)
+	case call.Status == 409 && send.Reuse:
+		c.verdict.ReusesCaught++
+	case call.Status == 409:
+		c.blame(call, Admission, "identity_reused for identities that only ever had one content: %s", call.Message)
+	case call.Status == 400 && !send.Invalid && c.timeline.throughout(call.Start, call.End, clocksRight):
+		c.checkRefusal(call)
+	}
+}
+
+// checkRefusal wants an event that could have been outside the age limits.
+func (c *Checker) checkRefusal(call *record.Call) {
+	slack := ageSlack + c.setup.ClockSlack
+	for _, content := range eventsOf(call.Send) {
+		at := record.FromMS(content.TimeMS)
+		if call.Reason == "too_old" && call.End.Sub(at) > c.setup.MaxAge-slack ||
+			call.Reason == "too_new" && at.Sub(call.Start) > maxAhead-slack {
+			return
+		}
+	}
+	c.blame(call, Admission, "good events were refused as %s: %s", call.Reason, call.Message)
+}
+
+func (c *Checker) checkAck(call *record.Call) {
+	ack, r := call.Send.Ack, call.Region
+	var fresh *event
+	known := 0
+	for id, content := range eventsOf(call.Send) {
+		e := c.ledger.enter(id, content).get()
+		if e.firstSent() == call.Start {
+			fresh = e
+			c.checkAge(call, e)
+		}
+		if e.ackedAt[r] < call.Start {
+			known++
+		}
+		c.checkReuse(call, id, e)
+	}
+	if size := sizeOf(call.Send); ack.Accepted+ack.Duplicates != size || ack.Duplicates < known {
+		c.blame(call, AckCounts, "%+v for %d events, %d of which this region had acknowledged before", ack, size, known)
+	}
+	// A read that returned before an event was first sent can't have held it.
+	for reader := range 2 {
+		if shown := c.shown[reader][r].before(call.Start); fresh != nil && ack.CommitMS <= shown.value {
+			c.blame(call, ClosedEarly, "a new event got commit_ms %d, but a read at %v had watermark %d", ack.CommitMS, shown.at, shown.value)
+		}
+	}
+}
+
+func (c *Checker) checkAge(call *record.Call, e *event) {
+	at, slack := record.FromMS(e.timeMS), ageSlack+c.setup.ClockSlack
+	outside := call.Start.Sub(at) > c.setup.MaxAge+slack || at.Sub(call.End) > maxAhead+slack
+	if outside && c.timeline.throughout(call.Start, call.End, clocksRight) {
+		c.blame(call, Admission, "an event with time %v was acknowledged", at)
+	}
+}
+
+// checkReuse fails an ack for e if the region knew another version before it was
+// first offered this one. The workload only reuses identities in the two ways
+// that the contract says are always noticed.
+func (c *Checker) checkReuse(call *record.Call, id identity, e *event) {
+	r, offered := call.Region, e.sent[call.Region]
+	for _, ref := range c.ledger.versions[id] {
+		rival := ref.get()
+		if rival == e || call.End.Sub(record.FromMS(rival.timeMS)) > c.setup.MaxAge-ageSlack {
+			continue
+		}
+		if rival.ackedAt[r] < offered || rival.ackMS[1-r] <= c.shown[r][1-r].before(offered).value {
+			c.blame(call, ReuseUnnoticed, "(%s, %d) was acknowledged with new content", id.source.Value(), id.seq)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+	"github.com/twinsurge/twinsurge/internal/harness/local"
+)
+
+const (
+	mostNodes = 5
+	// A rescale may have to wait out the round's other faults.
+	rescaleWithin = 4 * time.Minute
+)
+
+// rescale runs beside the round's other faults. Alone, it must hold nothing up.
+func (n *nemesis) rescale(change func() error) (await func() error) {
+	if n.alone {
+		n.declare(func(c *record.Conditions) { c.Mode = record.Rescaling })
+	}
+	done := make(chan error, 1)
+	go func() { done <- change() }()
+	return func() error { return <-done }
+}
+
+func (n *nemesis) add() error {
+	ctx, cancel := context.WithTimeout(context.Background(), rescaleWithin)
+	defer cancel()
+	_, err := n.cluster.Add(ctx, n.region, 1)
+	return err
+}
+
+func (n *nemesis) remove(node local.Node) error {
+	ctx, cancel := context.WithTimeout(context.Background(), rescaleWithin)
+	defer cancel()
+	return n.cluster.Remove(ctx, node.Name)
+}
+
+func (n *nemesis) addNode() (func() error, error) {
+	n.say("  in %s", n.region)
+	if len(n.nodesOf(n.region)) >= mostNodes {
+		if err := n.remove(n.victimIn(n.region)); err != nil {
+			return nothing, err
+		}
+	}
+	return n.rescale(n.add), nil
+}
+
+// removeNode sometimes kills the node in the middle of its draining.
+func (n *nemesis) removeNode() (func() error, error) {
+	node := n.victimIn(n.region)
+	dies, after := n.random.IntN(3) == 0, n.between(0, 2*time.Second)
+	if len(n.nodesOf(n.region)) == local.DefaultNodes {
+		if err := n.add(); err != nil {
+			return nothing, err
+		}
+	}
+	if dies {
+		n.say("  which dies after %v", after)
+		n.alone = false
+	}
+	await := n.rescale(func() error { return n.remove(node) })
+	if dies {
+		time.Sleep(after)
+		_ = n.cluster.Kill(node.Name) // It may have gone by then.
+	}
+	return await, nil
+}
+
+// moveZone starts a handover, which the round's other faults then interrupt.
+func (n *nemesis) moveZone() (func() error, error) {
+	zones := n.load.Zones()
+	zone := zones[n.random.IntN(len(zones))]
+	from, err := n.ownerOf(zone.Cells[0])
+	if err != nil {
+		return nothing, err
+	}
+	n.say("  %s from %s", zone.Name, from)
+	var answer struct{ Done bool }
+	move := func(ctx context.Context) error {
+		return n.load.Ask(ctx, n.cluster.URLs(from)[0]+"/v1/zones:move", map[string]string{"zone": zone.Name}, &answer)
+	}
+	first := make(chan error, 1)
+	go func() { first <- move(context.Background()) }()
+	time.Sleep(n.between(0, 300*time.Millisecond))
+	finish := func() error {
+		<-first
+		return eventually(patience, func(ctx context.Context) error {
+			if !answer.Done {
+				if err := move(ctx); err != nil || !answer.Done {
+					return errors.Join(errors.New("the move is not done"), err)
+				}
+			}
+			for _, cell := range zone.Cells {
+				if owner, err := n.ownerOf(cell); err != nil || owner == from {
+					return errors.Join(fmt.Errorf("%s has not moved from %s", cell, from), err)
+				}
+			}
+			return nil
+		})
+	}
+	return finish, nil
+}
+
+func (n *nemesis) ownerOf(cell string) (string, error) {
+	var got record.Multiplier
+	err := eventually(confirmWithin, func(ctx context.Context) error {
+		return n.load.Ask(ctx, n.cluster.URLs(n.region)[0]+"/v1/cells/"+cell+"/multiplier", nil, &got)
+	})
+	return got.OwnerRegion, err
+}

@@ -1,0 +1,189 @@
+// Package load is the traffic of a chaos run: awkward but legal senders, and
+// readers that hop over every node. It speaks plain JSON, shares no code with
+// the client library, and records every call without judging any.
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// Bounds on work in flight. The load is open-loop up to them, so that requests
+// pile up at a frozen node, and new work is skipped beyond them.
+const (
+	maxSends    = 1024
+	maxReads    = 2048
+	maxRereads  = 64
+	retryPause  = 200 * time.Millisecond
+	anyRegion   = -1
+	streamCount = 4
+)
+
+// A Node is where requests can go.
+type Node struct {
+	Name, URL string
+	Region    int
+}
+
+// Config describes the traffic.
+type Config struct {
+	Seed            uint64
+	EventsPerSecond int
+	MaxAge          time.Duration
+	// Nodes lists the nodes, dead or alive, with at least one in each region.
+	Nodes    func() []Node
+	Recorder *record.Recorder
+}
+
+// A Load is one run's traffic.
+type Load struct {
+	Config
+	caller
+	city    city
+	sources sources
+	past past
+
+	sends, reads, rereads slots
+	work                  sync.WaitGroup
+}
+
+// New prepares the traffic that the seed stands for.
+func New(config Config) *Load {
+	random := rand.New(rand.NewPCG(config.Seed, 1))
+	return &Load{
+		Config: config, caller: newCaller(config.Recorder),
+		city: newCity(random), sources: newSources(random),
+		sends: make(slots, maxSends), reads: make(slots, maxReads), rereads: make(slots, maxRereads),
+	}
+}
+
+// Zones lists the zones that the traffic touches.
+func (l *Load) Zones() []Zone { return l.city.zones }
+
+// Run starts new work until stop is closed, and then returns once every send is
+// settled. When ctx ends, it gives up on those.
+func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
+	streaming, endStreams := context.WithCancel(ctx)
+	for i := range uint64(streamCount) {
+		l.work.Go(func() { l.watch(streaming, rand.New(rand.NewPCG(l.Seed, 100+i))) })
+	}
+	random := rand.New(rand.NewPCG(l.Seed, 2))
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			l.startSends(ctx, random)
+			l.startReads(ctx, random)
+		case <-stop:
+			endStreams()
+			l.work.Wait()
+			return
+		}
+	}
+}
+
+const tick = 10 * time.Millisecond
+
+// due is true about perSecond times a second, if it is asked every tick.
+func due(random *rand.Rand, perSecond float64) bool {
+	return random.Float64() < perSecond*tick.Seconds()
+}
+
+type slots chan struct{}
+
+func (s slots) take() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s slots) release() { <-s }
+
+// start runs work with randomness of its own, unless too much is in flight.
+func (l *Load) start(in slots, random *rand.Rand, work func(*rand.Rand)) {
+	own := rand.New(rand.NewPCG(random.Uint64(), 0))
+	if in.take() {
+		l.work.Go(func() {
+			defer in.release()
+			work(own)
+		})
+	}
+}
+
+func (l *Load) pickNode(random *rand.Rand, region int) Node {
+	return pick(random, slices.DeleteFunc(slices.Clone(l.Nodes()), func(n Node) bool {
+		return region != anyRegion && n.Region != region
+	}))
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+func upTo(random *rand.Rand, most time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(most)))
+}
+
+// Sleep reports whether it slept for all of d.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// ReadFinal reads every cell from every node that answers, at one window end
+// that is past everything sent, once the watermarks have passed it.
+func (l *Load) ReadFinal(ctx context.Context) error {
+	end := record.Now().MS()/1000*1000 + 2000
+	Sleep(ctx, 3*time.Second)
+	for {
+		var lagging error
+		var answered [2]bool
+		for _, node := range l.Nodes() {
+			read := &record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end}
+			call := l.read(ctx, node, 0, read)
+			answered[node.Region] = answered[node.Region] || call.OK()
+			if call.OK() && slices.ContainsFunc(read.Answers, func(c record.Cell) bool { return c.WatermarkMS < end }) {
+				lagging = fmt.Errorf("%s has not drained", node.Name)
+			}
+		}
+		if answered != [2]bool{true, true} {
+			lagging = fmt.Errorf("the regions that answer are %v", answered)
+		}
+		if lagging == nil {
+			break
+		} else if !Sleep(ctx, time.Second) {
+			return lagging
+		}
+	}
+	for _, node := range l.Nodes() {
+		l.read(ctx, node, 0, &record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end, Final: true})
+	}
+	return nil
+}
+
+// CheckUnused fails if an earlier run has left events in this seed's cells.
+func (l *Load) CheckUnused(ctx context.Context) error {
+	var answer struct{ Cells []record.Cell }
+	var err error
+	for _, node := range l.Nodes() {
+		if err = l.Ask(ctx, node.URL+"/v1/cells:read", map[string]any{"cells": l.city.all}, &answer); err == nil {
+			break
+		}
+	}
+	if slices.ContainsFunc(answer.Cells, func(c record.Cell) bool { return c.Totals != record.Counts{} }) {
+		return fmt.Errorf("the cells of seed %d already hold events; use another seed", l.Seed)
+	}
+	return err
+}

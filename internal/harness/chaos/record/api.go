@@ -1,0 +1,102 @@
+package record
+
+// The types here are the public API's JSON, written from the contract and not
+// from the schema, so that a slip in the schema shows as a wrong answer.
+
+// Regions are the two regions. Pairs of values are indexed in this order.
+var Regions = [2]string{"east", "west"}
+
+// The kinds of event, in the order of a Tally.
+const (
+	DriverAvailable = "DRIVER_AVAILABLE"
+	DriverBusy      = "DRIVER_BUSY"
+	RideRequest     = "RIDE_REQUEST"
+	TripCompleted   = "TRIP_COMPLETED"
+)
+
+// An Event is the content of one identity.
+type Event struct {
+	TimeMS    int64  `json:"time_ms"`
+	Cell      string `json:"cell"`
+	Kind      string `json:"kind"`
+	Actor     uint64 `json:"actor"`
+	FareCents uint32 `json:"fare_cents,omitempty"`
+}
+
+// A Batch gives its i-th event the identity (Source, FirstSeq+i).
+type Batch struct {
+	Source   string  `json:"source"`
+	FirstSeq uint64  `json:"first_seq"`
+	Events   []Event `json:"events"`
+}
+
+// An Ack answers a send.
+type Ack struct {
+	CommitMS   int64 `json:"commit_ms,string"`
+	Accepted   int   `json:"accepted,string"`
+	Duplicates int   `json:"duplicates,string"`
+}
+
+// Counts are the additive part of an aggregate.
+type Counts struct {
+	DriverAvailable int64 `json:"driver_available,string"`
+	DriverBusy      int64 `json:"driver_busy,string"`
+	RideRequest     int64 `json:"ride_request,string"`
+	TripCompleted   int64 `json:"trip_completed,string"`
+	FareCents       int64 `json:"fare_cents,string"`
+}
+
+// A Window is one of a cell's three.
+type Window struct {
+	Seconds int64  `json:"seconds"`
+	Counts  Counts `json:"counts"`
+	Drivers int64  `json:"drivers,string"`
+	Riders  int64  `json:"riders,string"`
+}
+
+// Shards split the totals by the region that took each event in.
+type Shards struct {
+	East Counts `json:"east"`
+	West Counts `json:"west"`
+	Both Counts `json:"both"`
+}
+
+// Watermarks say whose acknowledgements a read holds.
+type Watermarks struct {
+	East int64 `json:"east,string"`
+	West int64 `json:"west,string"`
+}
+
+// A Cell answers a read of aggregates.
+type Cell struct {
+	Cell        string     `json:"cell"`
+	WindowEndMS int64      `json:"window_end_ms,string"`
+	WatermarkMS int64      `json:"watermark_ms,string"`
+	Watermarks  Watermarks `json:"watermarks"`
+	Partial     bool       `json:"partial"`
+	Windows     []Window   `json:"windows"`
+	Totals      Counts     `json:"totals"`
+	Shards      Shards     `json:"shards"`
+}
+
+// A Multiplier answers a read of a price, or is a line of a stream.
+type Multiplier struct {
+	Cell        string  `json:"cell"`
+	Multiplier  float64 `json:"multiplier"`
+	Previous    float64 `json:"previous"`
+	Demand      int64   `json:"demand,string"`
+	Supply      int64   `json:"supply,string"`
+	Epoch       uint64  `json:"epoch,string"`
+	Version     uint64  `json:"version,string"`
+	OwnerRegion string  `json:"owner_region"`
+	OwnerNode   string  `json:"owner_node"`
+	PublishedMS int64   `json:"published_ms,string"`
+	WatermarkMS int64   `json:"watermark_ms,string"`
+	Partial     bool    `json:"partial"`
+}
+
+// Refused names a cell that a read of many multipliers left out.
+type Refused struct {
+	Cell   string `json:"cell"`
+	Reason string `json:"reason"`
+}

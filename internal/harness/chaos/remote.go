@@ -1,0 +1,61 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// observe runs the load against a cluster that somebody else is breaking. Since
+// it can't know when, it asks for right answers throughout and for service only
+// at the end, and it takes the nodes' clocks to be right.
+func (r *run) observe(ctx context.Context) error {
+	if len(r.Remote[0]) == 0 || len(r.Remote[1]) == 0 {
+		return errors.New("give the URLs of both regions, or of neither")
+	}
+	r.MaxAge = cmp.Or(r.MaxAge, defaultMaxAge)
+	var given []load.Node
+	for region, urls := range r.Remote {
+		for _, url := range urls {
+			given = append(given, load.Node{Name: url, URL: strings.TrimSuffix(url, "/"), Region: region})
+		}
+	}
+	var known atomic.Pointer[[]load.Node]
+	known.Store(&given)
+	r.prepare(remoteClockSlack, func() []load.Node { return *known.Load() })
+	if err := r.load.CheckUnused(ctx); err != nil {
+		return err
+	}
+	r.recorder.Add(record.Entry{Conditions: &record.Conditions{At: record.Now(), Mode: record.Faulty, Note: "unknown"}})
+	r.say("the load is on")
+	r.underLoad(ctx, func(ctx context.Context) {
+		for round := 0; load.Sleep(ctx, 2*time.Second); round++ {
+			nodes := *known.Load()
+			asked := nodes[round%len(nodes)]
+			if s, err := r.status(ctx, asked.URL); err == nil && len(s.Nodes) > 0 {
+				nodes = learn(nodes, given, asked.Region, s)
+				known.Store(&nodes)
+			}
+		}
+	})
+	return nil
+}
+
+// learn replaces a region's nodes by those in a status. The given ones stay, in
+// case that status was stale.
+func learn(known, given []load.Node, region int, s status) []load.Node {
+	nodes := slices.DeleteFunc(slices.Clone(known), func(n load.Node) bool { return n.Region == region && !slices.Contains(given, n) })
+	for _, listed := range s.Nodes {
+		if listed.URL != "" && !slices.ContainsFunc(nodes, func(n load.Node) bool { return n.URL == listed.URL }) {
+			nodes = append(nodes, load.Node{Name: listed.Name, URL: listed.URL, Region: region})
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,71 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// status is the part of GET /v1/status that an operator would look at before
+// going on to the next node.
+type status struct {
+	Node     string
+	Verdict  string
+	Problems []struct{ What string }
+	Partial  bool
+	Settled  bool
+	Moves    []string
+	Clashes  int64 `json:"identity_clashes,string"`
+	Nodes    []struct{ Name, URL string }
+	Shards   []struct {
+		WaitingFor []string `json:"waiting_for"`
+	}
+	Ranges []struct {
+		Range  int
+		Copies []struct {
+			CheckpointMS int64 `json:"checkpoint_ms,string"`
+		}
+	}
+}
+
+func (r *run) status(ctx context.Context, url string) (s status, err error) {
+	if err = r.load.Ask(ctx, url+"/v1/status", nil, &s); s.Clashes > 0 {
+		r.recorder.Add(record.Entry{Clashes: s.Clashes})
+	}
+	return s, err
+}
+
+func (s status) healthy() error {
+	if s.Verdict != "healthy" || s.Partial || !s.Settled {
+		return fmt.Errorf("%s says %s, partial=%t, settled=%t, problems %.600v, moves %.300v",
+			s.Node, s.Verdict, s.Partial, s.Settled, fmt.Sprint(s.Problems), fmt.Sprint(s.Moves))
+	}
+	return nil
+}
+
+// checkpointedSince wants every range on three disks, verified since then.
+func (s status) checkpointedSince(since record.Time) error {
+	for _, r := range s.Ranges {
+		disks := 0
+		for _, c := range r.Copies {
+			if c.CheckpointMS > since.MS() {
+				disks++
+			}
+		}
+		if disks < 3 {
+			return fmt.Errorf("range %d has checkpoints %v, and not three since %d", r.Range, r.Copies, since.MS())
+		}
+	}
+	return nil
+}
+
+func (s status) waitsFor(node string) error {
+	for _, shard := range s.Shards {
+		if slices.Contains(shard.WaitingFor, node) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the status of %s doesn't say that any log waits for %s: %s %.600v", s.Node, node, s.Verdict, fmt.Sprint(s.Problems))
+}
