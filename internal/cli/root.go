@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Measure:") // bench
 
-	addGroup(root, "Break:") // chaos
+	addGroup(root, "Break:", newChaosCommand())
 
 	addGroup(root, "On this machine:", newDemoCommand(), newClusterCommand())
 

@@ -83,8 +83,8 @@ type nemesis struct {
 	region string // where most of its faults fall
 	alone  bool   // it has one fault only
 	// Victims are nodes that were there when it began, and that no other fault has.
-	veterans, busy   map[string]bool
-	hold   time.Duration
+	veterans, busy map[string]bool
+	hold           time.Duration
 }
 
 func newNemesis(r *run, cluster *local.Cluster) *nemesis {
@@ -152,7 +152,9 @@ func (n *nemesis) round(names []string) {
 	if destroys && !n.awaitCheckpoints() {
 		return
 	}
-	n.declare(func(c *record.Conditions) { *c = record.Conditions{Mode: record.Faulty, Note: strings.Join(names, "+")} })
+	n.declare(func(c *record.Conditions) {
+		*c = record.Conditions{Mode: record.Faulty, Note: strings.Join(names, "+")}
+	})
 	n.say("round: %s", n.now.Note)
 	var undos []func() error
 	for _, name := range names {

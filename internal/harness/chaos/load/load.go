@@ -47,7 +47,7 @@ type Load struct {
 	caller
 	city    city
 	sources sources
-	past past
+	past    past
 
 	sends, reads, rereads slots
 	work                  sync.WaitGroup
