@@ -123,7 +123,7 @@ func (s *store) openCatalog(numbers, packs []uint64, cluster *settings.Cluster) 
 	for i, number := range slices.Backward(numbers) {
 		path := s.path(number, catalogSuffix)
 		catalog, err := readCatalog(s.fs, path)
-		if errors.Is(err, errDamaged) || catalog.GetHasPack() && !slices.Contains(packs, number) && i > 0 {
+		if errors.Is(err, errDamaged) || catalog.GetHasPack() && !slices.Contains(packs, number) {
 			s.remove(number, catalogSuffix)
 			continue
 		}

@@ -68,16 +68,12 @@ func (h *Host) tick() {
 // takeTurn reports whether r is to be priced now. A late tick takes the turn
 // that it missed, under that turn's time, so steps are whole seconds apart.
 func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
-	if r.board == nil {
-		if r.unheard != nil || r.retired || !r.progress.level(r.at.Least(), now, uptime) {
-			return false
-		}
-		r.pricing.turn = now
-		return true
+	if r.board == nil && (r.unheard != nil || r.retired || !r.progress.level(r.at.Least(), now, uptime)) {
+		return false
 	}
 	offset := event.Millis(r.id) % slots * slotMillis
 	turn := (now - offset).Second().Millis() + offset
-	if turn < r.pricing.turn+1000 && now > r.pricing.turn-clockJump {
+	if turn <= r.pricing.turn && now > r.pricing.turn-clockJump {
 		return false
 	}
 	r.pricing.turn = turn
