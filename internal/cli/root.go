@@ -44,7 +44,7 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())
 
-	addGroup(root, "Measure:") // bench
+	addGroup(root, "Measure:", newBenchCommand())
 
 	addGroup(root, "Break:", newChaosCommand())
 

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/harness/bench"
+	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
+)
+
+// benchFlags is a bench.Config, and the flags that need work before they fit it.
+type benchFlags struct {
+	bench.Config
+	part    string
+	startAt int64
+	out     string
+	caFile  string
+}
+
+func newBenchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Put a cluster under load, time it, and recount its answers",
+		Long: `Put a cluster under load, time it, and recount its answers.
+
+Without addresses it starts a cluster of its own, and causes the scenario's
+faults. With addresses, you cause them. It exits non-zero on a wrong answer;
+a missed gate is only reported. docs/bench.md says how each measure is taken.`,
+		Example: `  twinsurge bench --scale 0.1
+  twinsurge bench --scenario long-cut --cut 1m --json
+
+  # On each of four machines, the even ones in the east; then anywhere:
+  twinsurge bench --east $E --west $W --scale 1 --seed 7 --start-at $T --part $I/4 --out part$I.gz
+  twinsurge bench merge part*.gz`,
+		Args: cobra.NoArgs,
+	}
+	f, asJSON := new(benchFlags), jsonFlag(cmd)
+	f.declareLoad(cmd)
+	f.declarePlace(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := f.complete(cmd); err != nil {
+			return err
+		}
+		record, err := bench.Run(cmd.Context(), f.Config)
+		if err != nil {
+			return err
+		}
+		if err := saveRecord(record, f.out); err != nil || f.Parts > 1 {
+			return err
+		}
+		return reportBench(cmd, []*bench.Record{record}, *asJSON)
+	}
+	cmd.AddCommand(newBenchMergeCommand())
+	return cmd
+}
+
+func (f *benchFlags) declareLoad(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.Scenario, "scenario", bench.Steady, strings.Join(bench.Scenarios, ", "))
+	flags.StringVar(&f.Shape, "shape", "standard", strings.Join(traffic.Shapes(), ", "))
+	flags.Float64Var(&f.Scale, "scale", 0.1, "of the standard load: 2M events and 100k cell reads a second, over 3M cells")
+	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long to measure; a scenario that needs longer takes it")
+	flags.Uint64Var(&f.Seed, "seed", 0, "decides every event (default: a fresh one)")
+	flags.Float64Var(&f.Reads, "reads", 1, "a share of the scale's reads; 0 leaves only the probes")
+	flags.IntVar(&f.Cells, "cells", 0, "the number of cells, and with it of people (default: by the scale)")
+	flags.IntVar(&f.Sources, "sources", traffic.StandardSources, "the number of sources, over all machines")
+	flags.IntVar(&f.Clients, "clients", 1, "the client instances that this machine's sources share, in each region")
+	flags.DurationVar(&f.Fill, "fill", 15*time.Minute, "how far back to fill the windows first")
+	flags.DurationVar(&f.Settle, "settle", 15*time.Second, "how long the cluster must be level after the fill")
+	flags.Float64SliceVar(&f.Steps, "steps", nil, "multiples of the rate to go through, such as 1,2,4, each for an equal share of the duration")
+	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
+	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
+	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node stays dead or frozen, or the overload lasts")
+	flags.Duration("cut", 0, "how long the cut lasts (default: half of --duration if that is given, else 10m)")
+	flags.DurationVar(&f.HealAt, "heal-at", 0, "when you will heal your cut, after the start (default: observe it)")
+	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 3 times the rate of the fill)")
+}
+
+func (f *benchFlags) declarePlace(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.IntVar(&f.Nodes, "nodes", 3, "own cluster: nodes in each region")
+	flags.StringVar(&f.Dir, "dir", "", "own cluster: where to make its directory (default: the temporary one)")
+	flags.BoolVar(&f.Keep, "keep", false, "own cluster: leave its data and logs")
+	flags.StringArrayVar(&f.NodeFlags, "node-flag", nil, "own cluster: a flag for every node, such as --node-flag=--shards=8")
+	flags.StringSliceVar(&f.URLs[0], "east", nil, "URLs of a few nodes in the east")
+	flags.StringSliceVar(&f.URLs[1], "west", nil, "URLs of a few nodes in the west")
+	flags.StringVar(&f.caFile, "ca", "", "the certificate that signed the nodes' own (a token comes from $TWINSURGE_TOKEN)")
+	flags.StringVar(&f.part, "part", "0/1", "this machine's number, from 0, and how many there are; even ones send to the east")
+	flags.Int64Var(&f.startAt, "start-at", 0, "the Unix second at which to start measuring (default: once settled)")
+	flags.StringVar(&f.out, "out", "", "a file for this machine's record, which 'bench merge' reads")
+}
+
+func (f *benchFlags) complete(cmd *cobra.Command) error {
+	flags := cmd.Flags()
+	if _, err := fmt.Sscanf(f.part, "%d/%d", &f.Part, &f.Parts); err != nil {
+		return fmt.Errorf("--part %q is not like 0/4", f.part)
+	}
+	if f.Parts > 1 && (f.out == "" || !flags.Changed("seed")) {
+		return errors.New("a run in parts needs --seed and --out")
+	}
+	if !flags.Changed("seed") {
+		f.Seed = rand.Uint64N(1 << 48)
+	}
+	if f.startAt != 0 {
+		f.StartAt = time.Unix(f.startAt, 0)
+	}
+	if f.Scenario == bench.LongCut && !flags.Changed("fault-for") {
+		if f.FaultFor, _ = flags.GetDuration("cut"); f.FaultFor == 0 && flags.Changed("duration") {
+			f.FaultFor = f.Duration / 2
+		} else if f.FaultFor == 0 {
+			f.FaultFor = 10 * time.Minute
+		}
+	}
+	credentials, err := (&connection{addresses: []string{"any"}, caFile: f.caFile}).config()
+	f.Token, f.TLS, f.HTTP, f.Progress = credentials.Token, credentials.TLS, httpClient(credentials), cmd.ErrOrStderr()
+	return err
+}
+
+func saveRecord(record *bench.Record, path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(record.Write(file), file.Close())
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Join the records of a run in parts, and recount it; needs no cluster",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		var records []*bench.Record
+		for _, path := range paths {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			record, err := bench.ReadRecord(file)
+			if file.Close(); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			records = append(records, record)
+		}
+		return reportBench(cmd, records, *asJSON)
+	}
+	return cmd
+}
+
+func reportBench(cmd *cobra.Command, records []*bench.Record, asJSON bool) error {
+	fmt.Fprintln(cmd.ErrOrStderr(), "       recounting")
+	report, err := bench.Merge(records)
+	if err != nil {
+		return err
+	}
+	if asJSON {
+		return errors.Join(printJSON(cmd.OutOrStdout(), report), report.Err())
+	}
+	printBench(cmd.OutOrStdout(), report)
+	return report.Err()
+}
+
+func printBench(out io.Writer, r *bench.Report) {
+	fmt.Fprintf(out, "\n%.0f events/s for %.0f s on %.2f server cores: %.0f events per CPU-second (senders: %.2f cores)\n",
+		r.EventsPerS, r.Seconds, r.ServerCores, r.EventsPerCPUS, r.SenderCores)
+	fmt.Fprintf(out, "%d MiB of memory, %d MiB of disk; for each event, %.1f bytes of state a copy and %.1f between regions\n",
+		r.RSS>>20, r.Disk>>20, r.StateBytesPerEvent, r.WANBytesPerEvent)
+	fmt.Fprintf(out, "%d events recounted, %d cells checked in both regions, %d wrong\n\n", r.EventsChecked, r.CellsChecked, r.Wrong)
+	gates := newTable(out, "GATE", "VALUE", "UNDER", "")
+	for _, g := range r.Gates {
+		gates.row(g.Name, g.Value, g.Limit, either(g.Pass, "pass", "MISSED"))
+	}
+	if gates.flush(); len(r.ByStep) == 0 {
+		return
+	}
+	fmt.Fprintln(out)
+	steps := newTable(out, "OFFERED/S", "ACKED/S", "WATERMARK MS", "FRESH P99 MS", "ACK P99 MS", "BUSIEST CORES")
+	for _, s := range r.ByStep {
+		steps.row(int(s.OfferedPerS), int(s.EventsPerS), s.MaxWatermark, s.FreshP99, s.AckP99, s.BusiestCores)
+	}
+	steps.flush()
+	fmt.Fprintf(out, "\nThe highest load held was %.0f events/s.\n", r.HighestHeld)
+}

@@ -1,0 +1,112 @@
+// Package bench puts a cluster under load, times it, and recounts its answers.
+//
+// Run sends one machine's share of the load and returns a Record of what it
+// saw. Merge joins the Records of all machines, recounts, and gives a Report.
+// docs/bench.md says how each measure is taken.
+package bench
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
+)
+
+// The scenarios.
+const (
+	Steady      = "steady"
+	Concert     = "concert"
+	LongCut     = "long-cut"
+	PausedOwner = "paused-owner"
+	KillNode    = "kill-node"
+	FreezeNode  = "freeze-node"
+)
+
+// Scenarios lists the scenarios.
+var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode}
+
+// Load is what every machine of a run must agree on.
+type Load struct {
+	Scenario string        `json:"scenario"`
+	Shape    string        `json:"shape"`
+	Seed     uint64        `json:"seed,string"`
+	Scale    float64       `json:"scale"`
+	Reads    float64       `json:"reads"`   // as a share of what the scale calls for
+	Cells    int           `json:"cells"`   // by the scale, if zero
+	Sources  int           `json:"sources"` // over all machines
+	Clients  int           `json:"clients"` // that one machine's sources share, in each region that it sends to
+	Parts    int           `json:"parts"`
+	Fill     time.Duration `json:"fill_ns"`
+	Duration time.Duration `json:"duration_ns"`     // a scenario that needs longer takes it
+	Steps    []float64     `json:"steps,omitempty"` // multiples of the rate, each for an equal share of Duration
+	Crowd    bool          `json:"crowd,omitempty"` // the concert's crowd comes, whatever the scenario
+
+	// FaultAt is when, after the start, the fault or the crowd comes; FaultFor is how long a fault lasts.
+	FaultAt  time.Duration `json:"fault_at_ns"`
+	FaultFor time.Duration `json:"fault_for_ns"`
+	// HealAt is when a cut made from outside is healed. If zero, it is observed.
+	HealAt time.Duration `json:"heal_at_ns,omitempty"`
+	// Overload is paused-owner's events a second. If zero, it is three times what the cluster took while filling.
+	Overload float64 `json:"overload,omitempty"`
+}
+
+// Config describes one machine's part in a run.
+type Config struct {
+	Load
+	Part    int
+	StartAt time.Time     // of the measurement; if zero, once the windows are full and the cluster has settled
+	Settle  time.Duration // how long the cluster must have been level before that
+
+	// URLs names nodes of each region. Without them, Run starts a cluster of
+	// Nodes nodes a region under Dir, causes the faults itself, and removes it.
+	URLs      [2][]string
+	Nodes     int
+	Dir       string
+	Binary    string // twinsurge; this executable if empty
+	NodeFlags []string
+	Keep      bool // leave the cluster's directory
+
+	Token    string
+	TLS      *tls.Config
+	HTTP     *http.Client // carries the same credentials
+	Progress io.Writer
+}
+
+func (c *Config) remote() bool { return len(c.URLs[0])+len(c.URLs[1]) > 0 }
+
+func (c *Config) check() error {
+	switch {
+	case !slices.Contains(Scenarios, c.Scenario):
+		return fmt.Errorf("unknown scenario %q: use one of %v", c.Scenario, Scenarios)
+	case c.Duration < time.Second || c.Fill < 0 || c.Fill > 30*time.Minute:
+		return errors.New("the duration must be at least 1s, and the fill at most 30m")
+	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):
+		return errors.New("reads can't be negative, and clients and steps must be positive")
+	case len(c.Steps) > 0 && (c.Scenario != Steady || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
+		return fmt.Errorf("steps need the steady scenario, and a duration that gives each a multiple of %v", worstOf)
+	case c.remote() && (len(c.URLs[0]) == 0 || len(c.URLs[1]) == 0):
+		return errors.New("give addresses in both regions, with --east and --west")
+	case c.Part < 0 || c.Part >= c.Parts:
+		return fmt.Errorf("parts are numbered from 0 to %d", c.Parts-1)
+	case c.Parts > 1 && (!c.remote() || c.StartAt.IsZero()):
+		return errors.New("a run in parts needs --east, --west, and the same --seed and --start-at everywhere")
+	case !c.StartAt.IsZero() && time.Until(c.StartAt) < 0:
+		return fmt.Errorf("the start time passed %v ago", time.Since(c.StartAt).Round(time.Second))
+	case c.Scenario == PausedOwner && c.Overload == 0 && (c.Fill < time.Minute || !c.StartAt.IsZero()):
+		return errors.New("the cluster's capacity is measured only by a fill of a minute or more without --start-at: give --overload")
+	}
+	return nil
+}
+
+func (l *Load) rate() float64 { return traffic.StandardRate * l.Scale }
+
+func (l *Load) spec(from time.Time) traffic.Spec {
+	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts,
+		Cells: cmp.Or(l.Cells, int(traffic.StandardCells*l.Scale)), From: traffic.Millis(from)}
+}

@@ -1,0 +1,234 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
+	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+const (
+	dialTimeout = time.Minute
+	// notice is how far ahead the schedule is changed, so that no source has passed the change.
+	notice = time.Second
+	// settleLimit ends the wait for a cluster that never gets level; the figures then show it.
+	settleLimit = 5 * time.Minute
+	// ackLimit is how long after the end a batch may still be retried.
+	ackLimit = 3 * time.Minute
+	// maxNotes bounds each list of things that went wrong.
+	maxNotes = 100
+)
+
+// run is one machine's part, in progress.
+type run struct {
+	Config
+	traffic *traffic.Traffic
+	cluster *local.Cluster // nil if it is remote
+	meter   meter
+	began   time.Time
+
+	senders [2][]*client.Client // as an application would have them: they fail over
+	pinned  [2]*client.Client   // for reads, and for resends that must reach that region
+
+	tasks       sync.WaitGroup // everything that sends or times
+	filling     sync.WaitGroup // sources that haven't caught up with the clock
+	acked       atomic.Uint64
+	lag         atomic.Int64  // the age of the watermark last read
+	phase       atomic.Value  // in words
+	unsettled   sync.Once     // reports the first batch that failed
+	latestBurst atomic.Uint64 // its cell
+	processes   processes
+
+	mu     sync.Mutex
+	record Record
+}
+
+// Run plays one machine's part.
+func Run(ctx context.Context, cfg Config) (*Record, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	r := &run{Config: cfg, began: time.Now()}
+	var err error
+	from := cmp.Or(cfg.StartAt, r.began).Add(-cfg.Fill)
+	if r.traffic, err = traffic.New(cfg.spec(from)); err != nil {
+		return nil, err
+	}
+	r.record = Record{Version: recordVersion, Part: cfg.Part, Load: cfg.Load, From: r.traffic.From, Skipped: map[int][]traffic.Ticks{}}
+	r.say("%s at scale %g, seed %d", cfg.Scenario, cfg.Scale, cfg.Seed)
+	if !cfg.remote() {
+		remove, err := r.startCluster(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer remove()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := r.connect(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.announce(ctx); err != nil {
+		return nil, err
+	}
+	if r.measure(ctx); ctx.Err() == nil {
+		r.conclude(ctx)
+	}
+	return &r.record, ctx.Err()
+}
+
+func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
+	dir, err := os.MkdirTemp(r.Dir, "twinsurge-bench-")
+	if err != nil {
+		return nil, err
+	}
+	r.say("starting a cluster in %s", dir)
+	r.cluster, err = local.Up(ctx, local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.NodeFlags,
+		Faults: r.Scenario == PausedOwner, Progress: r.waiting})
+	if err != nil {
+		return nil, err
+	}
+	r.URLs = [2][]string{r.cluster.URLs("east"), r.cluster.URLs("west")}
+	return func() {
+		if r.cluster.Down(); !r.Keep {
+			os.RemoveAll(dir)
+		}
+	}, nil
+}
+
+// connect makes the clients, which last until ctx ends.
+func (r *run) connect(ctx context.Context) (err error) {
+	dial := func(region event.Region, pinned bool) (c *client.Client) {
+		limited, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		if err == nil {
+			c, err = client.Dial(limited, client.Config{URLs: r.URLs[region], Region: region.String(), Pinned: pinned,
+				Token: r.Token, TLS: r.TLS, MaxBufferedEvents: max(1<<16, 1<<21/r.Clients)})
+		}
+		if err == nil {
+			context.AfterFunc(ctx, c.Close)
+		}
+		return c
+	}
+	r.pinned = [2]*client.Client{dial(event.East, true), dial(event.West, true)}
+	for _, p := range r.traffic.ProbersOf(r.Part) {
+		for range r.Clients {
+			r.senders[p.Region] = append(r.senders[p.Region], dial(p.Region, false))
+		}
+	}
+	return err
+}
+
+// measure fills the windows, plays the scenario, and waits for the last answers.
+func (r *run) measure(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	defer cancel()
+	r.phase.Store("filling")
+	observers.Go(func() { r.showProgress(ctx) })
+	observers.Go(func() { r.monitor(ctx) })
+	if !r.StartAt.IsZero() {
+		r.scheduleFrom(r.StartAt)
+	}
+	r.startSources(ctx)
+	if r.StartAt.IsZero() {
+		r.filling.Wait()
+		r.phase.Store("settling")
+	}
+	r.startReaders(ctx)
+	r.startWatchers(ctx)
+	if r.StartAt.IsZero() {
+		r.awaitLevel(ctx, r.Settle, settleLimit)
+		r.scheduleFrom(time.Now().Add(2 * notice).Truncate(time.Second))
+	}
+	r.startProbes(ctx)
+
+	sleepUntil(ctx, r.start())
+	r.phase.Store("measuring")
+	cpu := ownCPU()
+	r.play(ctx)
+	sleepUntil(ctx, r.end())
+	r.record.SenderCPU = ownCPU() - cpu
+	r.phase.Store("finishing")
+	defer time.AfterFunc(ackLimit, cancel).Stop()
+	r.tasks.Wait()
+	r.record.Schedule, r.record.Slots = *r.traffic.Schedule(), r.meter.export(r.end())
+}
+
+func (r *run) start() time.Time { return traffic.Time(r.traffic.Schedule().Start) }
+func (r *run) end() time.Time   { return traffic.Time(r.traffic.Schedule().End) }
+
+func (r *run) region(region event.Region) operator.Region {
+	return operator.Region{URLs: r.URLs[region], HTTP: r.HTTP}
+}
+
+// note changes the record.
+func (r *run) note(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.record)
+}
+
+// violate records a wrong answer.
+func (r *run) violate(format string, args ...any) {
+	r.list(&r.record.Violations, "WRONG: ", format, args)
+}
+
+// fail records that the run isn't going as planned.
+func (r *run) fail(format string, args ...any) { r.list(&r.record.Failures, "FAILED: ", format, args) }
+
+func (r *run) list(notes *[]string, prefix, format string, args []any) {
+	r.note(func(*Record) {
+		if len(*notes) < maxNotes {
+			*notes = append(*notes, fmt.Sprintf(format, args...))
+			r.say(prefix+format, args...)
+		}
+	})
+}
+
+func (r *run) say(format string, args ...any) {
+	fmt.Fprintf(r.Progress, "%4.0fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	for before := r.acked.Load(); sleepUntil(ctx, time.Now().Add(slotLength)); {
+		acked, lately := r.acked.Load(), time.Now().Add(-slotLength/2)
+		line := fmt.Sprintf("%-10s %9.0f events/s", r.phase.Load(), float64(acked-before)/slotLength.Seconds())
+		if lag := r.lag.Load(); lag > 0 {
+			line += fmt.Sprintf("   watermark %d ms old", lag)
+		}
+		for _, name := range []metric{ackTime, readTime, freshFar, priceTime} {
+			if p99 := r.meter.recent(name, lately); p99 > 0 {
+				line += fmt.Sprintf("   %s p99 %.0f ms", name, milliseconds(p99))
+			}
+		}
+		r.say("%s", line)
+		before = acked
+	}
+}
+
+// sleepUntil reports false if ctx ended first.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	if wait := time.Until(t); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// awaitTurn waits until something is due, and reports whether it is still part of the run.
+func (r *run) awaitTurn(ctx context.Context, due time.Time) bool {
+	return due.Before(r.end()) && sleepUntil(ctx, due) && due.Before(r.end())
+}

@@ -1,0 +1,170 @@
+package traffic
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const (
+	zonesPerBaseCell = 7 * 7 * 7
+	cellsPerZone     = zonesPerBaseCell * zonesPerBaseCell // from resolution 3 down to 9
+	zonesPerArea     = 512
+	quietZones       = 32 // in each region, kept for the probes and the concert
+
+	hottestChecked = 4
+	warmChecked    = 100
+	coldChecked    = 200
+)
+
+// Areas is the number of disjoint sets of zones. A run uses the one numbered
+// by its seed modulo Areas, so runs with consecutive seeds can share a cluster.
+const Areas = 110 * zonesPerBaseCell / zonesPerArea
+
+// Map is the cells of a run: real H3 cells of resolution 9, in zones all over the world.
+type Map struct {
+	busy, quiet [2][]event.Cell // zones, by the region that owns them
+	inArea      map[event.Cell]bool
+	popular     [2]aliasTable
+	sample      []event.Cell // the hottest first, then the warm, then the cold
+}
+
+// newMap gives each cell, from the most popular down, to the region that has
+// less so far. So the whole follows the shape, and each region owns half of it.
+func newMap(seed uint64, cells int, shape Shape) *Map {
+	m := &Map{inArea: map[event.Cell]bool{}}
+	m.addZones(seed % Areas)
+	var owned [2][]event.Cell
+	var weights [2][]float64
+	var total [2]float64
+	ranked := make([]event.Cell, cells)
+	for rank := range ranked {
+		r := event.East
+		if total[event.West] < total[event.East] {
+			r = event.West
+		}
+		w := shape.popularity(rank + 1)
+		ranked[rank] = nthCell(m.busy[r], len(owned[r]), seed)
+		owned[r], weights[r], total[r] = append(owned[r], ranked[rank]), append(weights[r], w), total[r]+w
+	}
+	for r := range m.popular {
+		m.popular[r] = newAliasTable(owned[r], weights[r], total[r])
+	}
+	m.chooseSample(ranked, dice(seed))
+	return m
+}
+
+func (m *Map) addZones(area uint64) {
+	var world []event.Cell
+	for base := range event.Cell(122) {
+		if first := descend(0x8001fffffffffff|base<<45, 3, 1); !first.Valid() {
+			continue // a pentagon, which lacks some children
+		}
+		for i := range zonesPerBaseCell {
+			world = append(world, descend(0x8001fffffffffff|base<<45, 3, i))
+		}
+	}
+	var cluster settings.Cluster
+	for i := range uint64(zonesPerArea) {
+		zone := world[i*Areas+area]
+		m.inArea[zone] = true
+		if r := cluster.Home(zone); len(m.quiet[r]) < quietZones {
+			m.quiet[r] = append(m.quiet[r], zone)
+		} else {
+			m.busy[r] = append(m.busy[r], zone)
+		}
+	}
+}
+
+// descend returns the n-th descendant of a hexagon, so many resolutions down.
+func descend(parent event.Cell, levels, n int) event.Cell {
+	cell := parent + event.Cell(levels)<<52
+	for resolution := cell.Resolution(); resolution > parent.Resolution(); resolution, n = resolution-1, n/7 {
+		shift := 3 * (15 - resolution)
+		cell = cell&^(7<<shift) | event.Cell(n%7)<<shift
+	}
+	return cell
+}
+
+// nthCell numbers the cells of some zones, in a scattered order.
+func nthCell(zones []event.Cell, n int, seed uint64) event.Cell {
+	const stride = 72_707 // no multiple of 7, so it visits every cell of a zone
+	zone := zones[n%len(zones)]
+	return descend(zone, 6, (n/len(zones)*stride+int(below(hash(seed, uint64(zone)), cellsPerZone)))%cellsPerZone)
+}
+
+func (m *Map) chooseSample(ranked []event.Cell, d dice) {
+	m.sample = append(m.sample, ranked[:hottestChecked]...)
+	span := float64(len(ranked)) / hottestChecked
+	for range warmChecked {
+		m.sample = append(m.sample, ranked[int(hottestChecked*math.Pow(span, fraction(d.roll())))%len(ranked)])
+	}
+	for range coldChecked {
+		m.sample = append(m.sample, ranked[below(d.roll(), uint64(len(ranked)))])
+	}
+}
+
+// Popular draws one of the cells that a region owns, by popularity.
+func (m *Map) Popular(owner event.Region, random uint64) event.Cell {
+	return m.popular[owner].draw(random)
+}
+
+// Contains reports whether a cell lies in the run's area.
+func (m *Map) Contains(cell event.Cell) bool { return m.inArea[cell.Zone()] }
+
+// MeetingCell is where the parts of a run leave word for each other. It is the
+// same for every run in the area, and gets no traffic.
+func (m *Map) MeetingCell() event.Cell { return descend(m.quiet[event.East][0], 6, 0) }
+
+// ConcertCell is quiet until the concert. The east owns it.
+func (m *Map) ConcertCell() event.Cell { return descend(m.quiet[event.East][0], 6, 1) }
+
+// quietCell numbers the cells of a region that get nothing but probes.
+func (m *Map) quietCell(owner event.Region, n int, seed uint64) event.Cell {
+	return nthCell(m.quiet[owner][1:], n, seed)
+}
+
+// aliasTable draws from any distribution with one look-up (Walker's method).
+type aliasTable []aliasColumn
+
+type aliasColumn struct {
+	split      uint64 // own is drawn below it
+	own, alias event.Cell
+}
+
+func newAliasTable(cells []event.Cell, weights []float64, total float64) aliasTable {
+	table := make(aliasTable, len(cells))
+	var short, tall []int
+	file := func(i int) {
+		if weights[i] < 1 {
+			short = append(short, i)
+		} else {
+			tall = append(tall, i)
+		}
+	}
+	for i, cell := range cells {
+		table[i] = aliasColumn{own: cell, alias: cell}
+		weights[i] *= float64(len(cells)) / total
+		file(i)
+	}
+	for len(short) > 0 && len(tall) > 0 {
+		s, t := short[len(short)-1], tall[len(tall)-1]
+		short, tall = short[:len(short)-1], tall[:len(tall)-1]
+		table[s].split, table[s].alias = uint64(weights[s]*(1<<63))<<1, cells[t]
+		weights[t] -= 1 - weights[s]
+		file(t)
+	}
+	return table
+}
+
+func (t aliasTable) draw(random uint64) event.Cell {
+	i, height := bits.Mul64(random, uint64(len(t)))
+	column := &t[i]
+	cell := column.alias
+	if own := column.own; height < column.split {
+		cell = own
+	}
+	return cell
+}
