@@ -1,17 +1,25 @@
 package coordinator
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/cluster/registry"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
+
+const maxName = 128
 
 // Config describes one node to its coordinator.
 type Config struct {
@@ -50,4 +58,21 @@ type Config struct {
 }
 
 // TLSFiles names PEM files for mutual TLS. The zero value means plain text.
-type TLSFiles struct{ Cert, Key, CA string }
+type TLSFiles = registry.TLSFiles
+
+func (cfg *Config) fillDefaults() error {
+	switch {
+	case cfg.Self.Name == "" || len(cfg.Self.Name) > maxName || strings.ContainsAny(cfg.Self.Name, "=,&;+% "):
+		return fmt.Errorf("a node's name must have 1 to %d bytes, with no spaces and none of =,&;+%%", maxName)
+	case cfg.EtcdListen == "" && len(cfg.EtcdEndpoints) == 0:
+		return errors.New("give an address for the embedded etcd to listen on, or the endpoints of your own")
+	}
+	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	cfg.Expect = max(cfg.Expect, plan.Copies)
+	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, planner.DefaultReplaceAfter)
+	cfg.EtcdAdvertise = cmp.Or(cfg.EtcdAdvertise, cfg.EtcdListen)
+	cfg.PeerClient = cmp.Or(cfg.PeerClient, http.DefaultClient)
+	cfg.PeerScheme = cmp.Or(cfg.PeerScheme, "http")
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	return nil
+}

@@ -1,37 +1,135 @@
 // Package coordinator keeps a node's view of both regions up to date.
+//
+// Each node reports to its region's planner, and is answered with what has
+// changed in the two plans (sync.go). A node that has lost the planner asks a
+// few others for it, and if there is none, the best placed of them founds a
+// new etcd (seek.go). Whichever node etcd elects (seat.go) runs the planner
+// (term.go), and fetches the other region's plan for everyone (twin.go).
+//
+// None of this is on the path of a request. A node starts from the view on its
+// own disk, and goes on with it for as long as it hears of no other.
 package coordinator
 
 import (
 	"context"
 	"errors"
-	"net/http"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
 // ErrRemoved is returned by Run once this node has been removed and drained.
 var ErrRemoved = errors.New("this node has been removed from its region")
 
 // Coordinator is one node's part in the control plane.
-type Coordinator struct{}
+type Coordinator struct {
+	cfg  Config
+	log  *slog.Logger
+	self *pb.Sender
+	boot uint64
 
-// New reads the cached view, if there is one. It starts nothing.
-func New(cfg Config) (*Coordinator, error) { return &Coordinator{}, nil }
+	local, twin *shelf
+	viewChanged signal
+	following   atomic.Uint64 // the version last given to OnView
 
-// Mount adds the coordinator's service to the node's peer port.
-func (c *Coordinator) Mount(mux *http.ServeMux) {}
+	syncNow  signal
+	stopping atomic.Bool
+	seat     atomic.Pointer[seat] // nil unless this node has a part in etcd
+	term     atomic.Pointer[term] // nil unless it is the planner
 
-// Run takes part in the region until ctx ends, and then returns nil.
-func (c *Coordinator) Run(ctx context.Context) error { return errors.ErrUnsupported }
-
-// Status describes the region.
-func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
-	return nil, errors.ErrUnsupported
+	mu         sync.Mutex
+	planner    *pb.Planner          // whom to report to; nil if unknown
+	inTouch    bool                 // the planner took the last report
+	callers    map[string]time.Time // nodes that have asked after the planner, by name
+	twinCaller string               // the WAN address of the twin's planner, until passed on
+	unfitUntil time.Time            // etcd would not start here: let another node try
+	waitingFor string               // why there is no planner
 }
 
-// Remove starts draining a node. Its errors are refusals.
-func (c *Coordinator) Remove(ctx context.Context, name string) error { return errors.ErrUnsupported }
+// New reads the cached view, if there is one. It starts nothing.
+func New(cfg Config) (*Coordinator, error) {
+	if err := cfg.fillDefaults(); err != nil {
+		return nil, err
+	}
+	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]time.Time{},
+		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
+	c.local = &shelf{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
+	c.twin = &shelf{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
+	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	if err := c.loadCache(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
 
-// Leave has this node's leaders and publishers moved off, ahead of a graceful
-// stop. Call it while Run is still running, with a deadline of a few seconds.
-func (c *Coordinator) Leave(ctx context.Context) error { return errors.ErrUnsupported }
+// Run takes part in the region until ctx ends, and then returns nil. It returns
+// an error sooner if the node is removed, or is refused when it first joins.
+func (c *Coordinator) Run(ctx context.Context) error {
+	// The first report must name the cached plan: a node with none is a newcomer.
+	select {
+	case <-c.viewChanged:
+		if err := c.deliver(c.local.latest(), c.twin.latest()); err != nil {
+			return err
+		}
+	default:
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.keepDelivering(ctx) })
+	group.Go(func() error { return c.keepSyncing(ctx) })
+	return group.Wait()
+}
+
+// keepDelivering has a goroutine to itself so that a slow disk delays no report.
+func (c *Coordinator) keepDelivering(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.viewChanged:
+		}
+		local, twin := c.local.latest(), c.twin.latest()
+		if local.plan == nil {
+			continue
+		}
+		if err := c.saveCache(local, twin); err != nil {
+			c.log.Warn("could not cache the plan", "error", err)
+		}
+		if err := c.deliver(local, twin); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Coordinator) deliver(local, twin edition) error {
+	if local.plan == nil {
+		return nil
+	}
+	if slices.Contains(local.plan.Removed, c.self.Name) {
+		return ErrRemoved
+	}
+	c.cfg.OnView(&plan.View{Local: local.plan, Twin: twin.plan})
+	c.following.Store(local.version())
+	return nil
+}
+
+// pause waits for d, or for wake if that is not nil, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration, wake signal) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	case <-wake:
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+)
+
+// A census is the latest report from each node, and the planner that is fed them.
+type census struct {
+	cfg   planner.Config
+	start time.Time
+
+	mu        sync.Mutex
+	planner   *planner.Planner
+	lastRound time.Duration
+	entries   map[string]censusEntry
+	twinAddr  string // the last that any node passed on
+}
+
+type censusEntry struct {
+	*pb.SyncRequest
+	at time.Duration
+}
+
+func newCensus(cfg planner.Config) *census {
+	return &census{cfg: cfg, start: time.Now(), planner: planner.New(cfg, 0), entries: map[string]censusEntry{}}
+}
+
+func (s *census) now() time.Duration { return time.Since(s.start) }
+
+// observe refuses a second process that uses a living node's name.
+func (s *census) observe(r *pb.SyncRequest, size int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	member := decodeMember(r.Report.GetMember())
+	old, known := s.entries[member.Name]
+	switch {
+	case member.Name == "" || len(member.Name) > maxName:
+		return errors.New("the report names no node")
+	case !known && len(s.entries) >= maxNodes:
+		return fmt.Errorf("a region can have %d nodes at most", maxNodes)
+	case known && old.From.GetAddr() != r.From.GetAddr() && s.isFresh(old, size):
+		return fmt.Errorf("a node named %s is already running at %s", member.Name, old.From.GetAddr())
+	}
+	s.entries[member.Name] = censusEntry{r, s.now()}
+	if r.TwinAddr != "" {
+		s.twinAddr = r.TwinAddr
+	}
+	s.planner.Observe(planner.Report{Member: member, Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
+		Stopping: r.Report.Stopping, Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
+	return nil
+}
+
+func (s *census) isFresh(e censusEntry, size int) bool {
+	return s.now()-e.at <= planner.DownAfter(size)
+}
+
+// next runs the planner. One that has itself been frozen or starved starts
+// afresh, instead of blaming everyone else for the silence.
+func (s *census) next(current *plan.Plan) (next *plan.Plan, settled bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, size := s.now(), max(len(s.entries), len(edition{plan: current}.members()))
+	if now-s.lastRound > planner.Pace(size)+planner.Interval(size) {
+		s.planner = planner.New(s.cfg, now)
+	}
+	s.lastRound = now
+	maps.DeleteFunc(s.entries, func(_ string, e censusEntry) bool { return !s.isFresh(e, size) })
+	return s.planner.Next(current, now)
+}
+
+func (s *census) remove(current *plan.Plan, name string) (*plan.Plan, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.planner.Remove(current, name, s.now())
+}
+
+// fresh returns the reports that are not overdue in a region of this size.
+func (s *census) fresh(size int) map[string]*pb.SyncRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reports := make(map[string]*pb.SyncRequest, len(s.entries))
+	for name, e := range s.entries {
+		if s.isFresh(e, size) {
+			reports[name] = e.SyncRequest
+		}
+	}
+	return reports
+}
+
+// ahead returns the report with the latest plan that current could not replace.
+func (s *census) ahead(current edition) (latest *pb.SyncRequest) {
+	for _, r := range s.fresh(len(current.members())) {
+		if v := r.Local.GetVersion(); v >= current.version() && v > latest.GetLocal().GetVersion() && !sameStamp(r.Local, current.stamp) {
+			latest = r
+		}
+	}
+	return latest
+}
+
+func (s *census) seeds() []string {
+	seeds := map[string]bool{}
+	for _, r := range s.fresh(0) {
+		for _, seed := range r.Seeds[:min(len(r.Seeds), maxNodes)] {
+			seeds[seed] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(seeds))
+}
+
+func (s *census) lastTwinAddr() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.twinAddr
+}
+
+func (s *census) etcdNodes(members []plan.Member) []registry.Node {
+	reports := s.fresh(len(members))
+	nodes := make([]registry.Node, len(members))
+	for i, m := range members {
+		nodes[i] = etcdNode(m, reports[m.Name])
+	}
+	return nodes
+}
+
+func etcdNode(m plan.Member, r *pb.SyncRequest) registry.Node {
+	return registry.Node{Name: m.Name, Wanted: m.Coordinator, Heard: r != nil, Boot: r.GetBoot(), URL: r.GetEtcdUrl(), ID: r.GetEtcdId()}
+}

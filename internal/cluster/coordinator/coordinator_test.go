@@ -1,0 +1,284 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+func TestRegionsFindEachOtherFromOneAddress(t *testing.T) {
+	t.Parallel()
+	east, west := newTestRegion(t, event.East, 3), newTestRegion(t, event.West, 3)
+	for _, n := range east.nodes {
+		n.join = []string{east.nodes[2].addr}
+	}
+	seed := east.nodes[1].addr
+	west.tweak = func(cfg *Config) { cfg.Twin = []string{seed} }
+	start(slices.Concat(east.nodes, west.nodes)...)
+	knows := func(nodes []*testNode, twin *testRegion) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(nodes, func(n *testNode) bool {
+				v := n.view.Load()
+				return v == nil || v.Twin == nil || !sameStamp(stampOf(v.Twin), twin.nodes[0].local.latest().stamp)
+			})
+		}
+	}
+	east.await("the first plan", func() bool { return east.nodes[0].plan().Version > 0 })
+	east.await("east to know west", knows(east.nodes, west))
+	east.await("west to know east", knows(west.nodes, east))
+	west.awaitWhole(west.nodes...)
+	if s := west.nodes[1].status(); s.Verdict != "healthy" || !s.Settled || s.Partial || len(s.Nodes) != 3 {
+		t.Fatal(s)
+	}
+
+	// West is lost and starts again elsewhere, so its versions do too.
+	stop(west.nodes...)
+	for _, n := range west.nodes {
+		n.wipe()
+		n.addr = freeAddr(t)
+	}
+	for _, n := range west.nodes {
+		n.join = []string{west.nodes[0].addr}
+	}
+	start(west.nodes...)
+	east.await("east to know the new west", knows(east.nodes, west))
+}
+
+func TestEachNodeCanLoseItsDisk(t *testing.T) {
+	r := runningRegion(t, 3)
+	lineage := r.nodes[0].plan().Lineage
+	for _, n := range r.nodes {
+		n.stop()
+		n.wipe()
+		n.join, n.etcd = []string{n.addr}, freeAddr(t) // only the planner's knock can find it
+		start(n)
+		r.awaitWhole(r.nodes...)
+	}
+	if r.nodes[0].plan().Lineage != lineage {
+		t.Fatal("the region was founded again")
+	}
+}
+
+func TestTheNewestPlanSurvivesTheLossOfEtcd(t *testing.T) {
+	r := runningRegion(t, 3)
+	rollBack := r.nodes[0].snapshot()
+	start(r.prepare(r.nodes[0].addr))
+	r.awaitWhole(r.nodes...)
+	before := r.nodes[0].plan()
+
+	stop(r.nodes...)
+	rollBack()
+	r.nodes[1].wipe()
+	if err := os.WriteFile(filepath.Join(r.nodes[2].dir, cacheFile), []byte("damaged"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	r.nodes[3].addr = freeAddr(t)
+	start(r.nodes[3])
+	r.await("the cached view", func() bool { return r.nodes[3].plan().Version == before.Version })
+	if s := r.nodes[3].status(); s.Verdict != "unavailable" || !strings.Contains(s.String(), "no planner") {
+		t.Fatal(s)
+	}
+	start(r.nodes[:3]...)
+	r.awaitWhole(r.nodes...)
+	if after := r.nodes[0].plan(); after.Lineage != before.Lineage || after.Version <= before.Version || after.Version > before.Version+4 {
+		t.Fatalf("plan %d became %+v", before.Version, after)
+	}
+}
+
+func TestWipedNodesWaitForEverySeed(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 4)
+	start(r.nodes...)
+	r.awaitWhole(r.nodes...)
+	lineage := r.nodes[0].plan().Lineage
+	stop(r.nodes...)
+	for _, n := range r.nodes[1:] {
+		n.wipe()
+	}
+	r.nodes[1].join = []string{r.nodes[1].addr} // it sees nothing to wait for; the others tell it
+	start(r.nodes[1:]...)
+	r.await("the reason", func() bool { return strings.Contains(r.nodes[1].status().String(), "have not: "+r.nodes[0].addr) })
+	start(r.nodes[0])
+	r.awaitWhole(r.nodes...)
+	if r.nodes[1].plan().Lineage != lineage {
+		t.Fatal("the region was founded again")
+	}
+}
+
+func TestAQuorumIsLostAndItsMembersReplaced(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 7)
+	r.tweak = func(cfg *Config) { cfg.ReplaceAfter = 4 * time.Second }
+	start(r.nodes...)
+	r.awaitWhole(r.nodes...)
+	var dead, alive []*testNode
+	for _, n := range r.nodes {
+		if n.seat.Load().taken() && len(dead) < 2 {
+			dead = append(dead, n)
+		} else {
+			alive = append(alive, n)
+		}
+	}
+	stop(dead...)
+	r.await("new coordinators", func() bool {
+		return countMembers(alive[0].plan(), func(m plan.Member) bool { return m.Coordinator && !m.Down }) == 3 &&
+			countMembers(alive[0].plan(), func(m plan.Member) bool { return m.Down }) == 2
+	})
+	r.awaitWhole(alive...)
+	start(dead...)
+	r.awaitWhole(r.nodes...)
+}
+
+func TestTwoGenerationsMerge(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 6)
+	r.tweak = func(cfg *Config) { cfg.ReplaceAfter = 2 * time.Second }
+	start(r.nodes...)
+	r.awaitWhole(r.nodes...)
+	stop(r.nodes...)
+	for _, n := range r.nodes[:3] {
+		r.sides.Store(n.addr, "left")
+	}
+	start(r.nodes...)
+	for _, side := range [][]*testNode{r.nodes[:3], r.nodes[3:]} {
+		r.await("a planner on this side", func() bool { return countMembers(side[0].plan(), func(m plan.Member) bool { return m.Down }) == 3 })
+	}
+	r.sides.Clear()
+	r.awaitWhole(r.nodes...)
+}
+
+func TestRemovingThePlanner(t *testing.T) {
+	r := runningRegion(t, 4)
+	leaving, others := split(r.nodes)
+	rollBack := leaving.snapshot()
+	if err := others[0].Remove(t.Context(), leaving.name); err != nil {
+		t.Fatal(err)
+	}
+	wantRemoved := func() {
+		t.Helper()
+		if err := <-leaving.exited; !errors.Is(err, ErrRemoved) {
+			t.Fatal(err)
+		}
+		leaving.stop()
+		r.awaitWhole(others...)
+	}
+	wantRemoved()
+	rollBack()
+	start(leaving)
+	wantRemoved()
+
+	for name, want := range map[string]refusal.Reason{leaving.name: "", others[0].name: refusal.Invalid, "nobody": refusal.Invalid} {
+		if err := others[1].Remove(t.Context(), name); refusal.ReasonOf(err) != want {
+			t.Errorf("removing %s: %v", name, err)
+		}
+	}
+	leaving.wipe()
+	start(leaving)
+	r.awaitWhole(r.nodes...)
+}
+
+func TestLeaveHandsOver(t *testing.T) {
+	r := runningRegion(t, 3)
+	leaving, others := split(r.nodes)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := leaving.Leave(ctx); err != nil {
+		t.Fatal(err)
+	}
+	if slices.ContainsFunc(leaving.plan().Ranges, func(g plan.Range) bool { return g.Replicas[0] == leaving.name }) {
+		t.Fatal("it still publishes")
+	}
+	leaving.stop()
+	r.awaitWhole(others...)
+	if s := others[0].status(); s.Verdict != "degraded" || !strings.Contains(s.String(), "down: "+leaving.name) {
+		t.Fatal(s)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	r := runningRegion(t, 3)
+	for want, tweak := range map[string]func(*Config){
+		"other settings":    func(cfg *Config) { cfg.Cluster.MaxAge++ },
+		"is in region east": func(cfg *Config) { cfg.Region = event.West },
+	} {
+		r.tweak = tweak
+		n := r.prepare(r.nodes[0].addr)
+		start(n)
+		if err := <-n.exited; !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+	r.tweak = func(cfg *Config) { cfg.Self.Name = r.nodes[1].name }
+	namesake := r.prepare(r.nodes[0].addr)
+	start(namesake)
+	r.await("a namesake's refusal", func() bool { return strings.Contains(namesake.status().String(), "already running") })
+	if _, err := New(r.nodes[0].config()); !strings.Contains(fmt.Sprint(err), "belongs to node east-1") {
+		t.Fatalf("on another node's directory: %v", err)
+	}
+}
+
+func TestANodeThatCannotRunEtcdLetsAnotherFound(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 3)
+	r.nodes[0].etcd = r.nodes[0].addr // taken
+	start(r.nodes...)
+	r.await("a plan", func() bool { return r.nodes[0].plan().Version > 0 })
+}
+
+func TestTheUsersOwnEtcd(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 4)
+	endpoint := freeAddr(t)
+	r.tweak = func(cfg *Config) { cfg.EtcdListen, cfg.EtcdEndpoints = "", []string{endpoint} }
+	etcd := startEtcd(t, endpoint)
+	start(r.nodes...)
+	r.awaitWhole(r.nodes...)
+	lineage := r.nodes[0].plan().Lineage
+
+	first, others := split(r.nodes)
+	first.stop()
+	r.awaitWhole(others...)
+
+	etcd.Close()
+	r.await("the planner to give up", func() bool { return strings.Contains(others[0].status().String(), "no planner") })
+	startEtcd(t, endpoint) // and it is empty
+	start(first)
+	r.awaitWhole(r.nodes...)
+	if first.plan().Lineage != lineage {
+		t.Fatal("the region was founded again")
+	}
+}
+
+func startEtcd(t *testing.T, endpoint string) *embed.Etcd {
+	cfg := embed.NewConfig()
+	cfg.Dir, cfg.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	cfg.ListenClientUrls, cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: endpoint}}, []url.URL{{Scheme: "http", Host: freeAddr(t)}}
+	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = cfg.ListenClientUrls, cfg.ListenPeerUrls
+	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
+	etcd, err := embed.StartEtcd(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		select {
+		case <-etcd.Server.StopNotify():
+		default:
+			etcd.Close()
+		}
+	})
+	return etcd
+}

@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	// Up to this size, Status asks every node instead of using the planner's last reports.
+	askEveryone = 32
+
+	inspectTimeout     = time.Second
+	inspectDownTimeout = 250 * time.Millisecond
+	// removeTimeout outlasts the founding of a generation.
+	removeTimeout = 10 * time.Second
+	retryDelay    = 100 * time.Millisecond
+)
+
+// Status describes the region. It needs neither etcd nor a planner.
+func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
+	local := c.local.latest()
+	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter}
+	for _, reply := range c.inspectRegion(ctx, local) {
+		for _, r := range reply.GetReports() {
+			facts.Reports[r.GetMember().GetName()] = r
+		}
+		if reply.GetPlanner() != "" {
+			facts.Planner, facts.SettledAt, facts.Problems = reply.Planner, reply.SettledAt, reply.Problems
+		}
+	}
+	c.mu.Lock()
+	facts.NoPlannerBecause = c.waitingFor
+	c.mu.Unlock()
+	facts.Now = time.Now()
+	return health.Assess(facts), ctx.Err()
+}
+
+// inspectRegion returns nil for each node that does not answer.
+func (c *Coordinator) inspectRegion(ctx context.Context, local edition) []*pb.InspectResponse {
+	if p, _ := c.knownPlanner(); p != nil && (local.plan == nil || len(local.members()) > askEveryone) {
+		if reply, err := call(ctx, 2*inspectTimeout, c.peer(p.Addr).Inspect, &pb.InspectRequest{From: c.self, All: true}); err == nil && reply.Planner != "" {
+			return []*pb.InspectResponse{reply}
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(local.members()), func(m plan.Member) bool { return m.Name == c.self.Name })
+	return append(gather(ctx, others, func(ctx context.Context, m plan.Member) *pb.InspectResponse {
+		timeout := inspectTimeout
+		if m.Down {
+			timeout = inspectDownTimeout
+		}
+		reply, _ := call(ctx, timeout, c.peer(m.PeerAddr).Inspect, &pb.InspectRequest{From: c.self})
+		return reply
+	}, nil), c.inspect(false))
+}
+
+// Remove starts draining a node. Its errors are refusals.
+func (c *Coordinator) Remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
+	defer cancel()
+	for {
+		if p, _ := c.knownPlanner(); p != nil {
+			reply, err := call(ctx, removeTimeout/3, c.peer(p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: name, Have: c.local.latest().stamp})
+			if err == nil {
+				if c.local.latest().plan != nil {
+					_ = c.local.apply(reply.Delta) // so that Status shows it at once; the next report would too
+				}
+				return nil
+			}
+			if e, ok := errors.AsType[*connect.Error](err); ok && e.Code() == connect.CodeInvalidArgument {
+				return refusal.New(refusal.Invalid, "%s", e.Message())
+			}
+		}
+		if !pause(ctx, retryDelay, nil) {
+			return refusal.New(refusal.Unavailable, "the region has no planner just now: see `twinsurge status`, and ask again")
+		}
+	}
+}
+
+// Leave has this node's leaders and publishers moved off, ahead of a graceful
+// stop. Call it while Run is still running, with a deadline of a few seconds.
+// It returns nil once nothing more can be handed over.
+func (c *Coordinator) Leave(ctx context.Context) error {
+	c.stopping.Store(true)
+	c.syncNow.raise()
+	for c.handingOver() {
+		if !pause(ctx, retryDelay, nil) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// handingOver reports whether the plan has yet to learn that this node is
+// stopping, or has named a living successor for something that it still leads.
+func (c *Coordinator) handingOver() bool {
+	local := c.local.latest()
+	self, member := local.member(c.self.Name)
+	if p, _ := c.knownPlanner(); p == nil || !member {
+		return false
+	}
+	up := func(name string) bool {
+		m, _ := local.member(name)
+		return !m.Down
+	}
+	r := c.report()
+	return !self.Down ||
+		slices.ContainsFunc(r.Shards, func(s *apiv1.ShardStatus) bool { return s.Role == "leader" && up(local.plan.Shards[s.Shard].Nodes[0]) }) ||
+		slices.ContainsFunc(r.Ranges, func(g *apiv1.RangeCopy) bool {
+			return g.PublisherTerm != 0 && up(local.plan.Ranges[g.Range].Replicas[0])
+		})
+}

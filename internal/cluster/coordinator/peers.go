@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
+)
+
+const (
+	maxMessageBytes = 16 << 20
+	maxNodes        = 4096
+	// maxCalls bounds the calls that one question to many nodes has in flight.
+	maxCalls = 128
+)
+
+// options turn compression off: it would cost more CPU than the bytes do.
+var options = connect.WithOptions(connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompressMinBytes(maxMessageBytes))
+
+func (c *Coordinator) peer(addr string) clusterpbconnect.CoordinatorClient {
+	return clusterpbconnect.NewCoordinatorClient(c.cfg.PeerClient, c.cfg.PeerScheme+"://"+addr, options)
+}
+
+func call[Request, Response any](ctx context.Context, timeout time.Duration,
+	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := method(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// gather asks every target, and returns the results as they come. It stops
+// early at one that is enough, if that is not nil.
+func gather[Target, Result any](ctx context.Context, targets []Target, ask func(context.Context, Target) Result, enough func(Result) bool) []Result {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	arrivals, slots := make(chan Result, len(targets)), make(chan struct{}, maxCalls)
+	for _, target := range targets {
+		go func() {
+			slots <- struct{}{}
+			arrivals <- ask(ctx, target)
+			<-slots
+		}()
+	}
+	var results []Result
+	for range targets {
+		result := <-arrivals
+		if results = append(results, result); enough != nil && enough(result) {
+			break
+		}
+	}
+	return results
+}
+
+// An answer is the outcome of a Hello.
+type answer struct {
+	*pb.HelloResponse // nil after an error
+	addr              string
+	err               error
+}
+
+// hello greets nodes, as the planner if that is not nil. The answers are in order of address.
+func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner, enough func(answer) bool) []answer {
+	answers := gather(ctx, addrs, func(ctx context.Context, addr string) answer {
+		reply, err := call(ctx, helloTimeout, c.peer(addr).Hello, &pb.HelloRequest{From: c.self, Planner: as})
+		return answer{reply, addr, err}
+	}, enough)
+	slices.SortFunc(answers, func(a, b answer) int { return strings.Compare(a.addr, b.addr) })
+	return answers
+}
+
+// refusedByRegion means that a node with a plan found this one's settings wrong.
+func (a answer) refusedByRegion() bool { return connect.CodeOf(a.err) == connect.CodePermissionDenied }
+
+func (a answer) describeFailure() string {
+	if refused(a.err) {
+		return fmt.Sprintf("%s (%v)", a.addr, a.err)
+	}
+	return a.addr
+}
+
+func refused(err error) bool {
+	return connect.CodeOf(err) == connect.CodePermissionDenied || connect.CodeOf(err) == connect.CodeFailedPrecondition
+}

@@ -1,0 +1,124 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+)
+
+// unfitFor is how long a node that could not start etcd lets others go first.
+const unfitFor = 30 * time.Second
+
+// A seat is this node's part in etcd: a member of the embedded cluster, or a
+// client of the user's. Only the goroutine that reports takes and leaves seats.
+type seat struct {
+	generation *pb.Generation // nil with the user's etcd
+	id         atomic.Uint64  // of the embedded member
+	leave      context.CancelFunc
+	left       atomic.Bool
+	closed     chan struct{}
+}
+
+func (s *seat) taken() bool { return s != nil && !s.left.Load() }
+
+func (s *seat) memberID() uint64 {
+	if !s.taken() {
+		return 0
+	}
+	return s.id.Load()
+}
+
+func (c *Coordinator) etcdHost() registry.Host {
+	return registry.Host{Name: c.self.Name, Dir: filepath.Join(c.cfg.Dir, "etcd"),
+		Listen: c.cfg.EtcdListen, Advertise: c.cfg.EtcdAdvertise, TLS: c.cfg.EtcdTLS, Logger: c.log}
+}
+
+// foundSeat starts a new generation, or stands for election in the user's etcd.
+func (c *Coordinator) foundSeat(ctx context.Context) {
+	if len(c.cfg.EtcdEndpoints) > 0 {
+		c.occupy(ctx, nil, 0, func() (registry.Registry, error) {
+			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, fmt.Sprintf("/twinsurge/%s/", c.cfg.Region))
+		})
+		return
+	}
+	generation := &pb.Generation{Version: c.local.latest().version(), Nonce: rand.Uint64()}
+	c.log.Info("founding a generation of etcd", "plan", generation.Version)
+	c.occupy(ctx, generation, 0, func() (registry.Registry, error) { return registry.Found(c.etcdHost(), fmt.Sprint(generation.Nonce)) })
+}
+
+// takeSeat starts or stops this node's etcd member, as the planner says.
+func (c *Coordinator) takeSeat(ctx context.Context, told *pb.SyncResponse) {
+	if s := c.seat.Load(); told.EtcdId != 0 && s != nil && s.id.Load() == told.EtcdId {
+		return // it is running, or has run: an ID is never started twice
+	}
+	if len(told.EtcdPeers) == 0 {
+		c.vacate(false)
+		return
+	}
+	c.occupy(ctx, told.Planner.GetGeneration(), told.EtcdId, func() (registry.Registry, error) { return registry.Join(c.etcdHost(), told.EtcdPeers) })
+}
+
+func (c *Coordinator) vacate(wait bool) {
+	if s := c.seat.Load(); s != nil {
+		s.left.Store(true)
+		s.leave()
+		if wait {
+			<-s.closed
+		}
+	}
+}
+
+func (c *Coordinator) occupy(ctx context.Context, generation *pb.Generation, id uint64, open func() (registry.Registry, error)) {
+	c.vacate(false)
+	ctx, leave := context.WithCancel(ctx)
+	s := &seat{generation: generation, leave: leave, closed: make(chan struct{})}
+	s.id.Store(id)
+	previous := c.seat.Swap(s)
+	go func() {
+		defer close(s.closed)
+		defer s.left.Store(true)
+		if previous != nil {
+			<-previous.closed // it has the port and the directory
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if err := c.sit(ctx, s, open); ctx.Err() == nil {
+			c.log.Warn("left etcd", "error", err)
+		}
+	}()
+}
+
+// sit plans whenever this node is elected, until the registry fails or ctx ends.
+func (c *Coordinator) sit(ctx context.Context, s *seat, open func() (registry.Registry, error)) error {
+	reg, err := open()
+	if err != nil {
+		if s.id.Load() == 0 {
+			c.mu.Lock()
+			c.unfitUntil = time.Now().Add(unfitFor)
+			c.mu.Unlock()
+		}
+		return err
+	}
+	defer reg.Close()
+	embedded, _ := reg.(*registry.Embedded)
+	if embedded != nil {
+		s.id.Store(embedded.ID())
+	}
+	for {
+		err := reg.Lead(ctx, func(ctx context.Context, store *registry.Term) {
+			if err := c.newTerm(s.generation, store, embedded).run(ctx); ctx.Err() == nil {
+				c.log.Warn("stopped planning", "error", err)
+			}
+		})
+		if err != nil || !pause(ctx, 100*time.Millisecond, nil) {
+			return err
+		}
+	}
+}

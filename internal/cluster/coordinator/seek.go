@@ -1,0 +1,203 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+)
+
+const (
+	helloTimeout = time.Second
+	// electionGrace is how long a running etcd has to elect a leader.
+	electionGrace = 5 * time.Second
+	// callerMemory is how long a node that asked after the planner counts as alive.
+	callerMemory = 10 * time.Second
+	// sampleSize is how many nodes, beside the coordinators, are asked at first.
+	sampleSize = 3
+)
+
+// A seeker looks for the planner, on the goroutine that reports to it.
+//
+// It asks only a few nodes, and leaves the rest to any of them that outranks
+// this one. So one node or so asks everybody, and only it founds a generation.
+type seeker struct {
+	*Coordinator
+	since  time.Time // when a planner last answered, or a generation was founded
+	senior string    // the address of a node that outranked this one
+}
+
+func (s *seeker) backoff(size int) time.Duration {
+	return max(planner.Pace(size)/2, min(time.Since(s.since)/8, planner.Interval(size)))
+}
+
+// seek returns an error only if the region has refused this node for good.
+func (s *seeker) seek(ctx context.Context) error {
+	if t := s.term.Load(); t != nil {
+		s.consider(t.planner)
+		return nil
+	}
+	local := s.local.latest()
+	var answers []answer
+	for _, addrs := range [][]string{s.few(local), s.everyone(local)} {
+		answers = s.hello(ctx, addrs, nil, func(a answer) bool { return a.GetName() != "" && a.GetPlanner().GetName() == a.GetName() })
+		if i := slices.IndexFunc(answers, answer.refusedByRegion); i >= 0 && local.plan == nil {
+			return fmt.Errorf("could not join through %s: %w", answers[i].addr, answers[i].err)
+		}
+		if s.followLeads(answers) || s.deferToSenior(answers) {
+			return nil
+		}
+	}
+	if reason := s.obstacle(local, answers); reason != "" {
+		s.waitFor(reason)
+	} else if ctx.Err() == nil {
+		s.found(ctx, answers)
+	}
+	return nil
+}
+
+func (s *seeker) few(local edition) []string {
+	addrs := sample(s.everyone(local), sampleSize)
+	for _, m := range local.members() {
+		if m.Coordinator && m.Name != s.self.Name {
+			addrs = append(addrs, m.PeerAddr)
+		}
+	}
+	if s.senior != "" {
+		addrs = append(addrs, s.senior)
+	}
+	return distinct(addrs)
+}
+
+func (s *seeker) everyone(local edition) []string {
+	addrs := slices.Clone(s.cfg.Join)
+	for _, m := range local.members() {
+		addrs = append(addrs, m.PeerAddr)
+	}
+	return distinct(addrs)
+}
+
+// followLeads takes a planner's own word over hearsay, which may be a report old.
+func (s *seeker) followLeads(answers []answer) bool {
+	for _, firstHand := range []bool{true, false} {
+		for _, a := range answers {
+			if p := a.GetPlanner(); p != nil && p.Name != s.self.Name && (p.Name == a.Name) == firstHand {
+				s.consider(p)
+			}
+		}
+		if p, _ := s.knownPlanner(); p != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *seeker) deferToSenior(answers []answer) bool {
+	best := answer{HelloResponse: s.introduce()}
+	for _, a := range answers {
+		if a.err == nil && a.Name != s.self.Name && compareRank(a.HelloResponse, best.HelloResponse) < 0 {
+			best = a
+		}
+	}
+	if s.senior = best.addr; s.senior != "" {
+		s.waitFor(fmt.Sprintf("%s is expected to find or become one", best.Name))
+	}
+	return s.senior != ""
+}
+
+// compareRank puts first the node that should found a generation. One with a
+// plan always comes before one without, which could only start a new region.
+func compareRank(a, b *pb.HelloResponse) int {
+	first := func(inA, inB bool) int {
+		if inA == inB {
+			return 0
+		} else if inA {
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(first(a.Version > 0, b.Version > 0), first(!a.Unfit, !b.Unfit), first(a.Coordinator, b.Coordinator), cmp.Compare(a.Name, b.Name))
+}
+
+// obstacle says why this node, which outranks all that answered, may not found
+// a generation yet. It returns "" if it may.
+func (s *seeker) obstacle(local edition, answers []answer) string {
+	self, alone := s.introduce(), time.Since(s.since)
+	reached := s.recentCallers()
+	called := len(reached) > 0
+	reached[self.Name] = true
+	electing := self.RunsEtcd
+	var silent []string
+	for _, a := range answers {
+		if a.err != nil {
+			silent = append(silent, a.describeFailure())
+			continue
+		}
+		reached[a.Name], electing = true, electing || a.RunsEtcd
+	}
+	switch {
+	case s.stopping.Load():
+		return "this node is stopping"
+	case (electing || self.Unfit) && alone < electionGrace:
+		return "etcd is electing one"
+	case local.plan == nil && len(silent) > 0:
+		return "a new region is founded only once all its seeds have answered, and these have not: " + strings.Join(silent, "; ")
+	case local.plan == nil && !called:
+		return "a new region is founded by one of its seeds"
+	// A minority waits, in case it is the one that is cut off.
+	case 2*len(reached) <= len(local.members()) && (len(reached) < plan.Copies || alone < s.cfg.ReplaceAfter):
+		return fmt.Sprintf("only %d of the region's %d nodes can be reached", len(reached), len(local.members()))
+	}
+	return ""
+}
+
+// found starts a new generation from the newest plan that any node has.
+func (s *seeker) found(ctx context.Context, answers []answer) {
+	for _, a := range answers {
+		if have := s.local.latest(); a.GetVersion() > have.version() {
+			if reply, err := call(ctx, helloTimeout, s.peer(a.addr).Fetch, &pb.FetchRequest{From: s.self, Have: have.stamp}); err == nil {
+				_ = s.local.apply(reply.Delta) // failing that, the planner fetches it when the node reports
+			}
+		}
+	}
+	s.since = time.Now()
+	s.foundSeat(ctx)
+}
+
+func (c *Coordinator) noteCaller(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, known := c.callers[name]; known || len(c.callers) < maxNodes {
+		c.callers[name] = time.Now()
+	}
+}
+
+func (c *Coordinator) recentCallers() map[string]bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerMemory })
+	names := map[string]bool{}
+	for name := range c.callers {
+		names[name] = true
+	}
+	return names
+}
+
+func distinct(addrs []string) []string {
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// sample shuffles addrs, and returns up to n of them.
+func sample(addrs []string, n int) []string {
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(n, len(addrs))]
+}

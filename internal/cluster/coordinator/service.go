@@ -1,0 +1,164 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const sameSettings = "every node of both regions needs the same --shards, --ranges, --max-age, --max-ahead, --history and --zone-home"
+
+var errNoPlan = errors.New("the region has no plan yet")
+
+// Mount adds the coordinator's service to the node's peer port.
+func (c *Coordinator) Mount(mux *http.ServeMux) {
+	mux.Handle(clusterpbconnect.NewCoordinatorHandler(service{c}, options))
+}
+
+type service struct{ c *Coordinator }
+
+// admit checks that a caller is of the region expected, and has this node's
+// settings. Only a node with a plan speaks for the region, and refuses for good.
+func (s service) admit(from *pb.Sender, region event.Region) error {
+	code := connect.CodeFailedPrecondition
+	if s.c.local.latest().plan != nil {
+		code = connect.CodePermissionDenied
+	}
+	switch {
+	case from.GetRegion() != uint32(region):
+		return connect.NewError(code, fmt.Errorf("%s is in region %s: --join names nodes of the same region, and --twin nodes of the other", s.c.self.Name, s.c.cfg.Region))
+	case from.GetFingerprint() != s.c.self.Fingerprint:
+		cluster := s.c.cfg.Cluster
+		return connect.NewError(code, fmt.Errorf("%s has other settings (%d shards, %d ranges, max age %v, max ahead %v, history %v, %d zone homes): %s",
+			s.c.self.Name, cluster.Shards, cluster.Ranges, cluster.MaxAge, cluster.MaxAhead, cluster.History, len(cluster.ZoneHomes), sameSettings))
+	}
+	return nil
+}
+
+// asPlanner is admit for the calls that only the planner answers.
+func (s service) asPlanner(from *pb.Sender) (*term, error) {
+	if err := s.admit(from, s.c.cfg.Region); err != nil {
+		return nil, err
+	}
+	if t := s.c.term.Load(); t != nil {
+		return t, nil
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("not the planner"))
+}
+
+func (s service) Hello(_ context.Context, r *connect.Request[pb.HelloRequest]) (*connect.Response[pb.HelloResponse], error) {
+	if err := s.admit(r.Msg.From, s.c.cfg.Region); err != nil {
+		return nil, err
+	}
+	s.c.noteCaller(r.Msg.From.GetName())
+	s.c.consider(r.Msg.Planner)
+	return connect.NewResponse(s.c.introduce()), nil
+}
+
+func (c *Coordinator) introduce() *pb.HelloResponse {
+	local := c.local.latest()
+	self, _ := local.member(c.self.Name)
+	h := &pb.HelloResponse{Name: c.self.Name, Version: local.version(), Coordinator: self.Coordinator, RunsEtcd: c.seat.Load().taken()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil)
+	if t := c.term.Load(); t != nil {
+		h.Planner = t.planner
+	} else if c.inTouch && c.planner.Name != c.self.Name {
+		h.Planner = c.planner
+	}
+	return h
+}
+
+func (s service) Sync(_ context.Context, request *connect.Request[pb.SyncRequest]) (*connect.Response[pb.SyncResponse], error) {
+	r := request.Msg
+	t, err := s.asPlanner(r.From)
+	if err != nil {
+		return nil, err
+	}
+	local := s.c.local.latest()
+	if err := t.census.observe(r, len(local.members())); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	reply := &pb.SyncResponse{Planner: t.planner, Twin: s.c.twin.deltaFor(r.Twin), Settled: t.settled()}
+	// A newcomer's first plan lists it. An earlier one might list its name as removed.
+	member, listed := local.member(r.Report.Member.Name)
+	if listed || r.Local != nil {
+		reply.Local = s.c.local.deltaFor(r.Local)
+	}
+	if t.roster != nil && listed {
+		reply.EtcdId, reply.EtcdPeers = t.roster.Seat(etcdNode(member, r))
+	}
+	reply.Settled = reply.Settled && listed && reply.EtcdPeers == nil
+	return connect.NewResponse(reply), nil
+}
+
+func (s service) Fetch(_ context.Context, r *connect.Request[pb.FetchRequest]) (*connect.Response[pb.FetchResponse], error) {
+	region := s.c.cfg.Region
+	if r.Msg.Twin {
+		region = region.Twin()
+	}
+	if err := s.admit(r.Msg.From, region); err != nil {
+		return nil, err
+	}
+	local, have := s.c.local.latest(), r.Msg.Have
+	if r.Msg.Twin {
+		s.c.noteTwinCaller(r.Msg.From.GetAddr())
+		if have.GetLineage() != local.stamp.GetLineage() {
+			have = nil
+		}
+	}
+	_, inTouch := s.c.knownPlanner()
+	return connect.NewResponse(&pb.FetchResponse{Delta: s.c.local.deltaFor(have), Current: inTouch && local.plan != nil}), nil
+}
+
+func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest]) (*connect.Response[pb.InspectResponse], error) {
+	if err := s.admit(r.Msg.From, s.c.cfg.Region); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(s.c.inspect(r.Msg.All)), nil
+}
+
+func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
+	reply, t := &pb.InspectResponse{}, c.term.Load()
+	if t != nil && all {
+		for _, r := range t.census.fresh(len(c.local.latest().members())) {
+			reply.Reports = append(reply.Reports, r.Report)
+		}
+	} else {
+		reply.Reports = []*pb.Report{c.report()}
+	}
+	if t != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		reply.Planner, reply.SettledAt = t.planner.Name, t.settledAt
+		for _, topic := range slices.Sorted(maps.Keys(t.problems)) {
+			reply.Problems = append(reply.Problems, t.problems[topic])
+		}
+	}
+	return reply
+}
+
+func (s service) Remove(ctx context.Context, r *connect.Request[pb.RemoveRequest]) (*connect.Response[pb.RemoveResponse], error) {
+	t, err := s.asPlanner(r.Msg.From)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.remove(ctx, r.Msg.Name); refusal.ReasonOf(err) == refusal.Invalid {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return connect.NewResponse(&pb.RemoveResponse{Delta: s.c.local.deltaFor(r.Msg.Have)}), nil
+}

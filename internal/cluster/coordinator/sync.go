@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+)
+
+// firstSyncTimeout is generous, as hundreds may be asking for a whole plan at once.
+const firstSyncTimeout = 5 * time.Second
+
+func (c *Coordinator) keepSyncing(ctx context.Context) error {
+	defer c.vacate(true)
+	s := &seeker{Coordinator: c, since: time.Now()}
+	for {
+		wait, err := c.reportOrSeek(ctx, s)
+		if err != nil {
+			return err
+		}
+		// The jitter keeps nodes that started together from reporting together.
+		if !pause(ctx, wait-rand.N(wait/8), c.syncNow) {
+			return nil
+		}
+	}
+}
+
+// reportOrSeek returns how long to wait before it is called again.
+func (c *Coordinator) reportOrSeek(ctx context.Context, s *seeker) (time.Duration, error) {
+	size := len(c.local.latest().members())
+	target, _ := c.knownPlanner()
+	if target == nil {
+		if err := s.seek(ctx); err != nil {
+			return 0, err
+		}
+		if target, _ = c.knownPlanner(); target == nil {
+			return s.backoff(size), nil
+		}
+	}
+	settled, err := c.sync(ctx, target)
+	if err != nil {
+		c.losePlanner(target, err)
+		return s.backoff(size), nil
+	}
+	s.since = time.Now()
+	if size = len(c.local.latest().members()); settled && !c.stopping.Load() {
+		return planner.Interval(size), nil
+	}
+	return planner.Pace(size), nil
+}
+
+func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled bool, err error) {
+	local := c.local.latest()
+	request := &pb.SyncRequest{From: c.self, Report: c.report(), Local: local.stamp, Twin: c.twin.latest().stamp,
+		Boot: c.boot, EtcdUrl: c.etcdHost().URL(), EtcdId: c.seat.Load().memberID(), TwinAddr: c.takeTwinCaller()}
+	timeout := 2 * planner.Interval(len(local.members()))
+	if local.plan == nil {
+		request.Seeds, timeout = c.cfg.Join, firstSyncTimeout
+	}
+	reply, err := call(ctx, timeout, c.peer(target.GetAddr()).Sync, request)
+	if err != nil {
+		return false, err
+	}
+	if err := errors.Join(c.local.apply(reply.Local), c.twin.apply(reply.Twin)); err != nil {
+		return false, err
+	}
+	c.confirmPlanner(target, reply.Planner)
+	if reply.Planner.GetName() != c.self.Name {
+		c.takeSeat(ctx, reply)
+	}
+	return reply.Settled, nil
+}
+
+func (c *Coordinator) report() *pb.Report {
+	r := &pb.Report{Member: encodeMember(c.cfg.Self), Following: c.following.Load(), Stopping: c.stopping.Load()}
+	r.Node, r.Shards, r.Ranges = c.cfg.Report()
+	if r.Node == nil {
+		r.Node = &apiv1.NodeStatus{}
+	}
+	return r
+}
+
+// knownPlanner returns whom to report to, and whether it has yet answered.
+func (c *Coordinator) knownPlanner() (p *pb.Planner, inTouch bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.planner, c.inTouch
+}
+
+// consider switches to a planner of a higher generation than the present one.
+// That is all it takes for a lower generation to give way: its members, and at
+// last its planner, report to the higher and are told to run no etcd.
+func (c *Coordinator) consider(p *pb.Planner) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p == nil {
+		return
+	}
+	// Within a generation, a planner's claim counts only on its own node.
+	if order := compareGenerations(p.Generation, c.planner.GetGeneration()); c.planner == nil || order > 0 || order == 0 && p.Name == c.self.Name && c.planner.Name != p.Name {
+		c.planner, c.inTouch = p, false
+		c.syncNow.raise()
+	}
+}
+
+func (c *Coordinator) confirmPlanner(asked, answered *pb.Planner) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.planner != asked || answered == nil {
+		return
+	}
+	if !c.inTouch {
+		c.log.Info("reporting to the planner", "planner", answered.Name)
+	}
+	c.planner, c.inTouch, c.waitingFor = answered, true, ""
+}
+
+func (c *Coordinator) losePlanner(lost *pb.Planner, err error) {
+	c.mu.Lock()
+	if c.planner == lost {
+		c.planner, c.inTouch = nil, false
+	}
+	c.mu.Unlock()
+	if connect.CodeOf(err) != connect.CodeCanceled {
+		c.waitFor(fmt.Sprintf("%s did not take this node's report: %v", lost.Name, err))
+	}
+}
+
+// waitFor records, and logs once, why this node has no planner.
+func (c *Coordinator) waitFor(reason string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if reason != c.waitingFor {
+		c.log.Info("no planner", "because", reason)
+	}
+	c.waitingFor = reason
+}
+
+func compareGenerations(a, b *pb.Generation) int {
+	return cmp.Or(cmp.Compare(a.GetVersion(), b.GetVersion()), cmp.Compare(a.GetNonce(), b.GetNonce()))
+}

@@ -1,0 +1,251 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+)
+
+// maxKnocks is how many silent nodes the planner calls on each second.
+const maxKnocks = 8
+
+// A term is one node's time as the planner. A plan is stored in etcd before any
+// node sees it, so a planner that has been deposed can publish nothing.
+type term struct {
+	c       *Coordinator
+	planner *pb.Planner
+	roster  *registry.Roster // nil with the user's etcd
+	census  *census
+
+	publishing sync.Mutex // held from reading the current plan to shelving the next
+	store      *registry.Term
+
+	mu        sync.Mutex
+	settledAt uint64
+	problems  map[string]*apiv1.Problem // by topic
+}
+
+func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
+	t := &term{c: c, store: store, problems: map[string]*apiv1.Problem{},
+		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
+		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
+			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, Self: c.self.Name})}
+	if embedded != nil {
+		t.roster = &registry.Roster{Embedded: embedded}
+	}
+	return t
+}
+
+func (t *term) run(ctx context.Context) error {
+	if err := t.claim(ctx); err != nil {
+		return err
+	}
+	t.c.log.Info("this node is the planner", "plan", t.c.local.latest().version())
+	t.c.term.Store(t)
+	defer t.c.term.Store(nil)
+	t.c.consider(t.planner)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.keepPlanning(ctx) })
+	group.Go(func() error { return t.keepKnocking(ctx) })
+	group.Go(func() error { return t.keepFetchingTwin(ctx) })
+	if t.roster != nil {
+		group.Go(func() error { return t.keepRoster(ctx) })
+	}
+	return group.Wait()
+}
+
+// claim takes up a plan that the last planner stored but had not sent here. One
+// of another lineage was left in the user's etcd by a region that is gone.
+func (t *term) claim(ctx context.Context) error {
+	stored, err := t.store.Claim(ctx, t.planner.Name)
+	if err != nil {
+		return err
+	}
+	view, err := decodeView(stored)
+	if own := t.c.local.latest(); err == nil && own.plan != nil && view.GetLocal().GetResult().GetLineage() == own.plan.Lineage {
+		_ = t.c.local.apply(view.GetLocal()) // the node's own plan will do instead
+	}
+	return nil
+}
+
+func (t *term) keepPlanning(ctx context.Context) error {
+	for {
+		if err := t.round(ctx); err != nil {
+			return err
+		}
+		if !pause(ctx, planner.Pace(len(t.c.local.latest().members())), nil) {
+			return nil
+		}
+	}
+}
+
+func (t *term) round(ctx context.Context) error {
+	t.publishing.Lock()
+	defer t.publishing.Unlock()
+	current := t.c.local.latest()
+	if ahead := t.census.ahead(current); ahead != nil {
+		return t.overtake(ctx, current, ahead)
+	}
+	next, settled := t.census.next(current.plan)
+	if current.plan == nil {
+		return t.foundRegion(ctx, next)
+	}
+	t.mu.Lock()
+	if t.settledAt = 0; settled {
+		t.settledAt = current.version()
+	}
+	t.mu.Unlock()
+	return t.publish(ctx, next)
+}
+
+// overtake deals with a node whose plan would keep it from taking this
+// planner's. A later plan of the same lineage is the better one, and is adopted.
+// Either way the version is raised above the node's.
+func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequest) error {
+	best, theirs := current.plan, ahead.GetLocal()
+	t.c.log.Info("a node has a plan that the planner has not", "node", ahead.From.GetName(), "theirs", theirs, "ours", current.stamp)
+	if best == nil || theirs.GetLineage() == best.Lineage && theirs.GetVersion() > best.Version {
+		if reply, err := call(ctx, helloTimeout, t.c.peer(ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
+			if p, err := patch(nil, reply.Delta, t.c.cfg.Cluster); err == nil {
+				best = p
+			}
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	next := best.Successor()
+	next.Version = max(next.Version, theirs.GetVersion()+1)
+	return t.publish(ctx, next)
+}
+
+// foundRegion publishes a region's first plan, which lets logs start from
+// nothing. So every seed that any node was given must say, now, that it has no
+// plan and follows this planner: a silent one may be all that is left of a region.
+func (t *term) foundRegion(ctx context.Context, first *plan.Plan) error {
+	if first == nil {
+		t.note("founding", fmt.Sprintf("a new region needs %d nodes, and %d have joined", t.c.cfg.Expect, len(t.census.fresh(0))),
+			"start the others, with --join naming this node")
+		return nil
+	}
+	var missing []string
+	for _, a := range t.c.hello(ctx, t.census.seeds(), t.planner, nil) {
+		if a.err != nil || a.Version > 0 || a.Planner.GetName() != t.planner.Name {
+			missing = append(missing, a.describeFailure())
+		}
+	}
+	if len(missing) > 0 {
+		t.note("founding", "a new region is founded only once all its seeds have joined, and these have not: "+strings.Join(missing, "; "),
+			"start them, or take them out of --join")
+		return nil
+	}
+	t.note("founding", "", "")
+	first.Lineage = rand.Uint64()
+	t.c.log.Info("founding the region", "nodes", len(first.Members))
+	return t.publish(ctx, first)
+}
+
+func (t *term) remove(ctx context.Context, name string) error {
+	t.publishing.Lock()
+	defer t.publishing.Unlock()
+	current := t.c.local.latest().plan
+	if current == nil {
+		return errNoPlan
+	}
+	next, err := t.census.remove(current, name)
+	if err != nil {
+		return err
+	}
+	return t.publish(ctx, next)
+}
+
+func (t *term) publish(ctx context.Context, p *plan.Plan) error {
+	if p == t.c.local.latest().plan {
+		return nil
+	}
+	if err := p.Check(t.c.cfg.Cluster.Shards, t.c.cfg.Cluster.Ranges); err != nil {
+		return err
+	}
+	e := newEdition(p)
+	data, err := encodeView(t.c.self, e, edition{})
+	if err != nil {
+		return err
+	}
+	if err := t.store.Save(ctx, data); err != nil {
+		return err
+	}
+	t.c.local.put(e)
+	return nil
+}
+
+// keepKnocking calls on silent members and seeds. That is how a wiped node with
+// no living seed finds its region, and how two generations find each other.
+func (t *term) keepKnocking(ctx context.Context) error {
+	for {
+		members := t.c.local.latest().members()
+		addrs := slices.Clone(t.c.cfg.Join)
+		for _, m := range members {
+			addrs = append(addrs, m.PeerAddr)
+		}
+		heard := map[string]bool{}
+		for _, r := range t.census.fresh(len(members)) {
+			heard[r.From.GetAddr()] = true
+		}
+		silent := slices.DeleteFunc(distinct(addrs), func(addr string) bool { return heard[addr] })
+		for _, a := range t.c.hello(ctx, sample(silent, maxKnocks), t.planner, nil) {
+			t.c.consider(a.GetPlanner())
+		}
+		if !pause(ctx, time.Second, nil) {
+			return nil
+		}
+	}
+}
+
+func (t *term) keepRoster(ctx context.Context) error {
+	for wait := time.Duration(0); pause(ctx, wait, nil); {
+		members := t.c.local.latest().members()
+		if wait = planner.Pace(0); len(members) == 0 {
+			continue
+		}
+		done, err := t.roster.Step(ctx, t.census.etcdNodes(members))
+		if err != nil {
+			t.c.log.Debug("changing etcd's members", "error", err)
+		}
+		if done {
+			wait = planner.Interval(0)
+		}
+	}
+	return nil
+}
+
+// note sets or, given no words, clears a problem for Status to show.
+func (t *term) note(topic, what, nextStep string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if what == "" {
+		delete(t.problems, topic)
+		return
+	}
+	if t.problems[topic].GetWhat() != what {
+		t.c.log.Info(what)
+	}
+	t.problems[topic] = &apiv1.Problem{What: what, NextStep: nextStep}
+}
+
+func (t *term) settled() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.settledAt != 0 && t.settledAt == t.c.local.latest().version()
+}

@@ -1,0 +1,211 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+type severity int
+
+const (
+	notice severity = iota
+	degraded
+	unavailable
+)
+
+const (
+	staleCheckpointMs = 60_000
+	// A disk is low when less than this is free, or less than a tenth of what is used.
+	lowDiskBytes = 1 << 30
+	// maxListed is how many names a problem spells out.
+	maxListed = 6
+)
+
+// findProblems puts first what most needs an operator.
+func (a *assessment) findProblems() {
+	if a.Plan == nil {
+		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
+	} else {
+		a.checkLogs()
+		a.checkPairing()
+		a.checkRanges()
+		a.checkNodes()
+		a.checkLag()
+		a.checkClashes()
+	}
+	if a.Planner == "" {
+		a.add(degraded, "the region has no planner, so nothing can be moved or replaced: "+cmp.Or(a.NoPlannerBecause, "it did not answer"),
+			"events and reads don't need one; it returns by itself once most nodes, and any etcd of your own, are up")
+	}
+	for _, p := range a.Problems {
+		a.add(degraded, p.What, p.NextStep)
+	}
+}
+
+func (a *assessment) add(s severity, what, nextStep string) {
+	a.severity = max(a.severity, s)
+	a.status.Problems = append(a.status.Problems, &apiv1.Problem{What: what, NextStep: nextStep})
+}
+
+// shardsWhere returns the matching shards, and their numbers in words.
+func (a *assessment) shardsWhere(match func(*apiv1.ShardStatus) bool) (shards []*apiv1.ShardStatus, named string) {
+	var numbers []uint32
+	for _, s := range a.status.Shards {
+		if match(s) {
+			shards, numbers = append(shards, s), append(numbers, s.Shard)
+		}
+	}
+	return shards, counted("shard", numbers)
+}
+
+func (a *assessment) checkLogs() {
+	if waiting, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) > 0 }); waiting != nil {
+		var nodes []string
+		for _, s := range waiting {
+			nodes = append(nodes, s.WaitingFor...)
+		}
+		nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
+		a.add(unavailable, fmt.Sprintf("%s: waiting for %s, which may hold acknowledged events that no other node has", named, list(nodes)),
+			fmt.Sprintf("start %s; if gone for good, `twinsurge region abandon %s` goes on without, and loses any such events", list(nodes), strings.Join(nodes, " ")))
+	}
+	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) == 0 }); leaderless != nil {
+		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down")
+	}
+	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Refusing != "" && s.Pairing == "paired" }); refusing != nil {
+		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/runbook.md")
+	}
+	if short, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.Voters) < len(a.Plan.Shards[s.Shard].Nodes) }); short != nil {
+		a.add(degraded, named+": fewer than three replicas vote", "a replica that has restarted votes again once it has caught up")
+	}
+}
+
+func (a *assessment) checkPairing() {
+	twin := a.Region.Twin()
+	for _, state := range []struct {
+		pairing        string
+		severity       severity
+		what, nextStep string
+	}{
+		{"refused", unavailable, fmt.Sprintf("%s remembers data that this region has lost", twin), "refill this region from it with `twinsurge region rebuild`"},
+		{"rebuilding", unavailable, fmt.Sprintf("being refilled from %s", twin), "wait: events are taken again once that is done"},
+		{"pairing", unavailable, fmt.Sprintf("not yet paired with %s, so no events are taken", twin), fmt.Sprintf("start %s, and check --twin", twin)},
+		{"twin_lost", degraded, fmt.Sprintf("%s has started again without its data", twin), "refill it from this region with `twinsurge region rebuild`"},
+	} {
+		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == state.pairing }); shards != nil {
+			a.add(state.severity, named+": "+state.what, state.nextStep)
+		}
+	}
+	if muted, named := a.shardsWhere((*apiv1.ShardStatus).GetPricingMuted); muted != nil {
+		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin),
+			fmt.Sprintf("restore the link; or, if %s took nothing over meanwhile, `twinsurge region resume`", twin))
+	}
+}
+
+func (a *assessment) checkRanges() {
+	var unserved, single, stale []uint32
+	for _, r := range a.status.Ranges {
+		serving := 0
+		for _, c := range r.Copies {
+			if c.State == "serving" {
+				serving++
+			}
+		}
+		switch serving {
+		case 0:
+			unserved = append(unserved, r.Range)
+		case 1:
+			single = append(single, r.Range)
+		}
+		if slices.ContainsFunc(r.Copies, a.staleCheckpoint) {
+			stale = append(stale, r.Range)
+		}
+	}
+	if unserved != nil {
+		a.add(unavailable, counted("range", unserved)+": no replica is serving", "replicas serve once they have loaded and caught up; start any nodes that are down")
+	}
+	if single != nil {
+		a.add(degraded, counted("range", single)+": no standby", "a standby serves once it has loaded and caught up; start any nodes that are down")
+	}
+	if stale != nil {
+		a.add(degraded, counted("range", stale)+": a checkpoint is over a minute old, so logs can't be trimmed", "look for a slow or full disk on its nodes")
+	}
+}
+
+func (a *assessment) staleCheckpoint(c *apiv1.RangeCopy) bool {
+	return (c.State == "serving" || c.State == "keeping") && c.CheckpointMs != 0 && a.age(c.Node, c.CheckpointMs) > staleCheckpointMs
+}
+
+func (a *assessment) checkNodes() {
+	var down, full []string
+	for _, n := range a.status.Nodes {
+		if !n.Up {
+			down = append(down, n.Name)
+		} else if n.DiskUsedBytes > 0 && n.DiskFreeBytes < max(lowDiskBytes, n.DiskUsedBytes/10) {
+			full = append(full, fmt.Sprintf("%s (%s free)", n.Name, humanize.IBytes(n.DiskFreeBytes)))
+		}
+	}
+	if down != nil {
+		a.add(degraded, "down: "+list(down),
+			fmt.Sprintf("start again, or remove for good; after %v a silent node's share goes to the others, if three are left", a.ReplaceAfter))
+	}
+	if full != nil {
+		a.add(degraded, "low on disk: "+list(full), "free some space or add nodes: a full disk refuses new events")
+	}
+}
+
+// checkLag names what holds the watermark back: the twin, a log or a range.
+func (a *assessment) checkLag() {
+	behind := func(s *apiv1.ShardStatus, ms int64) bool {
+		return led(s) && ms > 0 && a.age(s.Node, ms) >= partialAfterMs
+	}
+	cut, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.TwinClosedMs) })
+	stuck, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.ClosedMs) })
+	switch twin := a.Region.Twin(); {
+	case stuck != nil:
+		a.add(degraded, named+": commits have stalled, which holds the watermark back", "look at the disk, load and clock of "+stuck[0].Node)
+	case cut != nil:
+		worst := slices.MinFunc(cut, func(s, t *apiv1.ShardStatus) int { return cmp.Compare(s.TwinClosedMs, t.TwinClosedMs) })
+		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",
+			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)),
+			fmt.Sprintf("restore the link, and both regions catch up by themselves; if %s is dead, `twinsurge region takeover` prices its zones here", twin))
+	case a.status.LagMs >= partialAfterMs:
+		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
+			"if it does not catch up, add nodes")
+	}
+}
+
+// checkClashes leaves the verdict alone: the fault is a sender's, and the count never falls.
+func (a *assessment) checkClashes() {
+	if clashed, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.IdentityClashes > 0 }); clashed != nil {
+		a.add(notice, fmt.Sprintf("%d identities were used for different events in the two regions, and both were counted: %s", a.status.IdentityClashes, clashed[0].LastClash),
+			"fix the sender: a source must never use a seq for two events")
+	}
+}
+
+func seconds(ms int64) time.Duration { return time.Duration(ms/1000) * time.Second }
+
+// counted returns "shard 2", or "shards 0, 1, 3".
+func counted(noun string, numbers []uint32) string {
+	if len(numbers) > 1 {
+		noun += "s"
+	}
+	return noun + " " + list(numbers)
+}
+
+func list[T any](items []T) string {
+	var words []string
+	for _, item := range items[:min(len(items), maxListed)] {
+		words = append(words, fmt.Sprint(item))
+	}
+	if len(items) > maxListed {
+		return fmt.Sprintf("%s and %d more", strings.Join(words, ", "), len(items)-maxListed)
+	}
+	return strings.Join(words, ", ")
+}

@@ -1,0 +1,208 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+const (
+	heartbeat    = 200 * time.Millisecond
+	closeTimeout = 2 * time.Second
+)
+
+func init() {
+	wal.SegmentSizeBytes = 2 << 20 // etcd preallocates two, of 64 MB by default
+}
+
+// Host is where a node runs its etcd member.
+type Host struct {
+	Name              string
+	Dir               string // emptied at every start
+	Listen, Advertise string
+	TLS               TLSFiles
+	Logger            *slog.Logger
+}
+
+// URL is where other members reach this one.
+func (h Host) URL() string { return h.url(h.Advertise).String() }
+
+func (h Host) url(addr string) *url.URL {
+	if h.TLS != (TLSFiles{}) {
+		return &url.URL{Scheme: "https", Host: addr}
+	}
+	return &url.URL{Scheme: "http", Host: addr}
+}
+
+// Embedded is an etcd member inside this process. It has no client port, and
+// its Raft leader is the planner, so an idle region commits nothing.
+//
+// A member never restarts. Each begins on an empty directory under a new ID, so
+// it needs no fsync, and no old or damaged disk can make it vote twice.
+type Embedded struct {
+	etcd   *embed.Etcd
+	client *clientv3.Client
+	dir    string
+	life   context.Context // ends, with the cause, if etcd gives up
+}
+
+// Found starts a cluster of one. The token must never have been used before.
+func Found(h Host, token string) (*Embedded, error) {
+	cfg := h.config(map[string]string{h.Name: h.URL()})
+	cfg.InitialClusterToken = token
+	return start(h, cfg)
+}
+
+// Join starts a member that the leader has just added, as a learner.
+func Join(h Host, peers map[string]string) (*Embedded, error) {
+	cfg := h.config(peers)
+	cfg.ClusterState = embed.ClusterStateFlagExisting
+	return start(h, cfg)
+}
+
+func (h Host) config(peers map[string]string) *embed.Config {
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = h.Name, h.Dir
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{*h.url(h.Listen)}, []url.URL{*h.url(h.Advertise)}
+	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
+	cfg.PeerTLSInfo = h.TLS.info()
+	var cluster []string
+	for name, peer := range peers {
+		cluster = append(cluster, name+"="+peer)
+	}
+	cfg.InitialCluster = strings.Join(cluster, ",")
+	cfg.TickMs, cfg.ElectionMs = uint(heartbeat.Milliseconds()), uint(5*heartbeat.Milliseconds())
+	cfg.UnsafeNoFsync = true
+	cfg.StrictReconfigCheck = false // it wants 5 s of calm before each change; see Roster
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 64, 32
+	cfg.MaxSnapFiles, cfg.MaxWalFiles = 2, 2
+	cfg.QuotaBackendBytes = 256 << 20
+	cfg.BackendBatchInterval = time.Second
+	return cfg
+}
+
+func start(h Host, cfg *embed.Config) (*Embedded, error) {
+	if err := os.RemoveAll(h.Dir); err != nil {
+		return nil, err
+	}
+	life, fail := context.WithCancelCause(context.Background())
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(h.Logger, fail))
+	e := &Embedded{dir: h.Dir, life: life}
+	err := contain(func() (err error) {
+		e.etcd, err = embed.StartEtcd(cfg)
+		return err
+	})
+	if err := errors.Join(err, context.Cause(life)); err != nil {
+		if e.etcd != nil {
+			e.Close()
+		}
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	e.client = v3client.New(e.etcd.Server)
+	go func() {
+		<-e.etcd.Server.StoppingNotify()
+		fail(errors.New("etcd has stopped"))
+	}()
+	return e, nil
+}
+
+// contain runs f on a goroutine of its own, which etcd may end or panic.
+func contain(f func() error) error {
+	result := make(chan error, 1)
+	go func() {
+		err := errors.New("etcd gave up")
+		defer func() {
+			if p := recover(); p != nil {
+				err = fmt.Errorf("etcd panicked: %v", p)
+			}
+			result <- err
+		}()
+		err = f()
+	}()
+	return <-result
+}
+
+// ID is this member's.
+func (e *Embedded) ID() uint64 { return uint64(e.etcd.Server.MemberID()) }
+
+// Lead implements Registry.
+func (e *Embedded) Lead(ctx context.Context, lead func(context.Context, *Term)) error {
+	if err := e.await(ctx, true); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = e.await(ctx, false) // whatever the reason, the term is over
+		cancel()
+	}()
+	lead(ctx, &Term{kv: e.client, compact: true})
+	return nil
+}
+
+// await returns once this member is, or is not, the leader.
+func (e *Embedded) await(ctx context.Context, leading bool) error {
+	tick := time.NewTicker(heartbeat) // etcd announces a new leader, but not the loss of one
+	defer tick.Stop()
+	for {
+		changed := e.etcd.Server.LeaderChangedNotify()
+		if err := errors.Join(ctx.Err(), context.Cause(e.life)); err != nil || (e.etcd.Server.Lead() == e.ID()) == leading {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-tick.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Close hands over the lead and stops. It does not wait long for an etcd that
+// has failed or lost its peers, but always frees the port.
+func (e *Embedded) Close() {
+	closed := make(chan error, 1)
+	go func() {
+		closed <- contain(func() error {
+			e.etcd.Close()
+			return nil
+		})
+	}()
+	select {
+	case <-closed:
+	case <-time.After(closeTimeout):
+		go e.etcd.Server.HardStop()
+	}
+	for _, listener := range e.etcd.Peers {
+		_ = listener.Close()
+	}
+	_ = os.RemoveAll(e.dir) // the next start tries again
+}
+
+// newLogger passes etcd's errors on. etcd gives up, say on a full disk, by
+// logging at a level that ends the process; here it ends only the goroutine,
+// and calls fail.
+func newLogger(logger *slog.Logger, fail context.CancelCauseFunc) *zap.Logger {
+	out := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelWarn).Writer())
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message", ConsoleSeparator: " "})
+	return zap.New(zapcore.NewCore(encoder, out, zap.ErrorLevel), zap.WithFatalHook(giveUp(fail)), zap.WithPanicHook(giveUp(fail))).Named("etcd:")
+}
+
+type giveUp context.CancelCauseFunc
+
+func (fail giveUp) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
+	fail(errors.New(entry.Message))
+	runtime.Goexit()
+}

@@ -1,0 +1,81 @@
+// Package registry elects a region's planner and stores its plan, in etcd:
+// either a cluster embedded in a few of the nodes, or the user's own.
+//
+// What it holds is soft state. Every node has a copy of the plan, so an etcd
+// that is lost is replaced by an empty one and nothing is recovered from disk.
+package registry
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	requestTimeout = 3 * time.Second
+	// An embedded etcd's history is dropped after this many plans.
+	compactEvery = 16
+)
+
+// ErrDeposed means that another node has since become the planner.
+var ErrDeposed = errors.New("another node has become the planner")
+
+// Registry is a connection to etcd.
+type Registry interface {
+	// Lead waits until this node is elected, and calls lead with a context that
+	// ends when it no longer is. An error means that the registry is of no more use.
+	Lead(ctx context.Context, lead func(context.Context, *Term)) error
+	Close()
+}
+
+// TLSFiles names PEM files for mutual TLS. The zero value means plain text.
+type TLSFiles struct{ Cert, Key, CA string }
+
+func (f TLSFiles) info() transport.TLSInfo {
+	return transport.TLSInfo{CertFile: f.Cert, KeyFile: f.Key, TrustedCAFile: f.CA, ClientCertAuth: f.CA != ""}
+}
+
+// Term is one planner's right to write the plan. It is for one goroutine at a time.
+type Term struct {
+	kv      clientv3.KV
+	prefix  string
+	compact bool
+	fence   int64 // the revision at which this term claimed the planner key
+	saves   int
+}
+
+// Claim fences off all earlier terms and returns the plan that they left, if any.
+func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	resp, err := t.kv.Txn(ctx).Then(clientv3.OpPut(t.prefix+"planner", name), clientv3.OpGet(t.prefix+"plan")).Commit()
+	if err != nil {
+		return nil, err
+	}
+	t.fence = resp.Header.Revision
+	if found := resp.Responses[1].GetResponseRange().GetKvs(); len(found) > 0 {
+		return found[0].Value, nil
+	}
+	return nil, nil
+}
+
+// Save stores a plan, unless a later term has been claimed.
+func (t *Term) Save(ctx context.Context, plan []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	resp, err := t.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(t.prefix+"planner"), "=", t.fence)).
+		Then(clientv3.OpPut(t.prefix+"plan", string(plan))).Commit()
+	if err != nil {
+		return err
+	}
+	if !resp.Succeeded {
+		return ErrDeposed
+	}
+	if t.saves++; t.compact && t.saves%compactEvery == 1 {
+		_, _ = t.kv.Compact(ctx, resp.Header.Revision) // the next one makes up for a failure
+	}
+	return nil
+}
