@@ -1,0 +1,123 @@
+// Package test checks the contract from outside, on real processes. It speaks
+// plain HTTP and JSON and runs the commands, so it shares no code with what it
+// checks, apart from the harness that starts the nodes.
+//
+// A failed test leaves its cluster's logs behind, and says where.
+package test
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// patience bounds every wait. Nothing here is a test of speed.
+const patience = 3 * time.Minute
+
+var binary string
+
+func TestMain(m *testing.M) {
+	// Each test is a whole cluster, so the usual one for each core is too many.
+	flag.Set("test.parallel", fmt.Sprint(min(max(runtime.GOMAXPROCS(0)/4, 2), 8)))
+	flag.Parse()
+	dir, err := os.MkdirTemp("", "twinsurge-binary-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "twinsurge")
+	if out, err := exec.Command("go", "build", fmt.Sprint("-race=", racing()), "-o", binary, "../cmd/twinsurge").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("building the binary: %v\n%s", err, out))
+	}
+	m.Run()
+}
+
+func racing() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// eventually repeats check until it passes. Use it for what takes time, never
+// for what must be right whenever it is asked.
+func eventually(t *testing.T, what string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited %s until %s: %v", patience, what, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// unless returns an error if the condition is false.
+func unless(condition bool, format string, args ...any) error {
+	if condition {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// outcome is how a command ended.
+type outcome struct {
+	stdout, stderr string
+	err            error
+}
+
+func (o outcome) String() string {
+	return fmt.Sprintf("exit: %v\nstdout:\n%s\nstderr:\n%s", o.err, o.stdout, o.stderr)
+}
+
+func execute(stdin string, args ...string) outcome {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(stdin), &stdout, &stderr
+	err := cmd.Run()
+	return outcome{stdout.String(), stderr.String(), err}
+}
+
+// run runs a command that must succeed, and returns its output.
+func run(t *testing.T, args ...string) string {
+	t.Helper()
+	o := execute("", args...)
+	if o.err != nil {
+		t.Fatalf("twinsurge %s\n%s", strings.Join(args, " "), o)
+	}
+	return o.stdout
+}
+
+// fails runs a command that must fail, and say those words.
+func fails(t *testing.T, words string, args ...string) {
+	t.Helper()
+	if o := execute("", args...); o.err == nil || !strings.Contains(o.stdout+o.stderr, words) {
+		t.Fatalf("twinsurge %s: want a failure that says %q\n%s", strings.Join(args, " "), words, o)
+	}
+}
+
+func contains(t *testing.T, text string, wants ...string) {
+	t.Helper()
+	for _, want := range wants {
+		if !strings.Contains(text, want) {
+			t.Fatalf("%q is missing from:\n%s", want, text)
+		}
+	}
+}
