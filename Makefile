@@ -1,7 +1,8 @@
 # Everything here needs only Go and a C compiler.
 .PHONY: build demo test race lint generate
 
-# The end-to-end tests run by themselves, since each starts six or more nodes.
+# The end-to-end tests run by themselves, since each starts six or more nodes, and
+# never from the cache, which knows nothing of the binary that they build.
 PACKAGES = $(shell go list ./... | grep -v '/twinsurge/test$$')
 
 build:
@@ -12,12 +13,12 @@ demo: build
 
 test:
 	go test $(PACKAGES)
-	go test -timeout 20m ./test
+	go test -count=1 -timeout 20m ./test
 
 # The same, with the race detector in the tests and in the nodes that they start.
 race:
 	go test -race -timeout 20m $(PACKAGES)
-	go test -race -timeout 40m ./test
+	go test -race -count=1 -timeout 40m ./test
 
 lint:
 	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) tools); [ -z "$$files" ] || { echo "run gofmt -w on:" $$files; exit 1; }

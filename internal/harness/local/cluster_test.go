@@ -1,0 +1,87 @@
+package local
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// TestMain lets this binary stand in for a node that is ready at once.
+func TestMain(m *testing.M) {
+	if i := slices.Index(os.Args, "--listen"); i < 0 {
+		m.Run()
+	} else if slices.Contains(os.Args, "--no-such-flag") {
+		fmt.Println("unknown flag")
+	} else {
+		http.ListenAndServe(os.Args[i+1], http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func up(t *testing.T, config Config) *Cluster {
+	t.Helper()
+	c, err := Up(t.Context(), config)
+	check(t, err)
+	t.Cleanup(c.Down)
+	return c
+}
+
+func TestClusterResumesAsItWasLeft(t *testing.T) {
+	dir := t.TempDir()
+	c := up(t, Config{Dir: dir, Nodes: 2, NodeFlags: []string{"--shards", "8"}})
+	if _, err := Launch(Config{Dir: dir}); err == nil {
+		t.Fatal("a second supervisor took the directory")
+	}
+	check(t, Remote(dir).drop("east-2"))
+	names, err := Remote(dir).grow("east", 1)
+	if err != nil || !slices.Equal(names, []string{"east-3"}) {
+		t.Fatalf("added %v, %v; want a name that was never used", names, err)
+	}
+	before := c.Nodes()
+	check(t, c.Stop("west-1")) // a frozen node must go too
+	check(t, Remote(dir).Down(t.Context()))
+	for _, n := range before {
+		if syscall.Kill(n.PID, 0) != syscall.ESRCH {
+			t.Fatalf("%s outlived Down", n.Name)
+		}
+	}
+
+	c = up(t, Config{Dir: dir, Nodes: 5})
+	if after := c.Nodes(); !slices.EqualFunc(before, after, func(a, b Node) bool { return a.Name == b.Name && a.URL == b.URL }) {
+		t.Fatalf("had %v, and came back with %v", before, after)
+	}
+	if args := c.layout.arguments(c.layout.Members[0]); !slices.Contains(args, "--shards") {
+		t.Fatalf("the nodes' flags were forgotten: %v", args)
+	}
+}
+
+func TestNodeKilledFromOutsideCanBeStartedAtOnce(t *testing.T) {
+	c := up(t, Config{Dir: t.TempDir(), Nodes: 1})
+	for range 5 {
+		old := c.Node("east-1")
+		check(t, syscall.Kill(old.PID, syscall.SIGKILL))
+		check(t, c.Start(old.Name))
+		check(t, c.WaitReady(t.Context()))
+		if now := c.Node(old.Name); now.PID == old.PID || !now.Running {
+			t.Fatalf("was %+v, and is %+v", old, now)
+		}
+	}
+}
+
+func TestFailedStartQuotesTheLogAndFreesTheDirectory(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := Up(t.Context(), Config{Dir: dir, Nodes: 1, NodeFlags: []string{"--no-such-flag"}}); err == nil || !strings.Contains(err.Error(), "unknown flag") {
+		t.Fatalf("got %v; want the node's last words", err)
+	}
+	up(t, Config{Dir: dir, NodeFlags: []string{"--shards", "8"}})
+}
