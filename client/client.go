@@ -67,8 +67,8 @@ type Config struct {
 	// Patience is how long a node may stay silent before another is asked as
 	// well. It must exceed two round trips. The default is 300 ms.
 	Patience time.Duration
-	// Gather is the least time between two writes to one node. Batches that
-	// fall due meanwhile share a request. The default is 5 ms.
+	// Gather is the least time between two writes to one node, or between single
+	// reads that overlap. What falls due meanwhile shares a request. The default is 5 ms.
 	Gather time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
@@ -118,6 +118,8 @@ type Client struct {
 	stale chan struct{} // signalled when the table has led somewhere wrong
 	room  *semaphore.Weighted
 	seen  *versions
+
+	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
 	mu    sync.Mutex
 	nodes map[string]*node // by URL

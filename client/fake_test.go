@@ -27,8 +27,9 @@ type identity struct {
 
 // fakeCluster is two regions of three nodes over one map of events.
 type fakeCluster struct {
-	regions [2][]*fakeNode
-	stream  chan *apiv1.Multiplier // a nil ends the stream that takes it
+	regions  [2][]*fakeNode
+	stream   chan *apiv1.Multiplier // a nil ends the stream that takes it
+	requests atomic.Int64
 
 	mu     sync.Mutex
 	events map[identity]event.Event
@@ -53,7 +54,7 @@ func newFakeCluster() *fakeCluster {
 			n := &fakeNode{fakeCluster: f, region: region, index: index}
 			_, api := apiv1connect.NewSurgeHandler(n)
 			n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if n.frozen.Load() {
+				if f.requests.Add(1); n.frozen.Load() {
 					<-r.Context().Done()
 					return
 				}

@@ -16,9 +16,8 @@ import (
 // cut it asks the owning region itself, and fails with NotOwner if it can't
 // reach that region or is pinned to the other.
 func (c *Client) Multiplier(ctx context.Context, cell Cell) (*apiv1.Multiplier, error) {
-	req := &apiv1.GetMultiplierRequest{Cell: cell.String()}
 	get := func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
-		return message(n.api().GetMultiplier(ctx, connect.NewRequest(req)))
+		return c.getMultiplier(ctx, n, cell)
 	}
 	var m *apiv1.Multiplier
 	err := c.retry(ctx, func(failing time.Duration) (err error) {

@@ -25,7 +25,8 @@ type node struct {
 	probed  atomic.Int64 // when it was last probed
 	suspect atomic.Bool  // it failed to answer, and hasn't answered since
 
-	lane lane
+	lane   lane
+	shared sharedReads
 }
 
 var processStart = time.Now()
@@ -44,6 +45,7 @@ func (c *Client) nodeAt(url string) *node {
 		c.nodes[url] = &node{url: url, api: sync.OnceValue(func() apiv1connect.SurgeClient {
 			return apiv1connect.NewSurgeClient(c.calls, url, uncompressed)
 		})}
+		c.prepareSharing(c.nodes[url])
 	}
 	return c.nodes[url]
 }

@@ -39,7 +39,7 @@ func (o ReadOptions) wait() time.Duration {
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
 	req := &apiv1.GetCellRequest{Cell: cell.String(), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
 	return ask(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) {
-		return message(n.api().GetCell(ctx, connect.NewRequest(req)))
+		return c.getCell(ctx, n, req)
 	})
 }
 

@@ -178,7 +178,7 @@ func (g *Gateway) askQuotes(to *peer, cells []event.Cell, done func([]quote, err
 		done(g.quotesHere(cells), nil)
 		return
 	}
-	to.quotes.ask(cells, done)
+	to.quotes.Ask(cells, done)
 }
 
 func (g *Gateway) quotesHere(cells []event.Cell) []quote {

@@ -13,11 +13,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
+	"github.com/twinsurge/twinsurge/internal/platform/gather"
 )
 
 const (
-	// Questions for one peer leave at most this often, and so share calls. A
-	// call costs about a hundred times what one more question in it does.
+	// Overlapping questions for one peer share calls, which leave this often and hold up to maxBatch.
+	maxBatch         = 4 * maxCells
 	localGap, wanGap = 2 * time.Millisecond, 20 * time.Millisecond
 
 	quickCallLimit = time.Second      // for what a peer answers from memory
@@ -53,8 +54,8 @@ type peer struct {
 	transport *http.Transport
 	relay     relaypbconnect.RelayClient
 	oneOff    relaypbconnect.RelayClient // for probes and streams: dials afresh, and so waits behind nothing
-	reads     batcher[query, reading]
-	quotes    batcher[event.Cell, quote]
+	reads     gather.Queue[query, reading]
+	quotes    gather.Queue[event.Cell, quote]
 
 	standing atomic.Int32
 	wanted   atomic.Bool // by a request, since the prober last looked
@@ -84,8 +85,9 @@ func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 	if region != g.Region {
 		gap = wanGap
 	}
-	p.reads.gap, p.reads.call = gap, func(qs []query) ([]reading, error) { return p.read(qs, 0, quickCallLimit) }
-	p.quotes.gap, p.quotes.call = gap, p.quote
+	p.reads.Gap, p.reads.Max, p.quotes.Gap, p.quotes.Max = gap, maxBatch, gap, maxBatch
+	p.reads.Call = func(qs []query) ([]reading, error) { return p.read(qs, 0, quickCallLimit) }
+	p.quotes.Call = p.quote
 	return p
 }
 

@@ -166,7 +166,7 @@ func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live b
 	case to == g.self:
 		go func() { done(g.readHere(ctx, queries, minWatermark), nil) }()
 	case live && minWatermark == 0:
-		to.reads.ask(queries, done)
+		to.reads.Ask(queries, done)
 	default:
 		go func() { done(to.read(queries, minWatermark, slowCallLimit)) }()
 	}

@@ -1,0 +1,36 @@
+package client_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/uber/h3-go/v4"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+)
+
+func TestOverlappingSingleReadsShareRequests(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Gather: 50 * time.Millisecond, Patience: 5 * time.Second})
+	f.each(0, func(n *fakeNode) { n.price.Store(&apiv1.Multiplier{Epoch: 1}) })
+	cells := h3.Cell(0x862a100d7ffffff).Children(9)
+	if _, err := c.Multiplier(ctx, client.Cell(cells[0])); err != nil { // learns the zone's owner
+		t.Fatal(err)
+	}
+	var readers sync.WaitGroup
+	for _, cell := range cells {
+		readers.Go(func() {
+			if got, err := c.Cell(ctx, client.Cell(cell), client.ReadOptions{}); err != nil || got.Cell != cell.String() {
+				t.Errorf("%v: got %v, %v", cell, got, err)
+			}
+			if got, err := c.Multiplier(ctx, client.Cell(cell)); err != nil || got.Cell != cell.String() {
+				t.Errorf("%v: got %v, %v", cell, got, err)
+			}
+		})
+	}
+	readers.Wait()
+	if requests := f.requests.Load(); requests > int64(len(cells)) {
+		t.Errorf("%d reads took %d requests", 2*len(cells), requests)
+	}
+}

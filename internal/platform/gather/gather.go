@@ -1,0 +1,98 @@
+// Package gather lets concurrent questions for one server share calls. A call
+// costs both ends far more than one more question in it does.
+package gather
+
+import (
+	"sync"
+	"time"
+)
+
+// Queue gathers questions. Calls leave at most once a Gap while askers overlap;
+// someone who asks alone, however often, never waits.
+//
+// A question never joins a call that has already left, so its answer is always
+// found after it was asked. That is what keeps multiplier reads in order.
+type Queue[Q, A any] struct {
+	Gap  time.Duration
+	Max  int                    // questions in one call
+	Call func([]Q) ([]A, error) // returns one answer for each question, or an error
+
+	mu      sync.Mutex
+	open    *batch[Q, A]
+	left    time.Time // when the last call did
+	out     int       // calls that haven't returned
+	crowded bool      // the last call was shared
+}
+
+type batch[Q, A any] struct {
+	questions []Q
+	askers    []asker[A]
+}
+
+type asker[A any] struct {
+	questions int
+	done      func([]A, error)
+}
+
+// Ask doesn't block, and calls done once, on another goroutine.
+func (q *Queue[Q, A]) Ask(questions []Q, done func([]A, error)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.open == nil || len(q.open.questions)+len(questions) > q.Max {
+		next, wait := &batch[Q, A]{}, q.wait()
+		q.open = next
+		time.AfterFunc(wait, func() { q.send(next) })
+	}
+	q.open.questions = append(q.open.questions, questions...)
+	q.open.askers = append(q.open.askers, asker[A]{len(questions), done})
+}
+
+// Alone reports whether a question would leave at once and by itself. If so
+// the asker makes a call of its own instead, and then calls Back.
+func (q *Queue[Q, A]) Alone() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.open != nil || q.wait() > 0 {
+		return false
+	}
+	q.leave(1)
+	return true
+}
+
+// Back ends a call that Alone allowed.
+func (q *Queue[Q, A]) Back() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.out--
+}
+
+func (q *Queue[Q, A]) wait() time.Duration {
+	if q.out == 0 && !q.crowded {
+		return 0
+	}
+	return q.Gap - time.Since(q.left)
+}
+
+func (q *Queue[Q, A]) leave(askers int) {
+	q.left, q.out, q.crowded = time.Now(), q.out+1, askers > 1
+}
+
+func (q *Queue[Q, A]) send(b *batch[Q, A]) {
+	q.mu.Lock()
+	if q.open == b {
+		q.open = nil
+	}
+	q.leave(len(b.askers))
+	q.mu.Unlock()
+
+	answers, err := q.Call(b.questions)
+	q.Back()
+	for _, a := range b.askers {
+		if err != nil {
+			a.done(nil, err)
+			continue
+		}
+		a.done(answers[:a.questions], nil)
+		answers = answers[a.questions:]
+	}
+}

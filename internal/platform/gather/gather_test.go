@@ -1,0 +1,70 @@
+package gather
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const gap, trip = 5 * time.Millisecond, time.Millisecond
+
+// answer says what was asked, and when the call left.
+type answer struct {
+	question int
+	left     time.Time
+}
+
+func newQueue(t *testing.T, calls *atomic.Int64) *Queue[int, answer] {
+	return &Queue[int, answer]{Gap: gap, Max: 80, Call: func(questions []int) (answers []answer, _ error) {
+		if calls.Add(1); len(questions) > 80 {
+			t.Errorf("a call has %d questions", len(questions))
+		}
+		for _, q := range questions {
+			answers = append(answers, answer{q, time.Now()})
+		}
+		time.Sleep(trip)
+		return answers, nil
+	}}
+}
+
+func ask(q *Queue[int, answer], questions ...int) []answer {
+	got := make(chan []answer)
+	q.Ask(questions, func(answers []answer, _ error) { got <- answers })
+	return <-got
+}
+
+func TestOneAskerNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, start := newQueue(t, new(atomic.Int64)), time.Now()
+		for i := range 10 {
+			ask(q, i)
+		}
+		if took := time.Since(start); took != 10*trip || !q.Alone() {
+			t.Errorf("ten calls took %v", took)
+		}
+	})
+}
+
+func TestACrowdSharesCallsThatLeaveAfterEachAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		var crowd sync.WaitGroup
+		q := newQueue(t, &calls)
+		for i := range 1000 {
+			time.Sleep(gap / 50)
+			crowd.Go(func() {
+				asked := time.Now()
+				got := ask(q, i, -i)
+				if waited := got[0].left.Sub(asked); waited < 0 || waited > gap || !slices.Equal(got, []answer{{i, got[0].left}, {-i, got[0].left}}) {
+					t.Errorf("question %d got %v after %v", i, got, waited)
+				}
+			})
+		}
+		if crowd.Wait(); calls.Load() > 50 {
+			t.Errorf("%d calls in 20 gaps", calls.Load())
+		}
+	})
+}
