@@ -1,0 +1,51 @@
+# The restart rule, and ownership, under a model checker
+
+**The problem.** Every log that we tried lost acknowledged records when a replica came back with an old disk
+(`log-trials/`). Our answer is new, so nothing in the literature vouches for it: a restarted replica takes a
+fresh Raft ID, and a group with no quorum of running voters needs a pledge from every voter's node. The first
+draft said: pledge if the term is higher than yours and the candidate's log is no shorter; it is safe as long
+as some disk that held each committed entry is not rolled back. That was wrong in six ways.
+
+## What modelling found
+
+| flaw in the draft | found by | repair |
+|---|---|---|
+| Both voters of a term lose their disks. The term is used again, or an entry that bears it outranks committed ones. | writing the model; Spin confirms | A unanimous election opens a new era of terms. |
+| A rolled-back candidate stands again at the same term, and wins on copies of the old pledges. | the same | A pledge answers one ballot only. |
+| Deleting a replica that has moved away is a rollback, and nobody had counted it as one. | the same | A tombstone keeps how far the log went. |
+| Removing a dead ID before admitting its successor leaves a roster of two nodes. One old disk brings it back, and two nodes are then "everyone". | Spin, with one rollback | Add before removing. |
+| B pledges to X. Others win a later era and commit. One of them is rolled back and pledges to X too. | Spin, after 7.9 million states | Poll everyone first, and pledge only under the ID given to the poll. |
+| The assumption was too weak to be true: the disk that survives may be a learner's, which nobody asks, or may have got the entry after it pledged. | Spin, three counterexamples | It must be one of the voters that committed the entry. |
+
+The fifth is the point of Michael et al., *Recovering Shared Objects Without Stable Storage*: a quorum counts
+only if its members were all alive at one moment. We had read it, and missed it anyway.
+
+For ownership the draft said that a takeover raises a zone's term to the survivor's parity, and that a region
+which was down is mute until it hears its twin. Two things were missing:
+
+- The twin's word must answer a question asked since the restart. A delayed message otherwise unmutes.
+- West dies and east takes over; east dies, west returns and is told to take over. Both orders are truthful, yet
+  west publishes under a lower term. Raising by two doesn't help, since east may have taken over any number of
+  times, and no count can: regions that never talk have nothing in common but the time of day. So a takeover's
+  term is at least the clock's seconds. Uniqueness still rests on parity alone.
+
+## Making the models small enough
+
+The first ownership model had a reader that could pause between its two checks of the fence, and did not finish
+in 100 s. A read returns the right that its node had at one instant between its start and its end, so checking
+each right as it arises is the same property. That model still passed 9 million states without finishing for two
+handovers; forgetting a node's table when its lease ends, and making only one region slow, brought it to 100,506.
+
+The restart model doesn't number IDs. A roster only counts each node's IDs and says whether the present one is
+among them, so histories that differ in names alone are one state.
+
+| search | states |
+|---|---|
+| restart: 3 entries, 2 restarts, 1 unanimous election | 14,419,239 |
+| restart: 3 entries, 1 restart, 2 unanimous elections | 18,777,547 |
+| restart: 2 entries, 2 restarts, 2 unanimous elections | 6,326,830 |
+| restart: the hard case, then 2 more restarts | 13,426 |
+| ownership: 2 grants, 2 moves, 1 outage | 1,877,457 |
+
+These bounds are small. The counterexamples above needed at most three entries and two restarts, which is some
+comfort and no proof.

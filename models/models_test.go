@@ -1,0 +1,117 @@
+//go:build spin
+
+// Package models checks the Promela models in this folder with Spin.
+package models
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var deep = flag.Bool("deep", false, "also search the larger bounds, which takes minutes and several GiB")
+
+// A check is one exhaustive search of a model, under the macros that it lists.
+type check struct{ model, macros string }
+
+var sound = []check{
+	{"restart", "ENTRIES=2 RESTARTS=2 BALLOTS=1"},
+	{"restart", "ENTRIES=3 RESTARTS=1 BALLOTS=1"},
+	{"restart", "HARD_CASE"},
+	{"restart", "C_REMOVED ENTRIES=3 RESTARTS=1 BALLOTS=2"},
+	{"restart", "ONE_DISK RESTARTS=1 BALLOTS=2"},
+	{"ownership", "NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
+	{"ownership", "GRANTS=1 MOVES=2 OUTAGES=2"},
+	{"ownership", "GRANTS=2 MOVES=2 OUTAGES=1"},
+	{"ownership", "FALSE_DEATH MOVES=2 OUTAGES=0"},
+}
+
+var soundAtDepth = []check{
+	{"restart", "ENTRIES=3 RESTARTS=2 BALLOTS=1"},
+	{"restart", "ENTRIES=3 RESTARTS=1 BALLOTS=2"},
+	{"restart", "ENTRIES=2 RESTARTS=2 BALLOTS=2"},
+	{"restart", "ENTRIES=2 RESTARTS=3 BALLOTS=1"},
+	{"ownership", "GRANTS=2 MOVES=3 OUTAGES=2"},
+}
+
+// Each of these takes one safeguard out: the first macro.
+var broken = []check{
+	{"restart", "OLD_ID HARD_CASE"},
+	{"restart", "MAJORITY HARD_CASE"},
+	{"restart", "NO_ERA ENTRIES=3 RESTARTS=2 BALLOTS=1"},
+	{"restart", "ANY_BALLOT ENTRIES=2 RESTARTS=2 BALLOTS=2"},
+	{"restart", "STALE_POLL C_REMOVED ENTRIES=3 RESTARTS=1 BALLOTS=2"},
+	{"restart", "KEEP_VOTING ENTRIES=3 RESTARTS=1 BALLOTS=1"},
+	{"restart", "NO_TOMBSTONE ENTRIES=3 RESTARTS=1 BALLOTS=1"},
+	{"restart", "SHRINK ONE_DISK RESTARTS=1 BALLOTS=2"},
+	{"ownership", "NO_FENCE NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
+	{"ownership", "FROM_GRANT NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
+	{"ownership", "BLIND_EXPIRY NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
+	{"ownership", "NO_DRAIN GRANTS=2 MOVES=2 OUTAGES=1"},
+	{"ownership", "NO_MUTE GRANTS=2 MOVES=2 OUTAGES=1"},
+	{"ownership", "STALE_TABLE GRANTS=2 MOVES=2 OUTAGES=1"},
+	{"ownership", "NO_CLOCK GRANTS=1 MOVES=2 OUTAGES=2"},
+	{"ownership", "NO_PARITY FALSE_DEATH MOVES=2 OUTAGES=0"},
+}
+
+func TestDesignsHold(t *testing.T) {
+	checks := sound
+	if *deep {
+		checks = append(checks, soundAtDepth...)
+	}
+	for _, c := range checks {
+		t.Run(c.model+"/"+c.macros, func(t *testing.T) {
+			t.Parallel()
+			report := c.search(t, "-O1")
+			if !strings.Contains(report, "errors: 0") || cutShort.MatchString(report) {
+				t.Fatal(report)
+			}
+			t.Log(states.FindString(report))
+		})
+	}
+}
+
+func TestEachSafeguardIsNeeded(t *testing.T) {
+	for _, c := range broken {
+		t.Run(c.model+"/"+c.macros, func(t *testing.T) {
+			t.Parallel()
+			if report := c.search(t, "-O0"); !strings.Contains(report, "pan:1: assertion violated") {
+				t.Fatalf("the model holds without it:\n%s", report)
+			}
+		})
+	}
+}
+
+var (
+	cutShort = regexp.MustCompile(`Search not completed|depth too small|out of memory`)
+	states   = regexp.MustCompile(`\S+ states, stored`)
+)
+
+// search builds and runs Spin's verifier. A run that stops for good is no
+// error (-E): the models are about safety, and every budget runs out.
+func (c check) search(t *testing.T, optimize string) string {
+	model, err := filepath.Abs(c.model + ".pml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	run := func(command string, args ...string) string {
+		cmd := exec.CommandContext(t.Context(), command, args...)
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", cmd, err, out)
+		}
+		return string(out)
+	}
+	var args []string
+	for macro := range strings.FieldsSeq(c.macros) {
+		args = append(args, "-D"+macro)
+	}
+	run("spin", append(args, "-a", model)...)
+	run("cc", optimize, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=12000", "-o", "pan", "pan.c")
+	return run("./pan", "-E", "-n", "-m100000", "-w24")
+}

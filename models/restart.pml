@@ -1,0 +1,350 @@
+/*
+ * The restart rule of internal/log/quorum: no committed entry is lost or
+ * changed, though replicas come back with old, truncated or empty disks.
+ *
+ * Entries form a tree, and a log is the path from the root to its last entry.
+ * Raft IDs are not numbered: a roster says how many IDs of each node it holds,
+ * and whether one of them is the ID under which that node runs now.
+ * An exchange of messages is one step, which may happen at any time or never.
+ *
+ * Each of these takes one safeguard out, and must break an assertion:
+ *   OLD_ID        a restarted replica votes under the ID that it had
+ *   MAJORITY      a majority of pledges wins
+ *   NO_ERA        a unanimous election takes the next term, not the next era
+ *   ANY_BALLOT    a pledge names a term, but not the candidate's fresh ID
+ *   STALE_POLL    a node pledges though it has changed ID since the candidate's poll
+ *   KEEP_VOTING   a replica that pledges goes on under its old ID
+ *   NO_TOMBSTONE  a replica that was moved away forgets how far its log went
+ *   SHRINK        with ONE_DISK: a dead ID is removed before its successor votes
+ * ONE_DISK replaces the assumption below by a plain one: only one disk goes back.
+ * HARD_CASE starts from: C is down, A and B commit, B returns on an old copy.
+ * C_REMOVED starts from: C has just been taken off the roster.
+ */
+
+#ifndef ENTRIES
+#define ENTRIES 3	/* beyond the root */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
+#ifndef BALLOTS
+#define BALLOTS 1	/* unanimous elections begun */
+#endif
+
+#define N     3
+#define ALL   7
+#define ERA   8		/* terms in an era; more than ENTRIES */
+#define EMPTY 0		/* the entry before the root: a disk with nothing on it */
+#define ROOT  1
+
+#define bit(n)       (1 << (n))
+#define has(set, n)  ((set) >> (n) & 1)
+#define count(set)   (has(set, 0) + has(set, 1) + has(set, 2))
+
+typedef Entry {
+	byte path;	/* the entries up to and including this one, as a set */
+	byte term;
+	byte keepers;	/* see checkAssumption */
+	byte roster;	/* the last entry on the path that sets the voters */
+	byte before;	/* and the one before that */
+	byte ids[N];	/* if it sets the voters: how many IDs of each node */
+	byte live	/* and the nodes whose present ID is among them */
+}
+Entry log[ENTRIES + 2];
+byte newest = ROOT, committed = ROOT;
+
+#define holds(e, f)  has(log[e].path, f)
+#define index(e)     (holds(e, 1) + holds(e, 2) + holds(e, 3) + holds(e, 4) + holds(e, 5) + holds(e, 6))
+#define level(e, f)  (log[e].term > log[f].term || log[e].term == log[f].term && index(e) >= index(f))
+#define size(r)      (log[r].ids[0] + log[r].ids[1] + log[r].ids[2])
+#define nodes(r)     ((log[r].ids[0] > 0) | (log[r].ids[1] > 0) << 1 | (log[r].ids[2] > 0) << 2)
+#define settled(e)   holds(committed, log[e].roster)
+
+byte term[N], last[N];	/* on disk */
+
+typedef Office {
+	byte voters;	/* the roster in force; EMPTY unless it leads */
+	byte acked;	/* the nodes whose present ID has its last entry */
+	byte acks	/* the voters that have, dead ones included */
+}
+Office office[N];
+
+typedef Ballot {
+	byte term;
+	byte needs;	/* the nodes that must pledge; none unless it stands */
+	byte polled;	/* the nodes that still run under the ID they gave its poll */
+	byte pledged;
+	byte live	/* the nodes that still run under the ID they pledged */
+}
+Ballot ballot[N];
+
+byte restarts, ballots;
+byte rolledBack;	/* the nodes whose disk has ever gone back */
+bit excused;		/* the assumption is broken, and the search stops here */
+hidden byte i, j, k;
+
+#define leads(n) (office[n].voters != EMPTY)
+#define idle(n)  (leads(n) && office[n].voters == log[last[n]].roster && holds(committed, last[n]) && newest <= ENTRIES)
+
+inline stepDown(n) {
+	office[n].voters = EMPTY; office[n].acked = 0; office[n].acks = 0;
+	ballot[n].needs = 0; ballot[n].polled = 0;
+#ifndef ANY_BALLOT
+	ballot[n].term = 0; ballot[n].pledged = 0; ballot[n].live = 0
+#endif
+}
+
+inline freshID(n) {
+	for (i : ROOT .. newest) { log[i].live = log[i].live & ~bit(n) }
+	for (i : 0 .. N - 1) {
+#ifndef STALE_POLL
+		ballot[i].polled = ballot[i].polled & ~bit(n);
+#endif
+		ballot[i].live = ballot[i].live & ~bit(n);
+		office[i].acked = office[i].acked & ~bit(n)
+	}
+}
+
+/*
+ * What is assumed of disks: of the witnesses that held an entry when it was
+ * committed, one never goes back. An entry's witnesses are the nodes of the
+ * roster that it was proposed under; for a unanimous election's entry, those
+ * in both of the rosters that may have been asked.
+ */
+#define opensEra(e)   (log[log[e].before].term / ERA < log[e].term / ERA)
+#define earlier(e)    (opensEra(e) && log[e].before != ROOT -> nodes(log[log[e].before].before) : ALL)
+#define witnesses(e)  (log[e].roster == e && e != ROOT -> nodes(log[e].before) & earlier(e) : nodes(log[e].roster))
+#define holders(e)    (holds(last[0], e) | holds(last[1], e) << 1 | holds(last[2], e) << 2)
+
+inline checkAssumption() {
+#ifdef ONE_DISK
+	excused = count(rolledBack) > 1
+#else
+	for (k : ROOT .. newest) {
+		if
+		:: holds(committed, k) ->
+			log[k].keepers = (log[k].keepers -> log[k].keepers : witnesses(k) & holders(k)) & ~rolledBack;
+			excused = excused || !log[k].keepers
+		:: else
+		fi
+	}
+	skip
+#endif
+}
+
+/* Leader l hears that n has its last entry. Rosters take effect on commit. */
+inline ack(l, n) {
+	office[l].acked = office[l].acked | bit(n);
+	office[l].acks = office[l].acks + has(log[office[l].voters].live, n);
+	if
+	:: 2 * office[l].acks > size(office[l].voters) && !holds(committed, last[l]) ->
+		assert(holds(last[l], committed));
+		committed = last[l];
+		printf("%d commits entry %d\n", l, committed);
+		office[l].voters = log[committed].roster;
+		checkAssumption()
+	:: else
+	fi
+}
+
+inline append(n) {
+	newest++;
+	printf("%d appends entry %d in term %d\n", n, newest, term[n]);
+	log[newest].path = log[last[n]].path | bit(newest);
+	log[newest].term = term[n];
+	log[newest].roster = log[last[n]].roster;
+	log[newest].before = log[last[n]].before;
+	last[n] = newest;
+	office[n].acked = 0; office[n].acks = 0
+}
+
+inline appendRoster(n) {
+	append(n);
+	log[newest].before = log[newest].roster;
+	log[newest].roster = newest
+}
+
+/* One voter more or less. A node's ID is removed dead first, live last. */
+inline changeRoster(l, n, by) {
+	printf("%d changes the IDs of %d by %d\n", l, n, by);
+	appendRoster(l);
+	for (i : 0 .. N - 1) { log[newest].ids[i] = log[office[l].voters].ids[i] }
+	log[newest].ids[n] = log[newest].ids[n] + by;
+	log[newest].live = (log[office[l].voters].live | (by > 0) << n) & nodes(newest);
+	ack(l, l)
+}
+
+inline replicate(l, n) {
+	printf("%d copies its log to %d\n", l, n);
+	/* Raft takes entries of equal term and index to be the same entry. */
+	for (i : ROOT .. newest) {
+		assert(!holds(last[l], i) || i == last[n] || !level(i, last[n]) || !level(last[n], i))
+	}
+	stepDown(n);
+	term[n] = term[l]; last[n] = last[l];
+	ack(l, n)
+}
+
+inline takeOffice(n) {
+	printf("%d leads term %d\n", n, term[n]);
+	assert(term[n] < log[committed].term || holds(last[n], committed))
+}
+
+/* An ordinary election of c under roster r, with the votes of the nodes in set. */
+#define wouldVote(n, c, r) (has(log[r].live, n) && term[n] <= term[c] && level(last[c], last[n]))
+#define elects(set, c, r) (newest <= ENTRIES && 2 * count(set) > size(r) \
+	&& (!has(set, 0) || wouldVote(0, c, r)) && (!has(set, 1) || wouldVote(1, c, r)) \
+	&& (!has(set, 2) || wouldVote(2, c, r)))
+
+inline elect(set, c, voting) {
+	j = term[c] + 1;
+	for (i : 0 .. N - 1) {
+		if
+		:: has(set, i) -> stepDown(i); term[i] = j
+		:: else
+		fi
+	}
+	takeOffice(c);
+	office[c].voters = voting;
+	append(c);
+	ack(c, c)
+}
+
+#ifdef NO_ERA
+#define nextTerm(t)  ((t) + 1)
+#else
+#define nextTerm(t)  (((t) / ERA + 1) * ERA)
+#endif
+
+inline pledge(n, c) {
+	printf("%d pledges term %d to %d\n", n, ballot[c].term, c);
+#ifndef KEEP_VOTING
+	freshID(n);
+	term[n] = ballot[c].term;
+#endif
+	ballot[c].pledged = ballot[c].pledged | bit(n);
+	ballot[c].live = ballot[c].live | bit(n)
+}
+
+/* c has polled the nodes asked, and stands above its own term and n's. */
+inline stand(c, n, asked) {
+	ballots++;
+	stepDown(c);
+	j = nextTerm((term[c] > term[n] -> term[c] : term[n]));
+	if
+	:: ballot[c].term != j -> ballot[c].term = j; ballot[c].pledged = 0; ballot[c].live = 0
+	:: else
+	fi;
+	ballot[c].needs = asked | bit(c);
+	ballot[c].polled = asked;
+	term[c] = j;
+	pledge(c, c)
+}
+
+#ifdef MAJORITY
+#define won(c) (2 * count(ballot[c].pledged) > count(ballot[c].needs))
+#else
+#define won(c) (ballot[c].needs & ~ballot[c].pledged) == 0
+#endif
+
+inline win(c) {
+	takeOffice(c);
+	appendRoster(c);
+	for (i : 0 .. N - 1) { log[newest].ids[i] = has(ballot[c].pledged, i) }
+	log[newest].live = ballot[c].live;
+	stepDown(c);
+	office[c].voters = newest;
+	ack(c, c)
+}
+
+inline restart(n) {
+	printf("%d restarts\n", n);
+	restarts++;
+#ifndef OLD_ID
+	freshID(n);
+#endif
+	stepDown(n)
+}
+
+inline rollBack(n, to) {
+	restart(n);
+	printf("with a log that ends at entry %d\n", to);
+	last[n] = to; term[n] = log[to].term;
+	rolledBack = rolledBack | bit(n);
+	checkAssumption()
+}
+
+#define mayRollBack(e)  (restarts < RESTARTS && e <= newest && e != last[me])
+#define mayStand        (ballots < BALLOTS && last[me] != EMPTY)
+#define lastRoster      log[last[me]].roster
+#define priorRoster     log[last[me]].before
+
+#if defined(ONE_DISK) && !defined(SHRINK)
+#define spare 1
+#else
+#define spare 0
+#endif
+
+/* What node me can do with its peer; each ordered pair has a process. */
+proctype pair(byte me, peer) provided (!excused) {
+	do
+	:: d_step { leads(me) && !has(office[me].acked, peer) && term[peer] <= term[me] -> replicate(me, peer) }
+	:: d_step { idle(me) && has(office[me].acked, peer) && !has(log[office[me].voters].live, peer) ->
+		changeRoster(me, peer, 1) }
+	:: d_step { idle(me) && log[office[me].voters].ids[peer] > spare && size(office[me].voters) > 2 ->
+		changeRoster(me, peer, -1) }
+	:: d_step { settled(last[me]) && elects(bit(me) | bit(peer), me, lastRoster) -> elect(bit(me) | bit(peer), me, lastRoster) }
+	:: d_step { elects(bit(me) | bit(peer), me, priorRoster) -> elect(bit(me) | bit(peer), me, priorRoster) }
+	:: d_step { mayStand && settled(last[me]) -> stand(me, peer, nodes(lastRoster)) }
+	:: d_step { mayStand -> stand(me, peer, nodes(lastRoster) | nodes(priorRoster)) }
+	:: d_step { has(ballot[me].polled & ~ballot[me].pledged, peer) && ballot[me].term >= nextTerm(term[peer]) && level(last[me], last[peer]) ->
+		stepDown(peer); pledge(peer, me) }
+	od
+}
+
+proctype node(byte me) provided (!excused) {
+	do
+	:: d_step { idle(me) -> append(me); ack(me, me) }
+	:: d_step { settled(last[me]) && elects(ALL, me, lastRoster) -> elect(ALL, me, lastRoster) }
+	:: d_step { elects(ALL, me, priorRoster) -> elect(ALL, me, priorRoster) }
+	:: d_step { ballot[me].needs != 0 && won(me) && newest <= ENTRIES -> win(me) }
+	:: d_step { ballot[me].needs != 0 && won(me) && newest > ENTRIES -> takeOffice(me) }
+	:: d_step { restarts < RESTARTS -> restart(me) }
+#ifdef NO_TOMBSTONE
+	:: d_step { !has(nodes(log[committed].roster), me) -> stepDown(me); freshID(me); last[me] = EMPTY; term[me] = 0 }
+#endif
+	od
+}
+
+/* Any disk may come back as any log that ever existed, or as none. */
+proctype oldCopy(byte me, to) provided (!excused) {
+	do
+	:: d_step { mayRollBack(to) -> rollBack(me, to) }
+	od
+}
+
+init {
+	byte a, b;
+	atomic {
+		d_step {
+			log[ROOT].path = bit(ROOT); log[ROOT].term = 1; log[ROOT].roster = ROOT; log[ROOT].live = ALL; log[ROOT].keepers = ALL;
+			for (i : 0 .. N - 1) { log[ROOT].ids[i] = 1; term[i] = 1; last[i] = ROOT }
+			office[0].voters = ROOT; office[0].acked = ALL; office[0].acks = N;
+#ifdef HARD_CASE
+			restart(2);
+			append(0); ack(0, 0); replicate(0, 1);
+			restart(0);
+			rollBack(1, ROOT);
+			assert(committed == newest && !excused);
+			restarts = 0
+#endif
+#ifdef C_REMOVED
+			changeRoster(0, 2, -1); replicate(0, 2)
+#endif
+		}
+		for (a : 0 .. N - 1) {
+			run node(a); run pair(a, (a + 1) % N); run pair(a, (a + 2) % N);
+			for (b : EMPTY .. ENTRIES + 1) { run oldCopy(a, b) }
+		}
+	}
+}
