@@ -1,0 +1,224 @@
+// Package audit holds what simulated clients sent and got against the contract.
+// It recounts from a plain list of events, and shares no logic with the system.
+package audit
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// Ledger records every send, acknowledgement and read of the aggregates.
+type Ledger struct {
+	byCell map[event.Cell][]*Fact
+	reads  []Read
+	// shown is the highest watermark for each region that its twin has given out.
+	shown [2]event.Millis
+}
+
+// Fact is one event, however often it is sent.
+type Fact struct {
+	event.Event
+	sends []*Send
+}
+
+// Send is one attempt to store some facts.
+type Send struct {
+	region  event.Region
+	at      time.Duration
+	refused bool
+	commit  event.Millis  // zero unless acknowledged
+	voidAt  time.Duration // when the region that acknowledged it was lost, before its twin had it
+}
+
+// Read is one answer.
+type Read struct {
+	Node   string
+	Region event.Region
+	At     time.Duration
+	Cell   event.Cell
+	End    event.Second
+	replica.Reading
+}
+
+// NewLedger returns an empty ledger.
+func NewLedger() *Ledger { return &Ledger{byCell: map[event.Cell][]*Fact{}} }
+
+// Add records an event that is yet to be sent.
+func (l *Ledger) Add(e event.Event) *Fact {
+	f := &Fact{Event: e}
+	l.byCell[e.Cell] = append(l.byCell[e.Cell], f)
+	return f
+}
+
+// Send records an attempt. Until it is answered, the facts may or may not count.
+func (l *Ledger) Send(facts []*Fact, to event.Region, at time.Duration) *Send {
+	s := &Send{region: to, at: at, voidAt: never}
+	for _, f := range facts {
+		f.sends = append(f.sends, s)
+	}
+	return s
+}
+
+// Ack records that the facts must count from that commit time on.
+func (s *Send) Ack(commit event.Millis) { s.commit = commit }
+
+// Refuse records a promise that this attempt stored nothing.
+func (s *Send) Refuse() { s.refused = true }
+
+// LoseRegion releases a region that is gone for good from the acknowledgements
+// that its twin can't be shown to have heard of.
+func (l *Ledger) LoseRegion(r event.Region, at time.Duration) {
+	l.eachSend(func(s *Send) {
+		if s.region == r && s.commit > l.shown[r] {
+			s.voidAt = min(s.voidAt, at)
+		}
+	})
+}
+
+// LastCommits returns each region's latest acknowledgement that still binds it.
+func (l *Ledger) LastCommits() (last replica.Watermarks) {
+	l.eachSend(func(s *Send) {
+		if s.voidAt == never {
+			last[s.region] = max(last[s.region], s.commit)
+		}
+	})
+	return last
+}
+
+func (l *Ledger) eachSend(visit func(*Send)) {
+	for _, facts := range l.byCell {
+		for _, f := range facts {
+			for _, s := range f.sends {
+				visit(s)
+			}
+		}
+	}
+}
+
+// Saw records a read.
+func (l *Ledger) Saw(r Read) {
+	twin := r.Region.Twin()
+	l.reads, l.shown[twin] = append(l.reads, r), max(l.shown[twin], r.Watermarks[twin])
+}
+
+// Check judges every read, and returns how many of them had only one right
+// answer. It comes last because a watermark also answers for acknowledgements
+// that were given after the read.
+func (l *Ledger) Check() (reads, exact int, err error) {
+	for i := range l.reads {
+		r := &l.reads[i]
+		least, most := l.bounds(r)
+		if least.totals == most.totals {
+			exact++
+		}
+		if err := within(r.Reading.Reading, least, most); err != nil {
+			return len(l.reads), exact, fmt.Errorf("at %.4f s, %s read %v ending %d with watermarks %v: %w",
+				r.At.Seconds(), r.Node, r.Cell, r.End, r.Watermarks, err)
+		}
+	}
+	return len(l.reads), exact, nil
+}
+
+// bounds recounts the facts that r must hold, and those that it may.
+func (l *Ledger) bounds(r *Read) (least, most *recount) {
+	least, most = &recount{end: r.End}, &recount{end: r.End}
+	for _, f := range l.byCell[r.Cell] {
+		var owed bool
+		var offered [2]bool
+		for _, s := range f.sends {
+			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
+			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && r.At < s.voidAt
+		}
+		both := offered[event.East] && offered[event.West]
+		if owed {
+			least.add(f.Event, [2]bool{offered[event.East] && !both, offered[event.West] && !both}, false)
+		}
+		if offered != [2]bool{} {
+			most.add(f.Event, offered, both)
+		}
+	}
+	return least, most
+}
+
+// recount is a window.Reading made the slow way.
+type recount struct {
+	window.Reading
+	totals window.Counts
+	end    event.Second
+	seen   map[sighting]bool
+}
+
+type sighting struct {
+	actor  uint64
+	kind   event.Kind
+	window int
+}
+
+func (c *recount) add(e event.Event, regions [2]bool, both bool) {
+	countIf := func(yes bool, into *window.Counts) {
+		if yes {
+			into.ByKind[e.Kind]++
+			into.FareCents += uint64(e.FareCents)
+		}
+	}
+	countIf(true, &c.totals)
+	countIf(regions[event.East], &c.Shards.ByRegion[event.East])
+	countIf(regions[event.West], &c.Shards.ByRegion[event.West])
+	countIf(both, &c.Shards.Both)
+	for i, length := range window.Lengths {
+		if e.Time < (c.end-length).Millis() || e.Time >= c.end.Millis() {
+			continue
+		}
+		countIf(true, &c.Windows[i].Counts)
+		if e.Kind == event.DriverAvailable && c.firstSighting(e, i) {
+			c.Windows[i].Drivers++
+		} else if e.Kind == event.RideRequest && c.firstSighting(e, i) {
+			c.Windows[i].Riders++
+		}
+	}
+}
+
+func (c *recount) firstSighting(e event.Event, window int) bool {
+	if c.seen == nil {
+		c.seen = map[sighting]bool{}
+	}
+	before := len(c.seen)
+	c.seen[sighting{e.Actor, e.Kind, window}] = true
+	return len(c.seen) > before
+}
+
+// within returns an error for the first figure that is out of bounds.
+func within(got window.Reading, least, most *recount) (err error) {
+	figure := func(part, name string, got, least, most uint64) {
+		if err == nil && got < least {
+			err = fmt.Errorf("lost: %s has %d %s, and at least %d were acknowledged", part, got, name, least)
+		} else if err == nil && got > most {
+			err = fmt.Errorf("invented: %s has %d %s, and at most %d were sent", part, got, name, most)
+		}
+	}
+	counts := func(part string, got, least, most window.Counts) {
+		for kind, name := range [...]string{"available", "busy", "requests", "trips"} {
+			figure(part, name, got.ByKind[kind], least.ByKind[kind], most.ByKind[kind])
+		}
+		figure(part, "cents", got.FareCents, least.FareCents, most.FareCents)
+	}
+	counts("the total", got.Shards.Totals(), least.totals, most.totals)
+	for r, part := range [...]string{"the east shard", "the west shard"} {
+		counts(part, got.Shards.ByRegion[r], least.Shards.ByRegion[r], most.Shards.ByRegion[r])
+	}
+	counts("the shard of both", got.Shards.Both, least.Shards.Both, most.Shards.Both)
+	for i, part := range [...]string{"the 60 s window", "the 300 s window", "the 900 s window"} {
+		got, least, most := got.Windows[i], least.Windows[i], most.Windows[i]
+		counts(part, got.Counts, least.Counts, most.Counts)
+		figure(part, "drivers", got.Drivers, least.Drivers, most.Drivers)
+		figure(part, "riders", got.Riders, least.Riders, most.Riders)
+	}
+	return err
+}

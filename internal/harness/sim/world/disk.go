@@ -1,0 +1,158 @@
+package world
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Disk holds files that are only ever appended to. It promises no more than
+// POSIX does: bytes are durable once their file is synced, and a name once its
+// directory is. Pebble's MemFS does that too, but crashes in the order of a map.
+type Disk struct {
+	// Latency bounds the wait before background work, and again the one after.
+	Latency time.Duration
+	// Full fails whatever needs room.
+	Full bool
+	// FailSyncs is the number of file syncs that are yet to fail.
+	FailSyncs int
+
+	machine *Machine
+	root    *inode
+	fuse    int
+	die     func()
+}
+
+func (d *Disk) wait() time.Duration { return d.machine.world.Between(0, d.Latency) }
+
+// DieAfter calls die, which must end the process, in place of the n-th change
+// to the disk from now. Zero calls it off.
+func (d *Disk) DieAfter(n int, die func()) { d.fuse, d.die = n, die }
+
+// Image is a copy of a disk.
+type Image struct{ root *inode }
+
+// Copy returns what the disk now holds, synced or not.
+func (d *Disk) Copy() Image { return Image{d.root.clone()} }
+
+// Restore ends the process and puts an image in place of the disk's contents.
+// The zero Image is an empty disk.
+func (d *Disk) Restore(image Image) {
+	d.machine.Kill()
+	if d.root = newDirectory(); image.root != nil {
+		d.root = image.root.clone()
+	}
+}
+
+// FlipBit damages a file, also under a process that has it open, and returns its path.
+func (d *Disk) FlipBit() (path string) {
+	w, files := d.machine.world, map[string]*inode{}
+	d.root.walk("", func(path string, file *inode) {
+		if len(file.data) > 0 {
+			files[path] = file
+		}
+	})
+	if len(files) == 0 {
+		return ""
+	}
+	path = Pick(w, slices.Sorted(maps.Keys(files))...)
+	file := files[path]
+	file.data = slices.Clone(file.data)
+	file.data[w.Rand.IntN(len(file.data))] ^= 1 << w.Rand.IntN(8)
+	return path
+}
+
+// inode is a file, or a directory if it has names.
+type inode struct {
+	data   []byte // may be shared with images, so it is copied before any change but an append
+	synced int
+	// After a failed sync, Linux marks the pages clean without having written
+	// them. They read back well, and a later sync succeeds, until the power goes.
+	unwritten [][2]int
+
+	names   map[string]*inode
+	durable map[string]*inode
+	changes []rename // since the directory was synced
+}
+
+// rename is any change to a directory: either name may be empty.
+type rename struct {
+	from, to string
+	file     *inode
+}
+
+func newDirectory() *inode { return &inode{names: map[string]*inode{}, durable: map[string]*inode{}} }
+
+func (r rename) apply(names map[string]*inode) {
+	if delete(names, r.from); r.to != "" {
+		names[r.to] = r.file
+	}
+}
+
+func (n *inode) change(r rename) {
+	r.apply(n.names)
+	n.changes = append(n.changes, r)
+}
+
+func (n *inode) sync() {
+	for _, r := range n.changes {
+		r.apply(n.durable)
+	}
+	n.synced, n.changes = len(n.data), nil
+}
+
+func (n *inode) walk(path string, visit func(string, *inode)) {
+	visit(path, n)
+	for name, child := range n.names {
+		child.walk(path+"/"+name, visit)
+	}
+}
+
+func (n *inode) clone() *inode {
+	if n.names == nil {
+		return &inode{data: slices.Clip(n.data), synced: len(n.data)}
+	}
+	dir := newDirectory()
+	for name, child := range n.names {
+		dir.names[name] = child.clone()
+	}
+	dir.durable = maps.Clone(dir.names)
+	return dir
+}
+
+// losePower keeps any of a directory's unsynced changes, and any length of a
+// file's unsynced bytes, of which a stretch may not have been written.
+func (n *inode) losePower(w *World) {
+	if n.names == nil {
+		n.tear(w)
+		return
+	}
+	n.changes = slices.DeleteFunc(n.changes, func(rename) bool {
+		lost := w.Chance(0.5)
+		if lost {
+			w.Reached["unsynced name lost"]++
+		}
+		return lost
+	})
+	n.sync()
+	n.names = maps.Clone(n.durable)
+	for _, name := range slices.Sorted(maps.Keys(n.names)) {
+		n.names[name].losePower(w)
+	}
+}
+
+func (n *inode) tear(w *World) {
+	if n.synced == len(n.data) && n.unwritten == nil {
+		return
+	}
+	w.Reached["unsynced write torn"]++
+	between := func(lo, hi int) int { return lo + w.Rand.IntN(hi-lo+1) }
+	n.data = slices.Clone(n.data[:Pick(w, n.synced, between(n.synced, len(n.data)), len(n.data))])
+	if from := between(n.synced, len(n.data)); w.Chance(0.3) {
+		clear(n.data[from:between(from, len(n.data))])
+	}
+	for _, hole := range n.unwritten {
+		clear(n.data[hole[0]:hole[1]])
+	}
+	n.synced, n.unwritten = len(n.data), nil
+}

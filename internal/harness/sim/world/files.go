@@ -1,0 +1,203 @@
+package world
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const diskBytes = 1 << 40
+
+var errEnded = errors.New("the process has ended")
+
+// mount is one process's view of a Disk. A method that the system doesn't use
+// is left to the nil vfs.FS, so that a first use panics instead of passing unmodelled.
+type mount struct {
+	vfs.FS
+	disk    *Disk
+	process *Process
+}
+
+// mayChange comes before every change to the disk.
+func (m *mount) mayChange() error {
+	if d := m.disk; m.process.Alive() && d.fuse > 0 {
+		if d.fuse--; d.fuse == 0 {
+			d.machine.world.Reached["death inside disk work"]++
+			d.die()
+		}
+	}
+	if !m.process.Alive() {
+		return errEnded
+	}
+	return nil
+}
+
+func (m *mount) mayGrow() error {
+	if err := m.mayChange(); err != nil || !m.disk.Full {
+		return err
+	}
+	m.disk.machine.world.Reached["no space"]++
+	return syscall.ENOSPC
+}
+
+func (m *mount) find(name string) (*inode, error) {
+	n := m.disk.root
+	for part := range strings.SplitSeq(path.Clean(name), "/") {
+		if part != "" && part != "." {
+			if n = n.names[part]; n == nil {
+				return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+			}
+		}
+	}
+	return n, nil
+}
+
+func (m *mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	dir, err := m.find(path.Dir(name))
+	if err = errors.Join(err, m.mayGrow()); err != nil {
+		return nil, err
+	}
+	n := new(inode)
+	dir.change(rename{to: path.Base(name), file: n})
+	return &file{mount: m, inode: n}, nil
+}
+
+func (m *mount) MkdirAll(name string, perm os.FileMode) error {
+	if _, err := m.find(name); err == nil {
+		return nil
+	}
+	if err := errors.Join(m.MkdirAll(path.Dir(name), perm), m.mayGrow()); err != nil {
+		return err
+	}
+	parent, _ := m.find(path.Dir(name))
+	parent.change(rename{to: path.Base(name), file: newDirectory()})
+	return nil
+}
+
+func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) { return m.OpenDir(name) }
+
+func (m *mount) OpenDir(name string) (vfs.File, error) {
+	n, err := m.find(name)
+	if err != nil {
+		return nil, err
+	}
+	return &file{mount: m, inode: n}, nil
+}
+
+func (m *mount) Remove(name string) error { return m.move(name, "") }
+
+func (m *mount) Rename(from, to string) error {
+	if path.Dir(from) != path.Dir(to) {
+		return errors.ErrUnsupported
+	}
+	return m.move(from, path.Base(to))
+}
+
+func (m *mount) move(from, to string) error {
+	if err := m.mayChange(); err != nil {
+		return err
+	}
+	n, err := m.find(from)
+	if err == nil {
+		dir, _ := m.find(path.Dir(from))
+		dir.change(rename{path.Base(from), to, n})
+	}
+	return err
+}
+
+func (m *mount) List(name string) ([]string, error) {
+	dir, err := m.find(name)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Sorted(maps.Keys(dir.names)), nil
+}
+
+func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if m.disk.Full {
+		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
+}
+
+func (*mount) PathBase(name string) string    { return path.Base(name) }
+func (*mount) PathDir(name string) string     { return path.Dir(name) }
+func (*mount) PathJoin(elem ...string) string { return path.Join(elem...) }
+
+type file struct {
+	vfs.File
+	mount  *mount
+	inode  *inode
+	offset int64
+	closed bool
+}
+
+func (f *file) Close() error {
+	f.closed = true
+	return nil
+}
+
+func (f *file) Read(into []byte) (int, error) {
+	n, err := f.ReadAt(into, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *file) ReadAt(into []byte, offset int64) (int, error) {
+	if f.closed {
+		return 0, fs.ErrClosed
+	}
+	n := copy(into, f.inode.data[min(offset, int64(len(f.inode.data))):])
+	if n < len(into) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	if f.closed {
+		return 0, fs.ErrClosed
+	}
+	w, err := f.mount.disk.machine.world, f.mount.mayGrow()
+	if errors.Is(err, errEnded) {
+		return 0, err
+	} else if err != nil {
+		data = data[:w.Rand.IntN(max(len(data), 1))]
+	}
+	w.record(data)
+	f.inode.data = append(f.inode.data, data...)
+	return len(data), err
+}
+
+func (f *file) SyncData() error { return f.Sync() }
+
+func (f *file) Sync() error {
+	if err := f.mount.mayChange(); err != nil {
+		return err
+	}
+	defer f.inode.sync()
+	if d, n := f.mount.disk, f.inode; d.FailSyncs > 0 && n.synced < len(n.data) {
+		d.FailSyncs--
+		d.machine.world.Reached["sync failed"]++
+		n.unwritten = append(n.unwritten, [2]int{n.synced, len(n.data)})
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) { return fileInfo{size: int64(len(f.inode.data))}, nil }
+
+type fileInfo struct {
+	vfs.FileInfo
+	size int64
+}
+
+func (i fileInfo) Size() int64 { return i.size }

@@ -1,0 +1,102 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// Network says how messages between machines fare.
+type Network struct {
+	Local, Far time.Duration // one way, inside a region and between the two
+	Weather
+
+	cuts []*Cut
+	last map[route]time.Duration // when the latest message arrives
+}
+
+// Weather is the share of messages to which each mishap befalls.
+type Weather struct {
+	Loss, Repeat, Overtake float64
+	// A straggler is a copy that arrives up to StraggleFor late, perhaps at
+	// the next process on its machine.
+	Straggle    float64
+	StraggleFor time.Duration
+}
+
+// A Cut reports whether it stops messages from one machine to another.
+type Cut func(from, to *Machine) bool
+
+type route struct{ from, to *Machine }
+
+// Sever puts a cut in force until heal is called.
+func (n *Network) Sever(cut Cut) (heal func()) {
+	n.cuts = append(n.cuts, &cut)
+	return func() { n.cuts = slices.DeleteFunc(n.cuts, func(c *Cut) bool { return c == &cut }) }
+}
+
+// Reaches reports whether no cut lies in the way from one machine to another.
+func (n *Network) Reaches(from, to *Machine) bool {
+	return from == to || !slices.ContainsFunc(n.cuts, func(cut *Cut) bool { return (*cut)(from, to) })
+}
+
+// send really marshals the message, so that nodes share no memory.
+func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
+	n, target := &w.Network, w.machines[to.Node]
+	switch {
+	case target == nil || target.Region != to.Region:
+		return
+	case !n.Reaches(source, target):
+		w.Reached["message cut"]++
+		return
+	case w.Chance(n.Loss):
+		w.Reached["message lost"]++
+		return
+	}
+	kind := msg.(proto.Message).ProtoReflect().Type()
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(msg.(proto.Message))
+	if err != nil {
+		panic(err)
+	}
+	w.record(data)
+	arrive := func() {
+		if target.process == nil || target.process.find(to) == nil {
+			return
+		}
+		copy, e := kind.New().Interface(), target.process.find(to)
+		if err := proto.Unmarshal(data, copy); err != nil {
+			panic(err)
+		}
+		e.run(func() { e.receive(from, copy) })
+	}
+	w.After(w.delay(route{source, target}), arrive)
+	if w.Chance(n.Repeat) {
+		w.Reached["message repeated"]++
+		w.After(w.delay(route{source, target}), arrive)
+	}
+	if w.Chance(n.Straggle) {
+		w.Reached["message straggled"]++
+		w.After(w.Between(0, n.StraggleFor), arrive)
+	}
+}
+
+// delay keeps a route's messages in order, except those that are overtaken.
+func (w *World) delay(r route) time.Duration {
+	n, least := &w.Network, w.Network.Local
+	if r.from.Region != r.to.Region {
+		least = n.Far
+	}
+	if w.Chance(n.Overtake) {
+		w.Reached["message overtaken"]++
+		return least + w.Between(0, 200*time.Millisecond)
+	}
+	if n.last == nil {
+		n.last = map[route]time.Duration{}
+	}
+	at := max(n.last[r], w.now+least+w.Between(0, n.Local))
+	n.last[r] = at
+	return at - w.now
+}
