@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
 )
 
 const end, hot, unchecked = 10_000_000, 1, 2
@@ -67,4 +68,17 @@ func TestTamperedAnswersFail(t *testing.T) {
 			}
 		}
 	}
+}
+
+func BenchmarkEvent(b *testing.B) {
+	load, _ := traffic.New(traffic.Spec{Shape: "standard", Rate: traffic.StandardRate, Cells: traffic.StandardCells,
+		Sources: traffic.StandardSources, Parts: 1, From: end})
+	last := end + event.Millis(b.N/(traffic.StandardRate/1000))
+	load.Reschedule(traffic.Schedule{Start: last, End: last, Crowd: last})
+	var claims [2]Claims
+	for _, cell := range load.Checked() {
+		claims[0].Answers = append(claims[0].Answers, Answer{Question: Question{cell, last}}, Answer{Question: Question{cell, last - 3000}})
+	}
+	b.ResetTimer()
+	Check(claims, load.Replay(nil))
 }
