@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,7 +22,7 @@ type batch struct {
 	manifests map[event.Range]*Manifest
 
 	file    vfs.File // nil until the first piece
-	out     *bufio.Writer
+	out     []byte   // not yet written to file
 	extents []extent
 	written map[window.PieceID]bool
 	size    int64
@@ -56,17 +55,24 @@ func (b *batch) write(id window.PieceID, piece []byte) {
 		if b.file, b.err = b.createAside(); b.err != nil {
 			return
 		}
-		b.out = bufio.NewWriterSize(b.file, ioBytes)
 	}
 	b.written[id] = true
 	b.extents = append(b.extents, extent{id, b.size, int64(len(piece))})
 	b.size += storedSize(int64(len(piece)))
 	var block int64
 	for data := range slices.Chunk(piece, blockBytes) {
-		_, _ = b.out.Write(data) // a bufio.Writer repeats its first error
-		_, b.err = b.out.Write(le.AppendUint32(b.out.AvailableBuffer(), blockSum(id, block, data)))
-		block++
+		b.out = le.AppendUint32(append(b.out, data...), blockSum(id, block, data))
+		if block++; len(b.out) >= ioBytes {
+			b.flush()
+		}
 	}
+}
+
+func (b *batch) flush() {
+	if b.err == nil {
+		_, b.err = b.file.Write(b.out)
+	}
+	b.out = b.out[:0]
 }
 
 // set makes m its range's manifest, if all its pieces are in the store or the batch.
@@ -118,8 +124,9 @@ func (b *batch) finishPack() (*pack, error) {
 	if b.file == nil {
 		return nil, b.err
 	}
-	_, _ = b.out.Write(encodeTable(b.extents)) // Flush returns the error
-	if err := b.publish(b.file, b.out.Flush(), packSuffix); err != nil {
+	b.out = append(b.out, encodeTable(b.extents)...)
+	b.flush()
+	if err := b.publish(b.file, b.err, packSuffix); err != nil {
 		return nil, err
 	}
 	p, err := openPack(b.store.fs, b.store.path(b.number, packSuffix), b.number)

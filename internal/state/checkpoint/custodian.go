@@ -91,6 +91,10 @@ func (c *Custodian) Receive(from actor.Addr, msg any) {
 		c.loaded(m)
 	case Lost:
 		c.lost(m)
+	case Hurry:
+		for _, h := range c.holdings {
+			h.hurry = true
+		}
 	case damageFound:
 		c.assess()
 	case *pb.Ask:

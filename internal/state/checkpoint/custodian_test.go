@@ -49,7 +49,7 @@ func TestAKeeperFetchesOnlyWhatIsNew(t *testing.T) {
 	const rounds = 6
 	g.Run(rounds * interval)
 	g.settle(time.Second)
-	if limit := (rounds + 1) * testCluster.Ranges * (g.pieceBytes + 40); *fetched > limit || *messages > (rounds+1)*6 {
+	if limit := (rounds + 1) * testCluster.Ranges * g.pieceBytes; *fetched > limit || *messages > (rounds+1)*6 {
 		t.Errorf("fetched %d bytes (limit %d) in %d messages", *fetched, limit, *messages)
 	}
 }
@@ -73,7 +73,7 @@ func TestAKeeperOutlivesItsSource(t *testing.T) {
 
 func TestLargePiecesCrossALossyLink(t *testing.T) {
 	g := newRig(t, actortest.NewWorld(1), event.East, "abcd")
-	g.pieceBytes, g.protected = 2*fetchBytes+1, false
+	g.pieceBytes, g.protected = 2*fetchBytes+16, false
 	g.settle(interval)
 	g.Lose = func(_, _ actor.Addr, _ proto.Message) bool { return g.Rand.IntN(20) == 0 }
 	g.place("dbc")

@@ -34,6 +34,9 @@ type Lost struct {
 	Rebuilding bool      // a checkpoint of the twin's will do
 }
 
+// Hurry asks for the next checkpoints early, to free memory.
+type Hurry struct{}
+
 // Live is a loaded range. It and its Cuts are used outside both actors, so that
 // a checkpoint never queues behind events.
 type Live interface {

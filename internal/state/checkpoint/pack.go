@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,17 +75,19 @@ func (p *pack) ReadAt(into []byte, offset int64) (int, error) {
 
 const blocksPerRead = ioBytes / blockBytes
 
-var readBuffers = sync.Pool{New: func() any { return new([blocksPerRead * storedBlockBytes]byte) }}
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // read fills into from that offset of a piece, checking each block it touches.
 // The stretch must lie within the piece.
 func (p *pack) read(e extent, into []byte, offset int64) error {
-	buffer := readBuffers.Get().(*[blocksPerRead * storedBlockBytes]byte)
+	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
 	for len(into) > 0 {
 		block := offset / blockBytes
 		endBlock := min(block+blocksPerRead, (offset+int64(len(into))-1)/blockBytes+1)
-		stored := buffer[:min(endBlock*storedBlockBytes, storedSize(e.size))-block*storedBlockBytes]
+		size := int(min(endBlock*storedBlockBytes, storedSize(e.size)) - block*storedBlockBytes)
+		*buffer = slices.Grow((*buffer)[:0], size)
+		stored := (*buffer)[:size]
 		if err := readFull(p, stored, e.offset+block*storedBlockBytes); err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -48,7 +47,7 @@ type node struct {
 }
 
 func newRig(t testing.TB, world *actortest.World, region event.Region, names string) *rig {
-	g := &rig{World: world, t: t, region: region, trimmed: make([]event.Millis, testCluster.Ranges), pieceBytes: 200, protected: true}
+	g := &rig{World: world, t: t, region: region, trimmed: make([]event.Millis, testCluster.Ranges), pieceBytes: 64, protected: true}
 	for _, name := range names {
 		g.nodes = append(g.nodes, &node{rig: g, name: string(name), disk: vfs.NewCrashableMem()})
 	}
@@ -218,14 +217,11 @@ type chain struct {
 }
 
 func (g *rig) stretch(r event.Range, from, to event.Millis) (data, meta []byte) {
-	meta = fmt.Append(nil, from, to)
-	return append(fmt.Append(nil, r, from, to), noise(uint64(to), g.pieceBytes)...), meta
+	meta = le.AppendUint64(le.AppendUint64(nil, uint64(r)<<56|uint64(from)), uint64(to))
+	return bytes.Repeat(meta, g.pieceBytes/len(meta)), meta
 }
 
-func boundsOf(p window.Piece) (from, to event.Millis) {
-	must(fmt.Sscan(string(p.Meta), &from, &to))
-	return from, to
-}
+func endOf(p window.Piece) event.Millis { return event.Millis(le.Uint64(p.Meta[8:])) }
 
 func (g *rig) restore(m *Manifest, disk window.Disk) (*chain, error) {
 	var end event.Millis
@@ -234,7 +230,7 @@ func (g *rig) restore(m *Manifest, disk window.Disk) (*chain, error) {
 		if err != nil {
 			return nil, err
 		}
-		_, to := boundsOf(p)
+		to := endOf(p)
 		if want, _ := g.stretch(m.Range, end, to); !bytes.Equal(got, want) {
 			g.t.Fatalf("range %d: wrong bytes for the log from %d to %d", m.Range, end, to)
 		}
@@ -259,8 +255,7 @@ func (c *chainCut) At() Positions { return Positions{{Closed: c.to}, {Closed: c.
 func (c *chainCut) Encode(put func([]byte) (window.PieceID, error)) (_ []window.Piece, err error) {
 	var ends []event.Millis
 	for _, p := range c.pieces {
-		_, to := boundsOf(p)
-		ends = append(ends, to)
+		ends = append(ends, endOf(p))
 	}
 	if ends = append(ends, c.to); len(ends) > 12 {
 		ends = ends[4:]

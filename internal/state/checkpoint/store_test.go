@@ -21,7 +21,7 @@ import (
 
 const testDir = "checkpoints"
 
-var testCluster = &settings.Cluster{Shards: 2, Ranges: 6}
+var testCluster = &settings.Cluster{Shards: 2, Ranges: 2}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -62,7 +62,9 @@ func saveRound(s *store, round int) error {
 }
 
 func readPiece(disk window.Disk, p window.Piece) ([]byte, error) {
-	return io.ReadAll(io.NewSectionReader(disk.Piece(p.ID), 0, p.Size))
+	data := make([]byte, p.Size)
+	_, err := disk.Piece(p.ID).ReadAt(data, 0)
+	return data, err
 }
 
 // roundHeld returns the round that the store holds, after checking every byte of it.
@@ -306,7 +308,10 @@ func FuzzOpen(f *testing.F) {
 		s.verify()
 		for _, m := range s.held() {
 			for _, p := range m.Pieces {
-				if _, err := readPiece(s, p); err != nil && len(s.lacking(m)) == 0 {
+				if len(s.lacking(m)) > 0 {
+					break
+				}
+				if _, err := readPiece(s, p); err != nil {
 					t.Fatalf("a verified checkpoint can't be read: %v", err)
 				}
 			}

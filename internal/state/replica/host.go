@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -26,8 +27,6 @@ const (
 	linger = 2 * time.Second
 	// parallelEvents is the amount of work that repays waking other cores.
 	parallelEvents = 16 << 10
-	// historySlack covers a read that was in time by the gateway's clock.
-	historySlack event.Second = 5
 
 	endOfTime = event.Millis(math.MaxInt64)
 )
@@ -44,6 +43,8 @@ type Config struct {
 	Cluster *settings.Cluster
 	Policy  price.Policy
 	Leases  Leases
+	// MaxUnsaved bounds the memory of events that no checkpoint holds yet; 1 GiB if zero.
+	MaxUnsaved int64
 }
 
 // follower is a *feed.Follower.
@@ -85,6 +86,7 @@ type Host struct {
 
 // New returns a Host of no ranges yet.
 func New(env actor.Env, cfg Config) *Host {
+	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
 		slots:  make([]atomic.Pointer[running], cfg.Cluster.Ranges),
 		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
@@ -105,8 +107,7 @@ func (h *Host) Close() {
 func (h *Host) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case checkpoint.Load:
-		h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
-		h.loadNext()
+		h.load(m)
 	case checkpoint.Unload:
 		h.retire(m.Range)
 	case []checkpoint.Report:
@@ -140,11 +141,13 @@ func (h *Host) record(reports []checkpoint.Report) {
 	}
 }
 
-func (h *Host) history() event.Second {
-	return event.Second(h.cfg.Cluster.History/time.Second) + historySlack
+func (h *Host) load(m checkpoint.Load) {
+	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
+	h.loadNext()
 }
 
 func (h *Host) loadNext() {
+	history := event.Second(h.cfg.Cluster.History / time.Second)
 	for h.loading < loadsAtOnce && len(h.queued) > 0 {
 		m := h.queued[0]
 		if h.queued = h.queued[1:]; h.wanted[m.Range] != m.Attempt {
@@ -153,7 +156,7 @@ func (h *Host) loadNext() {
 		var windows *window.Range
 		var err error
 		h.loading++
-		h.env.Go(func() { windows, err = window.Load(m.Pieces, m.Disk, h.history()) }, func() {
+		h.env.Go(func() { windows, err = window.Load(m.Pieces, m.Disk, history) }, func() {
 			h.loading--
 			h.loaded(m, windows, err)
 			h.loadNext()
@@ -175,7 +178,7 @@ func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
 		return
 	}
 	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, attempt: m.Attempt, load: h.env.Rand().Uint64() | 1, windows: windows,
+	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows,
 		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
 	h.slots[r.id].Store(r)
 	h.running = append(h.running, r)
@@ -238,7 +241,7 @@ func (h *Host) heard(r *running, shard event.Shard) {
 	}
 	if r.unheard[shard] = false; !slices.Contains(r.unheard, true) {
 		r.unheard = nil
-		h.tellCustodian(checkpoint.Loaded{Range: r.id, Attempt: r.attempt, Live: r})
+		h.tellCustodian(checkpoint.Loaded{Range: r.id, Attempt: r.origin.Attempt, Live: r})
 	}
 }
 
@@ -246,6 +249,6 @@ func (s *sink) Stranded(id event.Range, rebuilding bool) {
 	h := (*Host)(s)
 	if r := h.slots[id].Load(); r != nil {
 		h.drop(r)
-		h.tellCustodian(checkpoint.Lost{Range: id, Attempt: r.attempt, At: r.at, Rebuilding: rebuilding})
+		h.tellCustodian(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, Rebuilding: rebuilding})
 	}
 }

@@ -63,6 +63,7 @@ func (h *Host) tick() {
 	h.each(len(due), int(work), func(i int) { due[i].step(h.cfg.Policy, now, uptime, listening) })
 	h.stand(now, uptime)
 	h.publish()
+	h.boundUnsaved()
 }
 
 // takeTurn reports whether r is to be priced now. A late tick takes the turn

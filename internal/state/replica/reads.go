@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -58,20 +59,16 @@ func (h *Host) lockServing(id event.Range) *running {
 	return r
 }
 
-// unlockAndFinish runs the part of a read that needs the disk. If that fails,
-// the range's other replica has its own disk.
-func (r *running) unlockAndFinish(finish func() error) error {
-	if finish == nil {
-		r.mu.Unlock()
+// diskRefusal explains the failure of the part of a read that needs the disk.
+func diskRefusal(id event.Range, err error) error {
+	switch {
+	case err == nil:
 		return nil
+	case errors.Is(err, window.ErrForgotten):
+		return refusal.New(refusal.TooOld, "window_end_ms is too old: %v", err)
 	}
-	r.users++
-	r.mu.Unlock()
-	defer r.release()
-	if err := finish(); err != nil {
-		return refusal.New(refusal.Elsewhere, "this node can't read range %d from its disk: %v", r.id, err)
-	}
-	return nil
+	// The range's other replica has its own disk.
+	return refusal.New(refusal.Elsewhere, "this node can't read range %d from its disk: %v", id, err)
 }
 
 // Read implements gateway.State.
@@ -80,28 +77,25 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 	if r == nil {
 		return errNotServing
 	}
-	if oldest := r.closed - h.history(); end < oldest {
-		r.mu.Unlock()
-		return refusal.New(refusal.TooOld, "window_end_ms is %d, but windows that end before %d are no longer kept",
-			end.Millis(), oldest.Millis())
-	}
 	into.Watermarks = r.watermarks(h.region)
-	return r.unlockAndFinish(r.windows.Read(cell, end, &into.Reading))
+	finish := r.windows.Read(cell, end, &into.Reading)
+	r.mu.Unlock()
+	if finish == nil {
+		return nil
+	}
+	return diskRefusal(r.id, finish())
 }
 
 // Scan implements gateway.State.
-func (h *Host) Scan(id event.Range, after event.Cell, limit int) (rows []window.Row, marks Watermarks, err error) {
+func (h *Host) Scan(id event.Range, after event.Cell, limit int) ([]window.Row, Watermarks, error) {
 	r := h.lockServing(id)
 	if r == nil {
-		return nil, marks, errNotServing
+		return nil, Watermarks{}, errNotServing
 	}
-	marks = r.watermarks(h.region)
-	scan := r.windows.Scan(after, limit)
-	err = r.unlockAndFinish(func() (err error) {
-		rows, err = scan()
-		return err
-	})
-	return rows, marks, err
+	marks, scan := r.watermarks(h.region), r.windows.Scan(after, limit)
+	r.mu.Unlock()
+	rows, err := scan()
+	return rows, marks, diskRefusal(id, err)
 }
 
 // Await implements gateway.State. It returns at once if the range isn't served here.

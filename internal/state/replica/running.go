@@ -19,14 +19,15 @@ const maxLead event.Second = 3
 // checkpoint writer use it from their own goroutines, and one lock covers the
 // windows, the prices and the positions, so that each is true of the others.
 type running struct {
-	id      event.Range
-	attempt uint64
-	load    uint64 // names its run of price versions to the lease holder
+	id     event.Range
+	origin checkpoint.Load
+	load   uint64 // names its run of price versions to the lease holder
 
 	// The actor's alone.
 	unheard  []bool // shards that have delivered nothing since the load
 	progress progress
 	pricing  pricing
+	paused   bool // unfollowed until a checkpoint frees its unsaved events
 	retired  bool // it serves a little longer, but no longer publishes
 
 	// Written only by the actor, which may therefore read them without the lock.
@@ -34,16 +35,13 @@ type running struct {
 	at        checkpoint.Positions
 	board     *price.Board // nil until it is level; until then it serves nothing
 	pricedAt  event.Millis // the least watermark at the board's last step
-	present   event.Second
-	closed    event.Second
-	applied   uint64 // events since the last step
+	applied   uint64       // events since the last step
 	eventRate float64
 
 	// Guarded by mu.
 	windows *window.Range
 	waiters []waiter
-	users   int  // cuts and disk reads in progress, which keep the windows' memory alive
-	stopped bool // it takes no new users
+	stopped bool // the windows are closed
 }
 
 type waiter struct {
@@ -98,12 +96,8 @@ func count(events [][]event.Event) (n int) {
 
 // advance lets the clock say what is kept ready, but only the logs what is forgotten.
 func (r *running) advance(now event.Millis) {
-	closed := max(r.closed, r.newest().Second())
-	present := max(r.present, min(max(now.Second(), closed), closed+maxLead))
-	if present != r.present || closed != r.closed {
-		r.present, r.closed = present, closed
-		r.windows.Advance(present, closed)
-	}
+	closed := r.newest().Second()
+	r.windows.Advance(min(max(now.Second(), closed), closed+maxLead), closed)
 }
 
 func (r *running) wake(mark event.Millis) {
@@ -115,24 +109,13 @@ func (r *running) wake(mark event.Millis) {
 	})
 }
 
-// release ends a use that was counted under the lock.
-func (r *running) release() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.users--; r.users == 0 && r.stopped {
-		r.windows.Close()
-	}
-}
-
-// stop frees the range once its last user has gone.
+// stop frees the range. A cut or a disk read in progress may still finish.
 func (r *running) stop() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stopped = true
 	r.wake(endOfTime)
-	if r.users == 0 {
-		r.windows.Close()
-	}
+	r.windows.Close()
 }
 
 // Cut implements checkpoint.Live.
@@ -142,7 +125,6 @@ func (r *running) Cut() checkpoint.Cut {
 	if r.stopped {
 		return nil
 	}
-	r.users++
 	return &cut{Cut: r.windows.Cut(), of: r, at: slices.Clone(r.at)}
 }
 
@@ -155,7 +137,6 @@ type cut struct {
 func (c *cut) At() checkpoint.Positions { return c.at }
 
 func (c *cut) End(saved bool) {
-	defer c.of.release()
 	c.of.mu.Lock()
 	defer c.of.mu.Unlock()
 	if saved {

@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+func TestARestartReplaysOnlyTheTail(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.Run(3 * time.Minute)
+	g.checkLevel()
+	g.start().ready(time.Second).checkLevel()
+	if limit := 16 * 10 * shards; g.replayed > limit {
+		t.Errorf("replayed %d events, more than the %d of one interval", g.replayed, limit)
+	}
+}
+
+func TestWatermarksAreThoseOfTheSlowestShard(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.stalled[1] = true
+	g.Run(10 * time.Second)
+	closed := g.log[1][len(g.log[1])-1].closed
+	if got, err := g.read(); err != nil || got.Watermarks != (Watermarks{event.West: closed, event.East: closed - twinLag}) {
+		t.Errorf("got %v, %v with a shard stalled at %d", got.Watermarks, err, closed)
+	}
+}
+
+func TestNothingIsServedUntilLevel(t *testing.T) {
+	g := newRig(t)
+	g.Run(time.Minute)
+	g.speed = 3
+	g.start().Run(25 * time.Second)
+	if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere || len(g.candidacy) > 0 || g.host.Status()[0].State != "catching_up" {
+		t.Fatalf("while catching up: %v, %v, %v", err, g.candidacy, g.host.Status()[0])
+	}
+	g.ready(10 * time.Second)
+}
+
+func TestNothingIsServedOrSavedUntilEveryShardHasSpoken(t *testing.T) {
+	g := newRig(t)
+	g.stalled[1] = true
+	g.start().Run(3 * interval)
+	if g.host.Ready() || g.host.Status()[0].CheckpointMs != 0 {
+		t.Fatal(g.host.Status()[0])
+	}
+	g.stalled[1] = false
+	g.ready(time.Second).checkLevel()
+}
+
+func TestAWrongClockOnlyDelaysServing(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		g := newRig(t)
+		g.Run(time.Minute)
+		g.Skew, g.speed = skew, 3
+		if g.start().Run(25 * time.Second); g.host.Ready() {
+			t.Fatalf("skew %v: serving while far behind", skew)
+		}
+		g.ready(10*time.Second + settleTime).checkLevel()
+		g.Skew = 0
+		g.Run(3 * time.Second)
+		g.checkLevel()
+		if p, err := g.host.Multiplier(stadium); err != nil || g.Now()-p.Watermark > 1500 {
+			t.Errorf("skew %v: pricing didn't follow the clock back: %+v, %v", skew, p, err)
+		}
+	}
+}
+
+func TestAStrandedRangeStopsAnswering(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.Run(interval)
+	(*sink)(g.host).Stranded(stadium.Range(cluster.Ranges), false)
+	if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere {
+		t.Fatal(err)
+	}
+	g.ready(5 * time.Second).checkLevel()
+}
+
+func TestADemotedRangeLingersAndKeepsItsCheckpoint(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.Run(interval)
+	loads := g.candidacy
+	g.place(plan.Range{Replicas: []string{"b", "c"}, Keepers: []string{"a"}})
+	g.Run(linger / 2)
+	if g.checkLevel(); len(g.candidacy) > 0 {
+		t.Error("it still asks for leases")
+	}
+	g.Run(linger)
+	if _, err := g.read(); err == nil || g.host.Status()[0].State != "keeping" {
+		t.Fatal(g.host.Status()[0])
+	}
+	g.place(plan.Range{Replicas: []string{"a", "b"}})
+	g.Run(time.Second)
+	if g.checkLevel(); len(g.candidacy) != cluster.Ranges || g.candidacy[0] == loads[0] {
+		t.Errorf("prices were started afresh under loads %v, after %v", g.candidacy, loads)
+	}
+}
+
+func TestUnsavedEventsAreBounded(t *testing.T) {
+	g := newRig(t)
+	g.maxUnsaved, g.perEntry = 1<<20, 200
+	g.start().ready(2 * time.Second)
+	over := func() bool {
+		r := g.host.slots[stadium.Range(cluster.Ranges)].Load()
+		return r != nil && r.unsavedBytes() > 2*g.maxUnsaved
+	}
+	g.full.On()
+	if g.RunUntil(time.Minute, over) {
+		t.Fatal("memory grew past the limit on a full disk")
+	}
+	if got, err := g.read(); err != nil || g.Now()-got.Watermarks.Least() < 10_000 {
+		t.Fatalf("a paused range should answer with old watermarks: %v, %v", got.Watermarks, err)
+	}
+	g.full.Off()
+	g.Run(2 * interval)
+	g.checkLevel()
+}
+
+func TestAMultiplierIsFenced(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.Run(10 * time.Second)
+	if p, err := g.host.Multiplier(stadium); err != nil || p.Epoch != 1 || p.Value <= 10 {
+		t.Fatalf("%+v, %v", p, err)
+	}
+	for name, c := range map[string]struct {
+		meanwhile func()
+		want      refusal.Reason
+	}{
+		"the lease runs out":           {func() { g.leases.term.Store(0) }, refusal.Elsewhere},
+		"it is lost and granted again": {func() { g.leases.term.Store(3) }, refusal.Elsewhere},
+		"the zone is handed over":      {func() { g.leases.twinOwns.Store(true) }, refusal.NotOwner},
+	} {
+		g.leases.term.Store(1)
+		g.leases.twinOwns.Store(false)
+		g.leases.onRight = c.meanwhile
+		if p, err := g.host.Multiplier(stadium); refusal.ReasonOf(err) != c.want {
+			t.Errorf("%s during the read: %+v, %v", name, p, err)
+		}
+	}
+}
+
+func (g *rig) subscribe() (seen *[]Publication, cancel func()) {
+	seen = new([]Publication)
+	return seen, g.host.Subscribe(func(batch []Publication) { *seen = append(*seen, batch...) })
+}
+
+func TestSubscribersSeeEachStepOnceASecond(t *testing.T) {
+	g := newRig(t)
+	g.perEntry, g.log = 0, [shards][]entry{}
+	g.start().ready(2 * time.Second)
+	seen, _ := g.subscribe()
+	g.Run(time.Second)
+	g.perEntry = 10
+	g.Run(20 * time.Second)
+	if len(*seen) != 8 {
+		t.Fatalf("from 1.0 to 5.0 takes 8 steps: %+v", *seen)
+	}
+	for i, p := range (*seen)[1:] {
+		if before := (*seen)[i]; p.Published != before.Published+1000 || p.Previous != before.Value || p.Version <= before.Version {
+			t.Errorf("%+v came after %+v", p, before)
+		}
+	}
+}
+
+func TestSubscribersAreToldOfEachNewEpoch(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.Run(20 * time.Second) // the price is at rest
+	seen, cancel := g.subscribe()
+	var epochs []uint64
+	for _, change := range []func(){
+		func() {},
+		func() { g.leases.term.Store(0) },
+		func() { g.leases.term.Store(2) },
+		func() { g.leases.zoneTerm.Store(2) },
+		func() { g.leases.twinOwns.Store(true); g.leases.zoneTerm.Store(3) },
+		func() { cancel(); g.leases.twinOwns.Store(false); g.leases.zoneTerm.Store(4) },
+	} {
+		change()
+		g.Run(time.Second)
+	}
+	for _, p := range *seen {
+		epochs = append(epochs, uint64(p.Epoch))
+	}
+	if want := []uint64{1, 2, 2<<32 | 2}; !slices.Equal(slices.Compact(epochs), want) {
+		t.Errorf("saw epochs %x, want %x", epochs, want)
+	}
+}
+
+func TestReadersRunBesideTheActor(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	host, start, id := g.host, g.TrueTime(), stadium.Range(cluster.Ranges)
+	var readers sync.WaitGroup
+	for i := range event.Millis(4) {
+		readers.Go(func() {
+			defer host.Subscribe(func([]Publication) {})()
+			for mark := start; mark < start+40_000; mark += 300 {
+				var got Reading
+				host.Await(context.Background(), id, mark)
+				if err := host.Read(stadium, (mark - 5000*i).Second(), &got); err != nil || got.Watermarks.Least() < mark {
+					t.Errorf("after awaiting %d: %v, %v", mark, got.Watermarks, err)
+				}
+				total := got.Shards.Totals().ByKind[event.RideRequest]
+				if atLeast := uint64(got.Watermarks[event.West]-actortest.Epoch)/100*shards + shards; total < atLeast {
+					t.Errorf("%d events under a watermark that promises %d", total, atLeast)
+				}
+				_, _, _ = host.Scan(id, 0, 10)
+				_, _ = host.Multiplier(stadium)
+				host.Status()
+			}
+		})
+	}
+	g.Run(41 * time.Second)
+	readers.Wait()
+}
+
+func TestAwaitEndsWithItsContext(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	if g.host.Await(ctx, 0, endOfTime); len(g.host.slots[0].Load().waiters) > 0 {
+		t.Error("the waiter was left behind")
+	}
+}

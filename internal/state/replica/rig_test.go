@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+)
+
+const (
+	shards   = 2
+	stadium  = event.Cell(0x892a100d2c3ffff)
+	twinLag  = 80
+	interval = 15 * time.Second
+)
+
+var cluster = &settings.Cluster{Shards: shards, Ranges: 3, History: time.Minute}
+
+// rig is one node's Host and Custodian, with a made-up log and made-up leases.
+// Every 100 ms each shard commits an entry of ride requests in the stadium.
+type rig struct {
+	*actortest.World
+	t          *testing.T
+	host       *Host
+	disk       *vfs.MemFS
+	full       errorfs.Toggle
+	maxUnsaved int64
+	leases     fakeLeases
+	candidacy  lease.Candidacy
+
+	log      [shards][]entry
+	perEntry int
+	riders   uint64
+	stalled  [shards]bool
+	speed    int // entries a range may read from a shard at a time
+	at       map[event.Range][]feed.Position
+	replayed int
+}
+
+type entry struct {
+	closed event.Millis
+	events []event.Event
+}
+
+func newRig(t *testing.T) *rig {
+	g := &rig{World: actortest.NewWorld(1), t: t, disk: vfs.NewCrashableMem(), perEntry: 1, speed: 1000}
+	g.full.Injector = errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	g.leases.term.Store(1)
+	g.commit()
+	t.Cleanup(func() { g.host.Close() })
+	return g
+}
+
+func addr(s actor.Service) actor.Addr { return actor.Addr{Region: event.West, Node: "a", Service: s} }
+
+// start starts the node, or restarts it after a power cut.
+func (g *rig) start() *rig {
+	if g.host != nil {
+		g.host.Close()
+	}
+	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
+	g.Start(addr(actor.Lease), func(actor.Env) actor.Actor { return g })
+	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
+		return checkpoint.NewCustodian(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
+	})
+	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
+		g.host = New(env, Config{Cluster: cluster, Policy: price.Default(), Leases: &g.leases, MaxUnsaved: g.maxUnsaved})
+		g.host.follower = g
+		return g.host
+	})
+	g.place(plan.Range{Replicas: []string{"a", "b"}})
+	return g
+}
+
+func (g *rig) place(placed plan.Range) {
+	view := &plan.View{Local: &plan.Plan{Version: 1, Ranges: slices.Repeat([]plan.Range{placed}, cluster.Ranges)}}
+	g.Tell(addr(actor.State), view)
+	g.Tell(addr(actor.Checkpoints), view)
+}
+
+func (g *rig) ready(limit time.Duration) *rig {
+	g.t.Helper()
+	if !g.RunUntil(limit, g.host.Ready) {
+		g.t.Fatalf("not ready after %v: %v", limit, g.host.Status())
+	}
+	return g
+}
+
+func (g *rig) commit() {
+	for s := range g.log {
+		if g.stalled[s] {
+			continue
+		}
+		e := entry{closed: g.TrueTime()}
+		for range g.perEntry {
+			g.riders++
+			e.events = append(e.events, event.Event{Time: e.closed, Cell: stadium, Kind: event.RideRequest, Actor: g.riders})
+		}
+		g.log[s] = append(g.log[s], e)
+		for _, r := range slices.Sorted(maps.Keys(g.at)) {
+			g.feed(event.Shard(s), r)
+		}
+	}
+	g.After(100*time.Millisecond, g.commit)
+}
+
+func (g *rig) feed(s event.Shard, r event.Range) {
+	at, part := &g.at[r][s], feed.Part{Range: r}
+	next := slices.IndexFunc(g.log[s], func(e entry) bool { return e.closed > at.Closed })
+	if next < 0 || g.speed == 0 {
+		return
+	}
+	for _, e := range g.log[s][next:min(next+g.speed, len(g.log[s]))] {
+		*at = feed.Position{Incarnation: 1, Closed: e.closed, TwinClosed: e.closed - twinLag}
+		if r == stadium.Range(cluster.Ranges) {
+			part.Events, g.replayed = append(part.Events, e.events), g.replayed+len(e.events)
+		}
+	}
+	(*sink)(g.host).Apply(feed.Frame{Shard: s, Through: *at, Parts: []feed.Part{part}})
+}
+
+func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
+func (g *rig) Unfollow(r event.Range)                     { delete(g.at, r) }
+func (g *rig) Saved(event.Range, []feed.Position)         {}
+
+func (g *rig) Receive(_ actor.Addr, msg any) {
+	if c, ok := msg.(lease.Candidacy); ok {
+		g.candidacy = c
+	}
+}
+
+func (g *rig) read() (Reading, error) {
+	var into Reading
+	err := g.host.Read(stadium, g.TrueTime().Second()+1, &into)
+	return into, err
+}
+
+// checkLevel compares a read with a recount of the whole log.
+func (g *rig) checkLevel() {
+	g.t.Helper()
+	got, err := g.read()
+	var total, minute uint64
+	for _, e := range slices.Concat(g.log[:]...) {
+		if total += uint64(len(e.events)); e.closed.Second() > g.TrueTime().Second()-60 {
+			minute += uint64(len(e.events))
+		}
+	}
+	if err != nil || got.Shards.Totals().ByKind[event.RideRequest] != total || got.Windows[0].Riders != minute {
+		g.t.Fatalf("read %+v, %v; want %d in all and %d in the last minute", got, err, total, minute)
+	}
+}
+
+type fakeLeases struct {
+	term, zoneTerm atomic.Uint64
+	twinOwns       atomic.Bool
+	onRight        func()
+}
+
+func (l *fakeLeases) Term(event.Range, uint64) uint64 { return l.term.Load() }
+func (l *fakeLeases) Changes() uint64                 { return l.zoneTerm.Load() }
+
+func (l *fakeLeases) Right(event.Range, uint64, event.Cell) lease.Right {
+	if l.onRight != nil {
+		defer l.onRight()
+	}
+	switch term := l.term.Load(); {
+	case l.twinOwns.Load():
+		return lease.Right{Owner: event.East}
+	case term == 0:
+		return lease.Right{Owner: event.West}
+	default:
+		return lease.Right{Owner: event.West, Epoch: lease.Epoch(l.zoneTerm.Load()<<32 | term)}
+	}
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+)
+
+// boundUnsaved limits the events that ranges keep in memory until a checkpoint
+// holds them. At half the limit it asks for one early, which is all that a
+// draining backlog needs. At the limit, as with a full disk, the ranges that
+// hold most stop following the log; they still answer, with older watermarks.
+func (h *Host) boundUnsaved() {
+	var total int64
+	for _, r := range h.running {
+		total += r.unsavedBytes()
+	}
+	if total > h.cfg.MaxUnsaved/2 {
+		h.tellCustodian(checkpoint.Hurry{})
+	}
+	over := total > h.cfg.MaxUnsaved
+	var reload []*running
+	for _, r := range h.running {
+		switch pause := over && r.unsavedBytes() > h.cfg.MaxUnsaved/int64(2*len(h.running)); {
+		case pause && r.unheard != nil:
+			reload = append(reload, r)
+		case pause && !r.paused:
+			r.paused = true
+			h.follower.Unfollow(r.id)
+		case !pause && r.paused:
+			r.paused = false
+			h.follower.Follow(r.id, slices.Clone(r.at))
+		}
+	}
+	// These can't be saved until a silent shard speaks, and paused they would never hear it.
+	for _, r := range reload {
+		h.drop(r)
+		if !r.retired {
+			h.load(r.origin)
+		}
+	}
+}
+
+func (r *running) unsavedBytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.windows.UnsavedBytes()
+}
