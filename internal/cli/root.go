@@ -38,11 +38,13 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
 
-	addGroup(root, "Run a cluster:") // node, certs
+	addGroup(root, "Run a cluster:") // node
 
 	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand())
 
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())
+
+	addGroup(root, "Secure:", newCertsCommand(), newTokenCommand())
 
 	addGroup(root, "Measure:", newBenchCommand())
 

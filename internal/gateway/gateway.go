@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -11,9 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -35,8 +37,10 @@ type Config struct {
 	Console http.Handler
 	// PeerDial opens connections to other nodes. It may be nil.
 	PeerDial func(ctx context.Context, network, addr string) (net.Conn, error)
-	// PeerTLS secures those connections, unless it is nil.
-	PeerTLS *tls.Config
+	// Credentials secure those connections and the client port, unless nil.
+	Credentials *security.Credentials
+	// Metrics is served at /metrics, with the gateway's own added. It may be nil.
+	Metrics *prometheus.Registry
 	// Resolution is that of the cells that lat and lng stand in for; 9 if zero.
 	Resolution int
 	// MaxBytesInFlight bounds the memory that requests may hold, and again that
@@ -71,7 +75,7 @@ type Gateway struct {
 	viewing  sync.Mutex              // orders calls to SetView
 	requests *budget
 	watches  *hub
-	handler  func() http.Handler
+	handler  http.Handler
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.
@@ -79,13 +83,14 @@ func New(c Config) *Gateway {
 	c.Resolution = cmp.Or(c.Resolution, 9)
 	c.MaxBytesInFlight = cmp.Or(c.MaxBytesInFlight, 256<<20)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Metrics = cmp.Or(c.Metrics, prometheus.NewRegistry())
 	if c.Admin == nil {
 		c.Admin = apiv1connect.UnimplementedAdminHandler{}
 	}
 	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, requests: newBudget(c.MaxBytesInFlight)}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
-	g.handler = sync.OnceValue(g.newHandler)
+	g.handler = g.newHandler()
 	return g
 }
 

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +11,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // slowClientLimit is how long a client may take to send a request, or to take
@@ -25,7 +24,7 @@ var (
 )
 
 // Server returns a server for the client port. It speaks HTTP/1.1 and HTTP/2,
-// with or without TLS, so that REST and gRPC share the port.
+// so that REST and gRPC share the port. If it has a TLSConfig, use ServeTLS.
 func (g *Gateway) Server() *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
@@ -33,6 +32,7 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler:           g.Handler(),
+		TLSConfig:         g.Credentials.ForClients(),
 		Protocols:         protocols,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       slowClientLimit,
@@ -45,40 +45,33 @@ func (g *Gateway) Server() *http.Server {
 }
 
 // Handler serves the client port.
-func (g *Gateway) Handler() http.Handler { return g.handler() }
+func (g *Gateway) Handler() http.Handler { return g.handler }
 
 func (g *Gateway) newHandler() http.Handler {
-	r := &router{gateway: g, mux: http.NewServeMux(), rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
+	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
 		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
 			writeError(w, status, noSuchCall(r))
 		}))}
 	r.mux.Handle("/v1/", r.rest)
 
-	serve(r, surgeMethods.ByName("Send"), g.send)
-	serve(r, surgeMethods.ByName("GetCell"), g.getCell)
-	serve(r, surgeMethods.ByName("ReadCells"), g.readCells)
-	serve(r, surgeMethods.ByName("GetMultiplier"), g.getMultiplier)
-	serve(r, surgeMethods.ByName("ReadMultipliers"), g.readMultipliers)
-	serve(r, surgeMethods.ByName("GetRoutes"), g.getRoutes)
+	serve(r, surgeMethods.ByName("Send"), security.Write, g.send)
+	serve(r, surgeMethods.ByName("GetCell"), security.Read, g.getCell)
+	serve(r, surgeMethods.ByName("ReadCells"), security.Read, g.readCells)
+	serve(r, surgeMethods.ByName("GetMultiplier"), security.Read, g.getMultiplier)
+	serve(r, surgeMethods.ByName("ReadMultipliers"), security.Read, g.readMultipliers)
+	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, g.getRoutes)
 	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
 
-	serve(r, adminMethods.ByName("GetStatus"), plain(g.Admin.GetStatus))
-	serve(r, adminMethods.ByName("RemoveNode"), plain(g.Admin.RemoveNode))
-	serve(r, adminMethods.ByName("MoveZone"), plain(g.Admin.MoveZone))
-	serve(r, adminMethods.ByName("TakeOver"), plain(g.Admin.TakeOver))
-	serve(r, adminMethods.ByName("ResumePricing"), plain(g.Admin.ResumePricing))
-	serve(r, adminMethods.ByName("RebuildTwin"), plain(g.Admin.RebuildTwin))
-	serve(r, adminMethods.ByName("AbandonReplicas"), plain(g.Admin.AbandonReplicas))
-	serve(r, adminMethods.ByName("ScanRange"), g.scanRange)
+	serve(r, adminMethods.ByName("GetStatus"), security.Read, plain(g.Admin.GetStatus))
+	serve(r, adminMethods.ByName("RemoveNode"), security.Admin, plain(g.Admin.RemoveNode))
+	serve(r, adminMethods.ByName("MoveZone"), security.Admin, plain(g.Admin.MoveZone))
+	serve(r, adminMethods.ByName("TakeOver"), security.Admin, plain(g.Admin.TakeOver))
+	serve(r, adminMethods.ByName("ResumePricing"), security.Admin, plain(g.Admin.ResumePricing))
+	serve(r, adminMethods.ByName("RebuildTwin"), security.Admin, plain(g.Admin.RebuildTwin))
+	serve(r, adminMethods.ByName("AbandonReplicas"), security.Admin, plain(g.Admin.AbandonReplicas))
+	serve(r, adminMethods.ByName("ScanRange"), security.Read, g.scanRange)
 
-	r.mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	r.mux.HandleFunc("/readyz", g.serveReady)
-	r.mux.Handle("/debug/pprof/", profiles())
-	if g.Console != nil {
-		r.mux.Handle("/", g.Console)
-	} else {
-		r.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { writeError(w, http.StatusNotFound, noSuchCall(r)) })
-	}
+	g.mountExtras(r.mux)
 	return r.mux
 }
 
@@ -95,34 +88,4 @@ func plain[Req, Res any](method func(context.Context, *connect.Request[Req]) (*c
 		}
 		return res.Msg, nil
 	}
-}
-
-// ready says why clients should go to another node, or returns nil.
-func (g *Gateway) ready() error {
-	if g.life.Err() != nil {
-		return errStopping
-	}
-	if g.Ready != nil {
-		if err := g.Ready(); err != nil {
-			return err
-		}
-	}
-	return g.placed()
-}
-
-func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if err := g.ready(); err != nil {
-		writeRefusal(w, refusal.New(refusal.Unavailable, "%v", err))
-		return
-	}
-	fmt.Fprintln(w, "ok")
-}
-
-func profiles() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return mux
 }

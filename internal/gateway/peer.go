@@ -63,11 +63,8 @@ type peer struct {
 
 func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 	p := &peer{name: name, region: region, addr: addr, life: g.life}
-	p.transport = &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.PeerTLS}
-	url := "http://" + addr + relayPrefix(region)
-	if g.PeerTLS != nil {
-		url = "https://" + addr + relayPrefix(region)
-	}
+	p.transport = &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.Credentials.ForPeers()}
+	url := g.Credentials.Scheme() + "://" + addr + relayPrefix(region)
 	p.transport.Protocols = new(http.Protocols)
 	p.transport.Protocols.SetHTTP1(true)
 	p.transport.DisableCompression = true

@@ -140,10 +140,15 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 				best[i] = &r.Reading
 			}
 			return good(best[i])
-		},
-		enough: func(i int) bool {
-			return best[i] != nil && (best[i].Watermarks.Least() >= minWatermark || time.Since(start) >= watermarkWait)
 		}}
+	s.enough = func(i int) bool {
+		if best[i] == nil {
+			return false
+		}
+		// A replica that is merely slow is worth more than a hedge if ours is far behind.
+		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()
+		return !wanting || time.Since(start) >= watermarkWait
+	}
 	s.run(ctx)
 	for _, r := range best {
 		if r == nil {

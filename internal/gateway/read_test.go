@@ -74,6 +74,17 @@ func TestAStaleReplicaYieldsToTheFresher(t *testing.T) {
 	}
 }
 
+func TestAReplicaFarBehindWaitsForASlowOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.nodes[0][1].lag(5000, 5000)
+	w.nodes[0][2].frozen.Store(true)
+	time.AfterFunc(2*readHedge, func() { w.nodes[0][2].frozen.Store(false) })
+	if got := w.nodes[0][1].cell(t, 0); got.Partial {
+		t.Errorf("got a lag of %d", int64(testNow)-got.WatermarkMs)
+	}
+}
+
 func TestACutAloneSendsNoReadToAnotherNode(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -19,26 +19,31 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // router serves each method of the schema twice: through Connect, which speaks
 // gRPC too, and at the REST path that the method is annotated with.
 type router struct {
 	gateway *Gateway
+	meters  meters
 	mux     *http.ServeMux
 	rest    *runtime.ServeMux
 }
+
+var errUndecodable = invalid("body", "it can't be decoded")
 
 // restHandler answers a REST request, or returns the error to answer with.
 type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]string) error
 
 // serve mounts a method that has one answer.
-func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, answer func(context.Context, *Req) (*Res, error)) {
+func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, answer func(context.Context, *Req) (*Res, error)) {
 	overConnect := func(ctx context.Context, req *connect.Request[Req]) (*connect.Response[Res], error) {
 		res, err := answer(ctx, req.Msg)
 		if err != nil {
-			return nil, connectError(refusalOf(err))
+			return nil, connectError(visitOf(ctx).refuse(err))
 		}
+		visitOf(ctx).refused = nil
 		return connect.NewResponse(res), nil
 	}
 	overREST := func(w http.ResponseWriter, r *http.Request, path map[string]string) error {
@@ -52,20 +57,24 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, answer
 		}
 		return writeJSON(w, any(res).(proto.Message))
 	}
-	r.mount(method, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
+	r.mount(method, need, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
 }
 
 func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 	overConnect := func(ctx context.Context, req *connect.Request[apiv1.WatchMultipliersRequest], stream *connect.ServerStream[apiv1.Multiplier]) error {
 		started := false
-		return connectError(refusalOf(r.gateway.watch(ctx, req.Msg, func(messages []*apiv1.Multiplier) error {
+		err := r.gateway.watch(ctx, req.Msg, func(messages []*apiv1.Multiplier) error {
 			if !started {
 				started, messages = true, slices.Insert(messages, 0, nil) // nil sends the headers
 			}
 			return streamTo(visitOf(ctx).writer, messages, stream.Send)
-		})))
+		})
+		if visitOf(ctx).refuse(err); started {
+			visitOf(ctx).refused = nil
+		}
+		return connectError(refusalOf(err))
 	}
-	r.mount(method, connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
+	r.mount(method, security.Read, connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
 }
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
@@ -121,19 +130,23 @@ func connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption 
 	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, codecs)
 }
 
-func (r *router) mount(method protoreflect.MethodDescriptor, overConnect http.Handler, overREST restHandler) {
-	bodyLimit := maxReadBytes
-	if method.Name() == "Send" {
-		bodyLimit = maxSendBytes
+func (r *router) mount(method protoreflect.MethodDescriptor, need security.Scope, overConnect http.Handler, overREST restHandler) {
+	restDoor := door{r.gateway, need, maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
+	if need == security.Write {
+		restDoor.bodyLimit = maxSendBytes
 	}
+	connectDoor := restDoor
+	connectDoor.bodyLimit += envelopeBytes
+
 	errorWriter := connect.NewErrorWriter(codecs)
 	r.mux.HandleFunc(procedure(method), func(w http.ResponseWriter, hr *http.Request) {
-		v, hr, err := r.admit(w, hr, bodyLimit+envelopeBytes)
+		v, hr, err := connectDoor.admit(w, hr)
 		defer v.end()
 		if err != nil {
-			errorWriter.Write(w, hr, connectError(refusalOf(err)))
+			errorWriter.Write(w, hr, connectError(v.refuse(err)))
 			return
 		}
+		v.refused = errUndecodable // unless Connect gets as far as calling the method
 		overConnect.ServeHTTP(w, hr)
 	})
 
@@ -143,30 +156,19 @@ func (r *router) mount(method protoreflect.MethodDescriptor, overConnect http.Ha
 		verb = http.MethodGet
 	}
 	err := r.rest.HandlePath(verb, cmp.Or(rule.GetGet(), rule.GetPost()), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
-		v, hr, err := r.admit(w, hr, bodyLimit)
+		v, hr, err := restDoor.admit(w, hr)
 		defer v.end()
 		if err == nil {
 			err = overREST(w, hr, path)
 		}
 		if err != nil {
 			v.discardBody()
-			writeRefusal(w, refusalOf(err))
+			writeRefusal(w, v.refuse(err))
 		}
 	})
 	if err != nil {
 		panic(fmt.Sprintf("the schema gives %s a bad path: %v", method.FullName(), err))
 	}
-}
-
-// admit starts a visit, and returns the request as its handler should see it.
-func (r *router) admit(w http.ResponseWriter, hr *http.Request, bodyLimit int) (*visit, *http.Request, error) {
-	v := &visit{Context: hr.Context(), ReadCloser: hr.Body, writer: w, budget: r.gateway.requests, bodyLimit: bodyLimit}
-	hr = hr.WithContext(v)
-	hr.Body = v
-	if hr.ContentLength > int64(bodyLimit) {
-		return v, hr, v.tooLarge()
-	}
-	return v, hr, v.hold(bytesPerVisit)
 }
 
 // decodeREST fills a request from its body, query and path. The body is JSON

@@ -180,6 +180,11 @@ func (s *search[Q, A]) close(i int) {
 	s.open--
 }
 
+// expecting reports whether a call is still out to a node that may yet answer it.
+func (s *search[Q, A]) expecting() bool {
+	return slices.ContainsFunc(s.busy, func(e *errand[Q, A]) bool { return e.to.reachable() })
+}
+
 // heardAll reports whether every call was answered, so that none can have had an unknown effect.
 func (s *search[Q, A]) heardAll() bool { return s.faults == 0 && len(s.busy) == 0 }
 

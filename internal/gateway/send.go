@@ -40,7 +40,13 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if err != nil {
 		return nil, err
 	}
-	if err := visitOf(ctx).hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
+	v := visitOf(ctx)
+	for b, batch := range req.Batches {
+		if !v.grant.MayWriteAs(batch.GetSource()) {
+			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %q", b, v.grant.SourcePrefix)
+		}
+	}
+	if err := v.hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
 		return nil, err
 	}
 	spans, err := g.spansOf(req)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 const (
@@ -25,11 +27,48 @@ var errOverloaded = refusal.New(refusal.Overloaded, "this node has too many requ
 type visit struct {
 	context.Context
 	io.ReadCloser
-	writer    http.ResponseWriter
-	budget    *budget
-	held      int
-	bodyBytes int
+	*door
+	writer        http.ResponseWriter
+	authorization string
+	grant         *security.Grant
+	start         time.Time
+	held          int
+	bodyBytes     int
+	refused       *refusal.Error // the outcome, for the metrics
+}
+
+// door is what all requests for one method, over one protocol, have in common.
+type door struct {
+	gateway   *Gateway
+	need      security.Scope
 	bodyLimit int
+	observe   func(start time.Time, refused *refusal.Error)
+}
+
+// admit starts a visit, which must be ended even if it is refused, and returns
+// the request as its handler should see it. A stranger's body is never decoded.
+func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Request, error) {
+	v := &visit{Context: r.Context(), ReadCloser: r.Body, door: d, writer: w, authorization: r.Header.Get("Authorization"), start: time.Now()}
+	r = r.WithContext(v)
+	r.Body = v
+	if err := v.authorize(); err != nil {
+		return v, r, err
+	}
+	if r.ContentLength > int64(d.bodyLimit) {
+		return v, r, v.tooLarge()
+	}
+	return v, r, v.hold(bytesPerVisit)
+}
+
+func (v *visit) authorize() (err error) {
+	v.grant, err = v.gateway.Credentials.Authorize(v.authorization, v.need)
+	return err
+}
+
+// refuse records err as the visit's outcome.
+func (v *visit) refuse(err error) *refusal.Error {
+	v.refused = refusalOf(err)
+	return v.refused
 }
 
 type visitKey struct{}
@@ -46,7 +85,7 @@ func (v *visit) Value(key any) any {
 
 // hold charges the request for n more bytes.
 func (v *visit) hold(n int) error {
-	if !v.budget.take(n) {
+	if !v.gateway.requests.take(n) {
 		return errOverloaded
 	}
 	v.held += n
@@ -57,10 +96,10 @@ func (v *visit) hold(n int) error {
 func (v *visit) Read(p []byte) (int, error) {
 	n, err := v.ReadCloser.Read(p)
 	if v.bodyBytes += n; v.bodyBytes > v.bodyLimit {
-		return 0, connectError(v.tooLarge())
+		return 0, connectError(v.refuse(v.tooLarge()))
 	}
 	if v.hold(n*bodyCopies) != nil {
-		return 0, connectError(errOverloaded)
+		return 0, connectError(v.refuse(errOverloaded))
 	}
 	return n, err
 }
@@ -69,12 +108,19 @@ func (v *visit) tooLarge() *refusal.Error {
 	return refusal.New(refusal.TooLarge, "the body of this request may have at most %d MiB: split it", v.bodyLimit>>20)
 }
 
-func (v *visit) end() { v.budget.give(v.held) }
+func (v *visit) end() {
+	v.release()
+	v.observe(v.start, v.refused)
+}
+
+func (v *visit) release() {
+	v.gateway.requests.give(v.held)
+	v.held = 0
+}
 
 // discardBody reads what is left of a refused request, within reason. Simple
 // clients write all of it before they read, and would see only a broken pipe.
 func (v *visit) discardBody() {
-	v.end()
-	v.held = 0
+	v.release()
 	io.CopyN(io.Discard, v.ReadCloser, 4*maxSendBytes)
 }

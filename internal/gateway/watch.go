@@ -42,6 +42,9 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	case <-ctx.Done():
 	}
 	return box.drain(ctx, func(quotes []quote) error {
+		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
+			return err
+		}
 		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(quotes))
 		for i := range quotes {
 			messages[i] = quotes[i].message(now)
@@ -123,6 +126,15 @@ func (h *hub) leave(f *feed, box *mailbox) {
 		f.stop()
 		delete(h.feeds, f.zone)
 	}
+}
+
+func (h *hub) subscribers() (n int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, f := range h.feeds {
+		n += int64(len(f.boxes)) // which changes only under both locks
+	}
+	return n
 }
 
 // follow brings every feed into line with the latest view.

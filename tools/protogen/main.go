@@ -36,6 +36,9 @@ func main() {
 			log.Fatalf("%s: %v", plugin, err)
 		}
 	}
+	if err := generateOpenAPI(request); err != nil {
+		log.Fatalf("OpenAPI: %v", err)
+	}
 }
 
 func compile(dir string) (*pluginpb.CodeGeneratorRequest, error) {
@@ -74,25 +77,33 @@ func compile(dir string) (*pluginpb.CodeGeneratorRequest, error) {
 	return request, nil
 }
 
-func generate(plugin string, request *pluginpb.CodeGeneratorRequest) error {
+func run(plugin string, request *pluginpb.CodeGeneratorRequest) ([]*pluginpb.CodeGeneratorResponse_File, error) {
 	in, err := proto.Marshal(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	cmd := exec.Command("go", "tool", plugin)
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(in), os.Stderr
 	out, err := cmd.Output()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var response pluginpb.CodeGeneratorResponse
 	if err := proto.Unmarshal(out, &response); err != nil {
-		return err
+		return nil, err
 	}
 	if response.Error != nil {
-		return errors.New(response.GetError())
+		return nil, errors.New(response.GetError())
 	}
-	for _, file := range response.File {
+	return response.File, nil
+}
+
+func generate(plugin string, request *pluginpb.CodeGeneratorRequest) error {
+	files, err := run(plugin, request)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
 		path := filepath.Join(root, file.GetName())
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(file.GetContent()), 0o644)); err != nil {
 			return err

@@ -1,0 +1,892 @@
+# Generated from proto/twinsurge/v1 by "make generate". Do not edit.
+
+openapi: 3.0.3
+info:
+    title: twinsurge
+    description: Exact surge-pricing aggregates, active in two regions. Any node answers any call.
+    version: v1
+paths:
+    /v1/cells/{cell}:
+        get:
+            tags:
+                - Surge
+            operationId: Surge_GetCell
+            parameters:
+                - name: cell
+                  in: path
+                  required: true
+                  schema:
+                    type: string
+                - name: window_end_ms
+                  in: query
+                  description: 'A whole second. Left out: the end of the second now open.'
+                  schema:
+                    type: string
+                - name: min_watermark_ms
+                  in: query
+                  description: Waits up to 2 s for watermark_ms to get here.
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Cell'
+    /v1/cells/{cell}/multiplier:
+        get:
+            tags:
+                - Surge
+            operationId: Surge_GetMultiplier
+            parameters:
+                - name: cell
+                  in: path
+                  required: true
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Multiplier'
+    /v1/cells:read:
+        post:
+            tags:
+                - Surge
+            operationId: Surge_ReadCells
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/ReadCellsRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ReadCellsResponse'
+    /v1/events:
+        post:
+            tags:
+                - Surge
+            description: Stores events. An answer means that they are on a majority's disks.
+            operationId: Surge_Send
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/SendRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/SendResponse'
+    /v1/multipliers:read:
+        post:
+            tags:
+                - Surge
+            operationId: Surge_ReadMultipliers
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/ReadMultipliersRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ReadMultipliersResponse'
+    /v1/multipliers:watch:
+        get:
+            tags:
+                - Surge
+            description: 'Streams publications as they happen. Over REST: one JSON object a line.'
+            operationId: Surge_WatchMultipliers
+            parameters:
+                - name: zone
+                  in: query
+                  description: 'An H3 cell of resolution 3. Left out: every zone.'
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Multiplier'
+    /v1/nodes/{name}:remove:
+        post:
+            tags:
+                - Admin
+            description: Starts draining a node. It leaves Status.nodes once nothing depends on it.
+            operationId: Admin_RemoveNode
+            parameters:
+                - name: name
+                  in: path
+                  required: true
+                  schema:
+                    type: string
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/RemoveNodeRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/RemoveNodeResponse'
+    /v1/ranges/{range}/cells:
+        get:
+            tags:
+                - Admin
+            description: Pages through the totals of every cell of one range.
+            operationId: Admin_ScanRange
+            parameters:
+                - name: range
+                  in: path
+                  required: true
+                  schema:
+                    type: integer
+                    format: uint32
+                - name: after
+                  in: query
+                  description: The last cell of the previous page.
+                  schema:
+                    type: string
+                - name: limit
+                  in: query
+                  schema:
+                    type: integer
+                    format: uint32
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ScanRangeResponse'
+    /v1/region:abandon:
+        post:
+            tags:
+                - Admin
+            description: Lets waiting logs go on without the named nodes. What only they held is lost.
+            operationId: Admin_AbandonReplicas
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/AbandonReplicasRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/AbandonReplicasResponse'
+    /v1/region:rebuild-twin:
+        post:
+            tags:
+                - Admin
+            description: Refills the other region, which has started again on empty disks, from this one.
+            operationId: Admin_RebuildTwin
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/RebuildTwinRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/RebuildTwinResponse'
+    /v1/region:resume:
+        post:
+            tags:
+                - Admin
+            description: The operator's word that the other region took nothing over while this one was down.
+            operationId: Admin_ResumePricing
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/ResumePricingRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ResumePricingResponse'
+    /v1/region:takeover:
+        post:
+            tags:
+                - Admin
+            description: 'The operator''s word that the other region is dead: price its zones here.'
+            operationId: Admin_TakeOver
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/TakeOverRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/TakeOverResponse'
+    /v1/routes:
+        get:
+            tags:
+                - Surge
+            description: Tells a client where things live, so that it can skip a hop.
+            operationId: Surge_GetRoutes
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Routes'
+    /v1/status:
+        get:
+            tags:
+                - Admin
+            operationId: Admin_GetStatus
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Status'
+    /v1/zones:move:
+        post:
+            tags:
+                - Admin
+            description: Hands a zone from this region to the other.
+            operationId: Admin_MoveZone
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/MoveZoneRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/MoveZoneResponse'
+components:
+    schemas:
+        AbandonReplicasRequest:
+            type: object
+            properties:
+                nodes:
+                    type: array
+                    items:
+                        type: string
+        AbandonReplicasResponse:
+            type: object
+            properties: {}
+        Batch:
+            type: object
+            properties:
+                source:
+                    type: string
+                first_seq:
+                    type: string
+                events:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Event'
+                packed:
+                    type: string
+                    description: 'In place of events: the same, as a columnar block (docs/formats/block.md).'
+                    format: bytes
+            description: The i-th event of a batch has the identity (source, first_seq + i).
+        Cell:
+            type: object
+            properties:
+                cell:
+                    type: string
+                window_end_ms:
+                    type: string
+                watermark_ms:
+                    type: string
+                watermarks:
+                    $ref: '#/components/schemas/Watermarks'
+                partial:
+                    type: boolean
+                    description: True when watermark_ms is 2 s old or more.
+                windows:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Window'
+                totals:
+                    $ref: '#/components/schemas/Counts'
+                shards:
+                    $ref: '#/components/schemas/Shards'
+        Counts:
+            type: object
+            properties:
+                driver_available:
+                    type: string
+                driver_busy:
+                    type: string
+                ride_request:
+                    type: string
+                trip_completed:
+                    type: string
+                fare_cents:
+                    type: string
+        Event:
+            type: object
+            properties:
+                time_ms:
+                    type: string
+                    description: When it happened, in Unix milliseconds.
+                cell:
+                    type: string
+                    description: An H3 index in hex. Or give lat and lng.
+                kind:
+                    enum:
+                        - KIND_UNSPECIFIED
+                        - DRIVER_AVAILABLE
+                        - DRIVER_BUSY
+                        - RIDE_REQUEST
+                        - TRIP_COMPLETED
+                    type: string
+                    format: enum
+                actor:
+                    type: string
+                fare_cents:
+                    type: integer
+                    format: uint32
+                lat:
+                    type: number
+                    format: double
+                lng:
+                    type: number
+                    format: double
+        MoveZoneRequest:
+            type: object
+            properties:
+                zone:
+                    type: string
+                    description: An H3 cell of resolution 3, or "east" or "west" for all zones at home there.
+        MoveZoneResponse:
+            type: object
+            properties:
+                done:
+                    type: boolean
+                    description: 'False while the handover is under way: ask again.'
+        Multiplier:
+            type: object
+            properties:
+                cell:
+                    type: string
+                multiplier:
+                    type: number
+                    format: double
+                previous:
+                    type: number
+                    format: double
+                demand:
+                    type: string
+                supply:
+                    type: string
+                epoch:
+                    type: string
+                version:
+                    type: string
+                owner_region:
+                    type: string
+                owner_node:
+                    type: string
+                published_ms:
+                    type: string
+                watermark_ms:
+                    type: string
+                    description: The watermark at the latest time the value was found still right.
+                partial:
+                    type: boolean
+        NodeStatus:
+            type: object
+            properties:
+                name:
+                    type: string
+                url:
+                    type: string
+                domain:
+                    type: string
+                up:
+                    type: boolean
+                draining:
+                    type: boolean
+                roles:
+                    type: array
+                    items:
+                        type: string
+                cpu_seconds:
+                    type: number
+                    description: User and system time of the process since it started.
+                    format: double
+                rss_bytes:
+                    type: string
+                disk_used_bytes:
+                    type: string
+                disk_free_bytes:
+                    type: string
+                wan_sent_bytes:
+                    type: string
+                    description: Totals since it started.
+                messages:
+                    type: string
+                cores:
+                    type: integer
+                    format: uint32
+                sampled_ms:
+                    type: string
+                    description: When the node took these figures.
+        Problem:
+            type: object
+            properties:
+                what:
+                    type: string
+                next_step:
+                    type: string
+        RangeCopy:
+            type: object
+            properties:
+                range:
+                    type: integer
+                    format: uint32
+                node:
+                    type: string
+                state:
+                    type: string
+                    description: '"fetching", "loading", "catching_up", "serving", "keeping" or "leaving".'
+                publisher_term:
+                    type: string
+                    description: Non-zero while this node holds the range's lease.
+                watermarks:
+                    $ref: '#/components/schemas/Watermarks'
+                events_per_s:
+                    type: number
+                    format: double
+                memory_bytes:
+                    type: string
+                checkpoint_ms:
+                    type: string
+                    description: When the last checkpoint was verified on this disk; zero if there is none.
+                checkpoint_bytes:
+                    type: string
+                    description: The size of the whole checkpoint, and of what the last one added.
+                checkpoint_written_bytes:
+                    type: string
+            description: One node's copy of a range.
+        RangeStatus:
+            type: object
+            properties:
+                range:
+                    type: integer
+                    format: uint32
+                copies:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/RangeCopy'
+        ReadCellsRequest:
+            type: object
+            properties:
+                cells:
+                    type: array
+                    items:
+                        type: string
+                window_end_ms:
+                    type: string
+                min_watermark_ms:
+                    type: string
+        ReadCellsResponse:
+            type: object
+            properties:
+                cells:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Cell'
+        ReadMultipliersRequest:
+            type: object
+            properties:
+                cells:
+                    type: array
+                    items:
+                        type: string
+        ReadMultipliersResponse:
+            type: object
+            properties:
+                multipliers:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Multiplier'
+                refused:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Refused'
+        RebuildTwinRequest:
+            type: object
+            properties: {}
+        RebuildTwinResponse:
+            type: object
+            properties: {}
+        Refused:
+            type: object
+            properties:
+                cell:
+                    type: string
+                reason:
+                    type: string
+                owner_region:
+                    type: string
+        RemoveNodeRequest:
+            type: object
+            properties:
+                name:
+                    type: string
+        RemoveNodeResponse:
+            type: object
+            properties: {}
+        ResumePricingRequest:
+            type: object
+            properties: {}
+        ResumePricingResponse:
+            type: object
+            properties: {}
+        Routes:
+            type: object
+            properties:
+                regions:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Routes_Region'
+                    description: The answering node's region comes first.
+            description: 'Routes are hints: a request sent to the wrong node is forwarded.'
+        Routes_Choice:
+            type: object
+            properties:
+                nodes:
+                    type: array
+                    items:
+                        type: integer
+                        format: uint32
+            description: Indexes into the region's nodes, best first.
+        Routes_Node:
+            type: object
+            properties:
+                name:
+                    type: string
+                url:
+                    type: string
+                down:
+                    type: boolean
+        Routes_Region:
+            type: object
+            properties:
+                name:
+                    type: string
+                version:
+                    type: string
+                nodes:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Routes_Node'
+                shards:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Routes_Choice'
+                ranges:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Routes_Choice'
+        ScanRangeResponse:
+            type: object
+            properties:
+                rows:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/ScanRangeResponse_Row'
+                    description: In order of cell. Empty at the end.
+                watermarks:
+                    $ref: '#/components/schemas/Watermarks'
+        ScanRangeResponse_Row:
+            type: object
+            properties:
+                cell:
+                    type: string
+                shards:
+                    $ref: '#/components/schemas/Shards'
+        SendRequest:
+            type: object
+            properties:
+                batches:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Batch'
+        SendResponse:
+            type: object
+            properties:
+                commit_ms:
+                    type: string
+                    description: A read whose watermark for this region has reached commit_ms holds these events.
+                accepted:
+                    type: string
+                duplicates:
+                    type: string
+        ShardStatus:
+            type: object
+            properties:
+                shard:
+                    type: integer
+                    format: uint32
+                node:
+                    type: string
+                role:
+                    type: string
+                    description: '"leader", "follower", "joining" (catching up, with no vote) or "retired".'
+                leader:
+                    type: string
+                voters:
+                    type: array
+                    items:
+                        type: string
+                learners:
+                    type: array
+                    items:
+                        type: string
+                waiting_for:
+                    type: array
+                    items:
+                        type: string
+                    description: Nodes that must return before the log can go on.
+                closed_ms:
+                    type: string
+                twin_closed_ms:
+                    type: string
+                trimmed_ms:
+                    type: string
+                log_bytes:
+                    type: string
+                backlog_bytes:
+                    type: string
+                dedupe_bytes:
+                    type: string
+                identity_clashes:
+                    type: string
+                last_clash:
+                    type: string
+                    description: The latest clash, in words.
+                pairing:
+                    type: string
+                    description: '"pairing", "paired", "refused" (this region needs a rebuild), "rebuilding" or "twin_lost".'
+                pricing_muted:
+                    type: boolean
+                    description: The region was wholly down, and has not heard from its twin since.
+                refusing:
+                    type: string
+                    description: Why events are being refused, if they are.
+                events_accepted:
+                    type: string
+                    description: Events that this replica has applied since it started, by origin.
+                events_merged:
+                    type: string
+            description: One replica's view of a log shard.
+        Shards:
+            type: object
+            properties:
+                east:
+                    $ref: '#/components/schemas/Counts'
+                west:
+                    $ref: '#/components/schemas/Counts'
+                both:
+                    $ref: '#/components/schemas/Counts'
+            description: 'Totals by the region that first took each event in: totals = east + west - both.'
+        Status:
+            type: object
+            properties:
+                region:
+                    type: string
+                node:
+                    type: string
+                    description: The node that answered.
+                now_ms:
+                    type: string
+                verdict:
+                    type: string
+                    description: '"healthy", "degraded" or "unavailable".'
+                problems:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Problem'
+                nodes:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/NodeStatus'
+                shards:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/ShardStatus'
+                    description: Each shard as its leader sees it, or failing that its most advanced replica.
+                ranges:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/RangeStatus'
+                watermarks:
+                    $ref: '#/components/schemas/Watermarks'
+                lag_ms:
+                    type: string
+                    description: The age of the oldest watermark.
+                partial:
+                    type: boolean
+                backlog_bytes:
+                    type: string
+                    description: What the other region has yet to take from this one.
+                identity_clashes:
+                    type: string
+                moves:
+                    type: array
+                    items:
+                        type: string
+                    description: Moves in progress, in words.
+                settled:
+                    type: boolean
+                    description: True when no move is in progress or due.
+                plan_version:
+                    type: string
+        TakeOverRequest:
+            type: object
+            properties: {}
+        TakeOverResponse:
+            type: object
+            properties: {}
+        Watermarks:
+            type: object
+            properties:
+                east:
+                    type: string
+                west:
+                    type: string
+        Window:
+            type: object
+            properties:
+                seconds:
+                    type: integer
+                    format: uint32
+                counts:
+                    $ref: '#/components/schemas/Counts'
+                drivers:
+                    type: string
+                riders:
+                    type: string
+            description: A window covers [window_end_ms - 1000 * seconds, window_end_ms) in event time.
+    responses:
+        Refusal:
+            description: A refusal. After 429, or 503 with the reason unavailable, send the same request again.
+            headers:
+                Twinsurge-Reason:
+                    schema:
+                        type: string
+                Retry-After:
+                    description: With 429. In seconds.
+                    schema:
+                        type: integer
+            content:
+                application/json:
+                    schema:
+                        type: object
+                        properties:
+                            message:
+                                type: string
+                                description: What is wrong and what to do.
+                            reason:
+                                enum:
+                                    - invalid
+                                    - too_old
+                                    - too_new
+                                    - unauthenticated
+                                    - forbidden
+                                    - identity_reused
+                                    - too_large
+                                    - overloaded
+                                    - disk_full
+                                    - unavailable
+                                    - not_owner
+                                type: string
+    securitySchemes:
+        token:
+            type: http
+            description: Needed if the nodes were given certificates.
+            scheme: bearer
+security:
+    - token: []
+tags:
+    - name: Admin
+      description: |-
+        Admin is for operators. Each call acts on the region of the node that is
+         asked, and is safe to repeat.
+    - name: Surge
+      description: |-
+        Surge takes events in and serves windows and multipliers. Any node of either
+         region answers any call.

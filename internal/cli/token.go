@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/security"
+)
+
+func newTokenCommand() *cobra.Command {
+	var dir, prefix string
+	var names []string
+	var days int
+	cmd := &cobra.Command{
+		Use:   "token --certs DIR --scope write|read|admin HOLDER",
+		Short: "Make a token for a client or an operator",
+		Long: `Prints a token that every node of both regions accepts at once.
+
+  write   send events
+  read    read cells, multipliers, the status and the metrics
+  admin   all that read does, and move zones, remove nodes, take over, and profile
+
+To revoke one, add its ID to the file "revoked" in each node's --certs directory.`,
+		Example: `  twinsurge token --certs certs --scope write --source-prefix dispatch/ dispatch-service
+  export TWINSURGE_TOKEN=$(twinsurge token --certs certs --scope admin --days 1 alice)`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, holder []string) error {
+			authority, err := security.OpenAuthority(dir)
+			if err != nil {
+				return err
+			}
+			var scopes []security.Scope
+			for _, name := range names {
+				scopes = append(scopes, security.Scope(name))
+			}
+			token, id, err := authority.IssueToken(holder[0], scopes, prefix, time.Duration(days)*day)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "token for %s, with the ID %s, good for %d days\n", holder[0], id, days)
+			fmt.Fprintln(cmd.OutOrStdout(), token)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "certs", "", "the --out directory of 'twinsurge certs'")
+	cmd.Flags().StringSliceVar(&names, "scope", nil, "write, read or admin, or several")
+	cmd.Flags().StringVar(&prefix, "source-prefix", "", "let it write only as sources that begin with this")
+	cmd.Flags().IntVar(&days, "days", 90, "how long the token lasts")
+	cmd.MarkFlagRequired("certs")
+	cmd.MarkFlagRequired("scope")
+	cmd.MarkFlagDirname("certs")
+	cmd.RegisterFlagCompletionFunc("scope", cobra.FixedCompletions([]string{"write", "read", "admin"}, cobra.ShellCompDirectiveNoFileComp))
+	return cmd
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/twinsurge/twinsurge/api"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/security"
+)
+
+var services = []string{apiv1connect.SurgeName, apiv1connect.AdminName}
+
+// mountExtras adds what is on the client port but not in the schema.
+func (g *Gateway) mountExtras(mux *http.ServeMux) {
+	small := connect.WithHandlerOptions(withoutGzip, connect.WithReadMaxBytes(4<<10))
+	guard := func(need security.Scope, path string, h http.Handler) { mux.Handle(path, g.guarded(need, h)) }
+
+	// Load balancers and supervisors have no token.
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", g.serveReady)
+	mux.Handle(grpchealth.NewHandler(healthChecker{g}, small))
+
+	reflector := grpcreflect.NewStaticReflector(services...)
+	for _, newHandler := range []func(*grpcreflect.Reflector, ...connect.HandlerOption) (string, http.Handler){
+		grpcreflect.NewHandlerV1, grpcreflect.NewHandlerV1Alpha} {
+		path, h := newHandler(reflector, small)
+		guard(security.AnyScope, path, h)
+	}
+	guard(security.AnyScope, "/openapi.yaml", http.FileServerFS(api.OpenAPI))
+	guard(security.Read, "/metrics", promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	guard(security.Admin, "/debug/pprof/", http.HandlerFunc(pprof.Index))
+	guard(security.Admin, "/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	guard(security.Admin, "/debug/pprof/symbol", http.HandlerFunc(pprof.Symbol))
+	guard(security.Admin, "/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+
+	// The console's files hold no data: it gets that through the API, with a token.
+	if g.Console != nil {
+		mux.Handle("/", g.Console)
+	} else {
+		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { writeError(w, http.StatusNotFound, noSuchCall(r)) })
+	}
+}
+
+func (g *Gateway) guarded(need security.Scope, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := g.Credentials.Authorize(r.Header.Get("Authorization"), need); err != nil {
+			writeRefusal(w, refusalOf(err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// ready says why clients should go to another node, or returns nil.
+func (g *Gateway) ready() error {
+	if g.life.Err() != nil {
+		return errStopping
+	}
+	if g.Ready != nil {
+		if err := g.Ready(); err != nil {
+			return err
+		}
+	}
+	return g.placed()
+}
+
+func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if err := g.ready(); err != nil {
+		writeRefusal(w, refusal.New(refusal.Unavailable, "%v", err))
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+// healthChecker is /readyz for gRPC.
+type healthChecker struct{ g *Gateway }
+
+func (h healthChecker) Check(_ context.Context, req *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	switch {
+	case req.Service != "" && !slices.Contains(services, req.Service):
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the services are %v", services))
+	case h.g.ready() != nil:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// meters are the gateway's own metrics. Their labels come from the schema and
+// from the list of reasons, never from a request.
+type meters struct {
+	requests  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+}
+
+func (g *Gateway) newMeters() meters {
+	with := promauto.With(g.Metrics)
+	gauge := func(name, help string, value func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", g.requests.used.Load)
+	gauge("twinsurge_requests_limit_bytes", "The charge beyond which requests are refused as overloaded.", func() int64 { return g.requests.limit })
+	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", g.watches.subscribers)
+	gauge("twinsurge_ready", "1 if /readyz would answer 200.", func() int64 {
+		if g.ready() != nil {
+			return 0
+		}
+		return 1
+	})
+	if g.Credentials != nil {
+		gauge("twinsurge_certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", func() int64 { return g.Credentials.Expiry().Unix() })
+	}
+	return meters{
+		with.NewCounterVec(prometheus.CounterOpts{Name: "twinsurge_requests_total",
+			Help: "Requests from clients, by their outcome: ok, or the reason for refusing."}, []string{"method", "outcome"}),
+		with.NewHistogramVec(prometheus.HistogramOpts{Name: "twinsurge_request_duration_seconds",
+			Help:    "Time from a request's headers to its answer, for those that succeeded. Streams are left out.",
+			Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5}}, []string{"method"}),
+	}
+}
+
+// observer returns the function that records each of a method's requests.
+func (m meters) observer(method string, timed bool) func(start time.Time, refused *refusal.Error) {
+	ok := m.requests.WithLabelValues(method, "ok")
+	var durations prometheus.Observer = prometheus.ObserverFunc(func(float64) {})
+	if timed {
+		durations = m.durations.WithLabelValues(method)
+	}
+	return func(start time.Time, refused *refusal.Error) {
+		if refused != nil {
+			m.requests.WithLabelValues(method, string(public(refused).Reason)).Inc()
+			return
+		}
+		ok.Inc()
+		durations.Observe(time.Since(start).Seconds())
+	}
+}

@@ -1,0 +1,201 @@
+// Package security says who may talk to a node: other nodes by their
+// certificates, and clients by their tokens. docs/security.md is the guide.
+package security
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// The files of a node's directory.
+const (
+	caFile       = "ca.pem"
+	certFile     = "node.pem"
+	keyFile      = "node.key"
+	tokenKeyFile = "tokens.pub"
+	revokedFile  = "revoked" // optional: token IDs, separated by white space
+)
+
+const (
+	// reloadInterval is how soon a renewed certificate or a revocation takes effect.
+	reloadInterval = 5 * time.Second
+	// maxKnownTokens bounds the tokens whose signatures are remembered as good.
+	maxKnownTokens = 10_000
+)
+
+// Credentials are one node's. A nil *Credentials is a node without any: it
+// speaks plain text and lets everyone in.
+type Credentials struct {
+	dir    string
+	roots  *x509.CertPool
+	latest atomic.Pointer[contents]
+}
+
+// contents is the part of the directory that may change while the node runs.
+type contents struct {
+	cert     tls.Certificate
+	tokenKey ed25519.PublicKey
+	revoked  map[string]bool
+
+	known      sync.Map // token to *Grant: checking a signature costs more than a read does
+	knownCount atomic.Int64
+}
+
+// Load reads a node's directory, as made by Authority.IssueNode. Without one, it returns nil.
+func Load(dir string) (*Credentials, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	c := &Credentials{dir: dir, roots: x509.NewCertPool()}
+	roots, err := os.ReadFile(filepath.Join(dir, caFile))
+	if err == nil && !c.roots.AppendCertsFromPEM(roots) {
+		err = fmt.Errorf("%s holds no certificate", caFile)
+	}
+	if err == nil {
+		err = c.reload()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s should be a node's own directory from 'twinsurge certs': %w", dir, err)
+	}
+	return c, nil
+}
+
+func (c *Credentials) reload() (err error) {
+	next := &contents{revoked: map[string]bool{}}
+	cert, key, _ := c.Files()
+	if next.cert, err = tls.LoadX509KeyPair(cert, key); err != nil {
+		return err
+	}
+	if next.tokenKey, err = readPEM[ed25519.PublicKey](filepath.Join(c.dir, tokenKeyFile), x509.ParsePKIXPublicKey); err != nil {
+		return err
+	}
+	revoked, err := os.ReadFile(filepath.Join(c.dir, revokedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for id := range strings.FieldsSeq(string(revoked)) {
+		next.revoked[id] = true
+	}
+	c.latest.Store(next)
+	return nil
+}
+
+// Refresh reads the directory again and again, until ctx ends.
+func (c *Credentials) Refresh(ctx context.Context, logger *slog.Logger) {
+	for c != nil {
+		select {
+		case <-time.After(reloadInterval):
+		case <-ctx.Done():
+			return
+		}
+		if err := c.reload(); err != nil {
+			logger.Error("keeping the old credentials, as the new ones can't be read", "dir", c.dir, "error", err)
+		}
+	}
+}
+
+// Files returns the paths of the node's certificate, its key, and the authority's certificate.
+func (c *Credentials) Files() (cert, key, ca string) {
+	if c == nil {
+		return "", "", ""
+	}
+	return filepath.Join(c.dir, certFile), filepath.Join(c.dir, keyFile), filepath.Join(c.dir, caFile)
+}
+
+// Expiry returns when the node's certificate runs out.
+func (c *Credentials) Expiry() time.Time { return c.latest.Load().cert.Leaf.NotAfter }
+
+// Scheme returns that of the node's URLs.
+func (c *Credentials) Scheme() string {
+	if c == nil {
+		return "http"
+	}
+	return "https"
+}
+
+// ForClients returns the TLS configuration of the client port.
+func (c *Credentials) ForClients() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.latest.Load().cert, nil }}
+}
+
+// ForPeers returns the TLS configuration for both ends of a connection between
+// nodes. Each must show a certificate of the cluster's authority.
+func (c *Credentials) ForPeers() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	config := c.ForClients()
+	config.MinVersion, config.RootCAs, config.ClientCAs, config.ClientAuth = tls.VersionTLS13, c.roots, c.roots, tls.RequireAndVerifyClientCert
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.latest.Load().cert, nil }
+	return config
+}
+
+// Authorize returns what the value of an Authorization header grants, or a
+// refusal unless that includes need.
+func (c *Credentials) Authorize(header string, need Scope) (*Grant, error) {
+	if c == nil {
+		return nil, nil
+	}
+	scheme, token, _ := strings.Cut(header, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, refusal.New(refusal.Unauthenticated, "this cluster needs a token: send the header 'Authorization: Bearer TOKEN'")
+	}
+	contents := c.latest.Load()
+	grant, err := contents.grantOf(token)
+	switch {
+	case err != nil:
+		return nil, err
+	case time.Now().After(grant.ExpiresAt.Time):
+		return nil, refusal.New(refusal.Unauthenticated, "the token expired at %s: ask for a new one", grant.ExpiresAt.UTC().Format(time.RFC3339))
+	case contents.revoked[grant.ID]:
+		return nil, refusal.New(refusal.Unauthenticated, "the token has been revoked: ask for a new one")
+	case !grant.allows(need):
+		return nil, refusal.New(refusal.Forbidden, "this call needs a token with the scope %s, and this one has %v", need, grant.Scopes)
+	}
+	return grant, nil
+}
+
+func (c *contents) grantOf(token string) (*Grant, error) {
+	if grant, ok := c.known.Load(token); ok {
+		return grant.(*Grant), nil
+	}
+	grant, err := parseToken(token, c.tokenKey)
+	if err == nil && c.knownCount.Add(1) <= maxKnownTokens {
+		c.known.Store(token, grant)
+	}
+	return grant, err
+}
+
+// CheckExposure refuses to let a node without credentials listen anywhere but
+// on loopback. Empty addresses are skipped.
+func (c *Credentials) CheckExposure(addresses ...string) error {
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		ip, _ := netip.ParseAddr(host)
+		if c == nil && address != "" && host != "localhost" && !ip.IsLoopback() {
+			return fmt.Errorf("anyone who can reach %s could read, write and remove nodes: "+
+				"give --certs (see 'twinsurge certs --help'), listen on 127.0.0.1, or accept that with --insecure", address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package security
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+func parseCertificate(der []byte) (any, error) { return x509.ParseCertificate(der) }
+
+func readPEM[T any](path string, parse func(der []byte) (any, error)) (value T, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return value, fmt.Errorf("%s is not in PEM", path)
+	}
+	parsed, err := parse(block.Bytes)
+	if err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	value, ok := parsed.(T)
+	if !ok {
+		return value, fmt.Errorf("%s holds a %T, not a %T", path, parsed, value)
+	}
+	return value, nil
+}
+
+func writeKey(path string, key any) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return writePEM(path, "PRIVATE KEY", der, 0o600)
+}
+
+// writePEM replaces a file in one step, since a running node may be reading it.
+func writePEM(path, kind string, der []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if err := errors.Join(pem.Encode(f, &pem.Block{Type: kind, Bytes: der}), f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}

@@ -1,0 +1,72 @@
+package security
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// Scope is a kind of call that a token may allow.
+type Scope string
+
+// The scopes. Admin includes Read, but not Write: an operator's token can't make up events.
+const (
+	Write Scope = "write"
+	Read  Scope = "read"
+	Admin Scope = "admin"
+)
+
+// AnyScope is needed for calls that every holder of a token may make.
+const AnyScope Scope = ""
+
+// Grant is what a token allows. A token is a Grant as a JWT, signed with
+// Ed25519, so nodes hold nothing from which one could be made.
+type Grant struct {
+	Scopes []Scope `json:"scopes"`
+	// SourcePrefix, unless empty, begins every source that the holder may write as.
+	SourcePrefix string `json:"source_prefix,omitempty"`
+	jwt.RegisteredClaims
+}
+
+// IssueToken returns a token for holder, and the ID by which it can be revoked.
+func (a *Authority) IssueToken(holder string, scopes []Scope, sourcePrefix string, lifetime time.Duration) (token, id string, err error) {
+	unknown := func(s Scope) bool { return s != Write && s != Read && s != Admin }
+	switch {
+	case len(scopes) == 0 || slices.ContainsFunc(scopes, unknown):
+		return "", "", fmt.Errorf("a token's scopes are one or more of write, read and admin, not %q", scopes)
+	case sourcePrefix != "" && !slices.Contains(scopes, Write):
+		return "", "", errors.New("a source prefix confines only writes, and this token can't write")
+	}
+	grant := Grant{scopes, sourcePrefix, jwt.RegisteredClaims{ID: rand.Text(), Subject: holder, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime))}}
+	token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, grant).SignedString(a.tokenKey)
+	return token, grant.ID, err
+}
+
+// parseToken checks who signed a token, but not whether it still holds.
+func parseToken(token string, key ed25519.PublicKey) (*Grant, error) {
+	var grant Grant
+	_, err := jwt.ParseWithClaims(token, &grant, func(*jwt.Token) (any, error) { return key, nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+	if err != nil || grant.ExpiresAt == nil {
+		return nil, refusal.New(refusal.Unauthenticated, "the token was not made for this cluster: ask its operator for one")
+	}
+	return &grant, nil
+}
+
+func (g *Grant) allows(need Scope) bool {
+	return need == AnyScope || slices.Contains(g.Scopes, need) || need == Read && slices.Contains(g.Scopes, Admin)
+}
+
+// MayWriteAs reports whether the holder may use a source's identities. A nil
+// Grant, that of a node without credentials, allows all.
+func (g *Grant) MayWriteAs(source string) bool {
+	return g == nil || strings.HasPrefix(source, g.SourcePrefix)
+}
