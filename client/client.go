@@ -119,6 +119,8 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
+	detours [64]detour // by shard
+
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
 	mu    sync.Mutex

@@ -210,3 +210,13 @@ func TestMultipliersNeverGoBack(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesComeHomeWhenTheirRegionRecovers(t *testing.T) {
+	ctx, f, c := dial(t, patient)
+	batch := client.Batch{Source: "s", Events: someEvents(1)}
+	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
+	must(c.Send(ctx, batch))
+	f.each(0, func(n *fakeNode) { n.refusal.Store(nil) })
+	for must(c.Send(ctx, batch)).Region != "east" { // or ctx ends
+	}
+}

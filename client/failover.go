@@ -123,7 +123,7 @@ type contest[T any] struct {
 	running  int       // of those, the ones that haven't come back
 	latest   time.Time // when the last was asked
 	failure  *Error    // the last answer, or failing that the last silence
-	answered string    // the region that failure came from, if it is an answer
+	alive    string    // a region that has shown life, and so isn't left
 }
 
 type outcome[T any] struct {
@@ -134,7 +134,7 @@ type outcome[T any] struct {
 
 // race asks the first target, and the next whenever the last has failed or
 // gone silent. Earlier attempts keep running, and the first success wins. It
-// leaves a region only if none of its nodes answered at all.
+// leaves a region only if none of its nodes showed any sign of life.
 func race[T any](ctx context.Context, c *Client, targets []target, wait time.Duration, do call[T]) (value T, from target, err error) {
 	attempts, cancel := context.WithTimeout(ctx, raceLimit+wait)
 	defer cancel()
@@ -159,7 +159,7 @@ func race[T any](ctx context.Context, c *Client, targets []target, wait time.Dur
 				return value, from, k.failure
 			}
 		case <-check.C:
-			if k.overdue(wait) && !k.askNext(attempts) && k.answered != "" {
+			if k.overdue(wait) && !k.askNext(attempts) && k.failure != nil && !k.failure.silent {
 				return value, from, k.failure
 			}
 		case <-c.life.Done():
@@ -174,7 +174,7 @@ func (k *contest[T]) askNext(ctx context.Context) bool {
 		return false
 	}
 	t := k.targets[k.started]
-	if k.answered != "" && t.region != "" && t.region != k.answered {
+	if k.alive != "" && t.region != "" && t.region != k.alive {
 		return false
 	}
 	k.started, k.running, k.latest = k.started+1, k.running+1, time.Now()
@@ -193,7 +193,7 @@ func (k *contest[T]) lose(o outcome[T]) *Error {
 		k.c.suspectNode(o.from.node)
 	} else {
 		o.from.answered()
-		k.answered = o.from.region
+		k.alive = o.from.region
 	}
 	if !e.silent || k.failure == nil || k.failure.silent {
 		k.failure = e
@@ -214,13 +214,17 @@ func (k *contest[T]) anyoneAlive() bool {
 
 // overdue reports whether the last target has had long enough.
 func (k *contest[T]) overdue(wait time.Duration) bool {
-	n, patience, waited := k.targets[k.started-1].node, k.c.cfg.Patience, time.Since(k.latest)
+	n, patience, waited := k.targets[k.started-1], k.c.cfg.Patience, time.Since(k.latest)
 	if waited >= patience && n.silentFor(patience) {
-		k.c.suspectNode(n)
+		k.c.suspectNode(n.node)
 		return true
 	}
 	if n.silentFor(patience / 4) {
-		k.c.probe(n, patience/4)
+		k.c.probe(n.node, patience/4)
 	}
-	return waited >= max(slowHedge, patience)+wait
+	if waited < max(slowHedge, patience)+wait {
+		return false
+	}
+	k.alive = n.region
+	return true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -84,6 +85,10 @@ func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
 	for i, p := range pieces {
 		req.Batches[i] = p.packed
 	}
+	detour := &c.detours[pieces[0].shard%len(c.detours)]
+	if failing < twinAfter && detour.taken() {
+		failing = twinAfter
+	}
 	targets := c.plan(shardRoute(pieces[0].shard), failing)
 	resp, from, err := race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
 		return n.api().Send(ctx, connect.NewRequest(req))
@@ -91,7 +96,25 @@ func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
 	if err != nil {
 		return Ack{}, err
 	}
+	detour.set(from.region != c.Region())
 	return Ack{Commit: Millis(resp.Msg.CommitMs), Region: from.region}, nil
+}
+
+// detour remembers that a shard's writes are going to the other region, so
+// that each doesn't wait to find that out. Now and then one tries the way home.
+type detour struct{ scout atomic.Int64 } // when the next does, by sinceStart; 0 if there is no detour
+
+func (d *detour) taken() bool {
+	scout, now := d.scout.Load(), sinceStart()
+	return scout != 0 && (now < scout || !d.scout.CompareAndSwap(scout, now+int64(suspectProbeGap)))
+}
+
+func (d *detour) set(away bool) {
+	if away {
+		d.scout.CompareAndSwap(0, sinceStart()+int64(suspectProbeGap))
+	} else {
+		d.scout.Store(0)
+	}
 }
 
 // keepOneShard returns the pieces of one shard, and delivers the others' apart.
