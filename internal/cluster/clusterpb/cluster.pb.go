@@ -210,6 +210,7 @@ type HelloRequest struct {
 	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Set if the sender is the planner.
 	Planner       *Planner `protobuf:"bytes,2,opt,name=planner,proto3" json:"planner,omitempty"`
+	HasPlan       bool     `protobuf:"varint,3,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +257,13 @@ func (x *HelloRequest) GetPlanner() *Planner {
 		return x.Planner
 	}
 	return nil
+}
+
+func (x *HelloRequest) GetHasPlan() bool {
+	if x != nil {
+		return x.HasPlan
+	}
+	return false
 }
 
 type HelloResponse struct {
@@ -1456,10 +1464,11 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"s\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8e\x01\n" +
 	"\fHelloRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x124\n" +
-	"\aplanner\x18\x02 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\"\xc8\x01\n" +
+	"\aplanner\x18\x02 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12\x19\n" +
+	"\bhas_plan\x18\x03 \x01(\bR\ahasPlan\"\xc8\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +

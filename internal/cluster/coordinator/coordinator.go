@@ -46,12 +46,12 @@ type Coordinator struct {
 	term     atomic.Pointer[term] // nil unless it is the planner
 
 	mu         sync.Mutex
-	planner    *pb.Planner          // whom to report to; nil if unknown
-	inTouch    bool                 // the planner took the last report
-	callers    map[string]time.Time // nodes that have asked after the planner, by name
-	twinCaller string               // the WAN address of the twin's planner, until passed on
-	unfitUntil time.Time            // etcd would not start here: let another node try
-	waitingFor string               // why there is no planner
+	planner    *pb.Planner       // whom to report to; nil if unknown
+	inTouch    bool              // the planner took the last report
+	callers    map[string]caller // nodes that have asked after the planner, by name
+	twinCaller string            // the WAN address of the twin's planner, until passed on
+	unfitUntil time.Time         // etcd would not start here: let another node try
+	waitingFor string            // why there is no planner
 }
 
 // New reads the cached view, if there is one. It starts nothing.
@@ -59,7 +59,7 @@ func New(cfg Config) (*Coordinator, error) {
 	if err := cfg.fillDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]time.Time{},
+	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]caller{},
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
 	c.local = &shelf{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
 	c.twin = &shelf{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}

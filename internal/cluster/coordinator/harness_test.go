@@ -24,12 +24,13 @@ import (
 // testRegion runs real coordinators and real etcd members on loopback, over a
 // data plane that does at once whatever the plan says.
 type testRegion struct {
-	t       *testing.T
-	region  event.Region
-	cluster settings.Cluster
-	nodes   []*testNode
-	tweak   func(*Config)
-	sides   sync.Map // by peer address; nodes on different sides can't call each other
+	t        testing.TB
+	patience time.Duration
+	region   event.Region
+	cluster  settings.Cluster
+	nodes    []*testNode
+	tweak    func(*Config)
+	sides    sync.Map // by peer address; nodes on different sides can't call each other
 }
 
 type testNode struct {
@@ -38,6 +39,7 @@ type testNode struct {
 	name, dir, addr, etcd string
 	join                  []string
 	view                  atomic.Pointer[plan.View]
+	calls                 atomic.Int64 // served
 	stop                  func()
 	exited                chan error
 }
@@ -63,8 +65,8 @@ func freeAddr(t testing.TB) string {
 }
 
 // newTestRegion prepares nodes that all have the first three as seeds.
-func newTestRegion(t *testing.T, region event.Region, count int) *testRegion {
-	r := &testRegion{t: t, region: region, cluster: settings.Default(), tweak: func(*Config) {}}
+func newTestRegion(t testing.TB, region event.Region, count int) *testRegion {
+	r := &testRegion{t: t, patience: time.Minute, region: region, cluster: settings.Default(), tweak: func(*Config) {}}
 	r.cluster.Ranges = 16
 	for range count {
 		r.prepare()
@@ -118,7 +120,11 @@ func start(nodes ...*testNode) {
 		}
 		mux := http.NewServeMux()
 		c.Mount(mux)
-		server, exited, done := &http.Server{Handler: mux}, make(chan error, 1), make(chan struct{})
+		counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			n.calls.Add(1)
+			mux.ServeHTTP(w, r)
+		})
+		server, exited, done := &http.Server{Handler: counted}, make(chan error, 1), make(chan struct{})
 		go server.Serve(listener)
 		ctx, cancel := context.WithCancel(context.Background())
 		go func() {
@@ -206,7 +212,7 @@ func (r *testRegion) await(what string, done func() bool) {
 	r.t.Helper()
 	began := time.Now()
 	for !done() {
-		if time.Since(began) > time.Minute {
+		if time.Since(began) > r.patience {
 			r.t.Fatalf("gave up waiting for %s", what)
 		}
 		time.Sleep(20 * time.Millisecond)
@@ -220,9 +226,10 @@ func (r *testRegion) awaitWhole(nodes ...*testNode) {
 	r.t.Helper()
 	r.await("a whole region", func() bool {
 		planners, p := 0, nodes[0].plan()
+		stamp := stampOf(p)
 		for _, n := range nodes {
 			m, listed := p.Member(n.name)
-			if !listed || m.Down || m.PeerAddr != n.addr || !sameStamp(n.local.latest().stamp, stampOf(p)) {
+			if !listed || m.Down || m.PeerAddr != n.addr || !sameStamp(n.local.latest().stamp, stamp) {
 				return false
 			}
 			if len(n.cfg.EtcdEndpoints) == 0 && m.Coordinator != n.seat.Load().taken() {

@@ -70,8 +70,9 @@ type answer struct {
 
 // hello greets nodes, as the planner if that is not nil. The answers are in order of address.
 func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner, enough func(answer) bool) []answer {
+	request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: c.local.latest().plan != nil}
 	answers := gather(ctx, addrs, func(ctx context.Context, addr string) answer {
-		reply, err := call(ctx, helloTimeout, c.peer(addr).Hello, &pb.HelloRequest{From: c.self, Planner: as})
+		reply, err := call(ctx, helloTimeout, c.peer(addr).Hello, request)
 		return answer{reply, addr, err}
 	}, enough)
 	slices.SortFunc(answers, func(a, b answer) int { return strings.Compare(a.addr, b.addr) })

@@ -12,8 +12,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
 )
 
-// unfitFor is how long a node that could not start etcd lets others go first.
-const unfitFor = 30 * time.Second
+const (
+	// unfitFor is how long a node that could not start etcd lets others go first.
+	unfitFor = 30 * time.Second
+	// vacateTimeout bounds how long etcd can delay the node's exit.
+	vacateTimeout = 3 * time.Second
+)
 
 // A seat is this node's part in etcd: a member of the embedded cluster, or a
 // client of the user's. Only the goroutine that reports takes and leaves seats.
@@ -69,7 +73,7 @@ func (c *Coordinator) vacate(wait bool) {
 		s.left.Store(true)
 		s.leave()
 		if wait {
-			<-s.closed
+			pause(context.Background(), vacateTimeout, s.closed)
 		}
 	}
 }

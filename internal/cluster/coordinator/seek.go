@@ -131,7 +131,7 @@ func compareRank(a, b *pb.HelloResponse) int {
 // a generation yet. It returns "" if it may.
 func (s *seeker) obstacle(local edition, answers []answer) string {
 	self, alone := s.introduce(), time.Since(s.since)
-	reached := s.recentCallers()
+	reached, regionExists := s.recentCallers()
 	called := len(reached) > 0
 	reached[self.Name] = true
 	electing := self.RunsEtcd
@@ -148,10 +148,12 @@ func (s *seeker) obstacle(local edition, answers []answer) string {
 		return "this node is stopping"
 	case (electing || self.Unfit) && alone < electionGrace:
 		return "etcd is electing one"
+	case local.plan == nil && regionExists:
+		return "other nodes have the region's plan, and one of them will become it"
 	case local.plan == nil && len(silent) > 0:
 		return "a new region is founded only once all its seeds have answered, and these have not: " + strings.Join(silent, "; ")
 	case local.plan == nil && !called:
-		return "a new region is founded by one of its seeds"
+		return "no other node has called on this one, as those of a new region would"
 	// A minority waits, in case it is the one that is cut off.
 	case 2*len(reached) <= len(local.members()) && (len(reached) < plan.Copies || alone < s.cfg.ReplaceAfter):
 		return fmt.Sprintf("only %d of the region's %d nodes can be reached", len(reached), len(local.members()))
@@ -172,23 +174,30 @@ func (s *seeker) found(ctx context.Context, answers []answer) {
 	s.foundSeat(ctx)
 }
 
-func (c *Coordinator) noteCaller(name string) {
+// A caller is another node that has asked after the planner. It may be one that
+// this node has no other way to know of.
+type caller struct {
+	at      time.Time
+	hasPlan bool
+}
+
+func (c *Coordinator) noteCaller(name string, hasPlan bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, known := c.callers[name]; known || len(c.callers) < maxNodes {
-		c.callers[name] = time.Now()
+	if _, known := c.callers[name]; name != c.self.Name && (known || len(c.callers) < maxNodes) {
+		c.callers[name] = caller{time.Now(), hasPlan}
 	}
 }
 
-func (c *Coordinator) recentCallers() map[string]bool {
+func (c *Coordinator) recentCallers() (names map[string]bool, anyHasPlan bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerMemory })
-	names := map[string]bool{}
-	for name := range c.callers {
-		names[name] = true
+	maps.DeleteFunc(c.callers, func(_ string, k caller) bool { return time.Since(k.at) > callerMemory })
+	names = map[string]bool{}
+	for name, k := range c.callers {
+		names[name], anyHasPlan = true, anyHasPlan || k.hasPlan
 	}
-	return names
+	return names, anyHasPlan
 }
 
 func distinct(addrs []string) []string {

@@ -54,9 +54,9 @@ func (t *term) run(ctx context.Context) error {
 	}
 	t.c.log.Info("this node is the planner", "plan", t.c.local.latest().version())
 	t.c.term.Store(t)
-	defer t.c.term.Store(nil)
 	t.c.consider(t.planner)
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { t.c.term.CompareAndSwap(t, nil) }) // even if a failed etcd never lets a call return
 	group.Go(func() error { return t.keepPlanning(ctx) })
 	group.Go(func() error { return t.keepKnocking(ctx) })
 	group.Go(func() error { return t.keepFetchingTwin(ctx) })

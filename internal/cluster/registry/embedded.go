@@ -191,11 +191,11 @@ func (e *Embedded) Close() {
 	_ = os.RemoveAll(e.dir) // the next start tries again
 }
 
-// newLogger passes etcd's errors on. etcd gives up, say on a full disk, by
-// logging at a level that ends the process; here it ends only the goroutine,
-// and calls fail.
+// newLogger passes etcd's errors on for debugging: it logs some at every start
+// and stop. etcd gives up, say on a full disk, by logging at a level that ends
+// the process; here that ends only the goroutine, and calls fail.
 func newLogger(logger *slog.Logger, fail context.CancelCauseFunc) *zap.Logger {
-	out := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelWarn).Writer())
+	out := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer())
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message", ConsoleSeparator: " "})
 	return zap.New(zapcore.NewCore(encoder, out, zap.ErrorLevel), zap.WithFatalHook(giveUp(fail)), zap.WithPanicHook(giveUp(fail))).Named("etcd:")
 }

@@ -1,0 +1,83 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+)
+
+const now = 1_800_000_000_000
+
+// healthy has one shard and one range. Its reports are three seconds old.
+func healthy() Facts {
+	const sampled = now - 3000
+	names := []string{"a", "b", "c"}
+	f := Facts{Now: time.UnixMilli(now), Planner: "a", SettledAt: 5, Reports: map[string]*pb.Report{},
+		Plan: &plan.Plan{Version: 5, Shards: []plan.Shard{{Nodes: names}}, Ranges: []plan.Range{{Replicas: names[:2], Keepers: names[2:]}}}}
+	for i, name := range names {
+		f.Plan.Members = append(f.Plan.Members, plan.Member{Name: name})
+		f.Reports[name] = &pb.Report{
+			Node: &apiv1.NodeStatus{SampledMs: sampled, DiskUsedBytes: 1 << 30, DiskFreeBytes: 1 << 40},
+			Shards: []*apiv1.ShardStatus{{Role: []string{"leader", "follower", "follower"}[i], Voters: names,
+				Pairing: "paired", ClosedMs: sampled - 50, TwinClosedMs: sampled - 150}},
+			Ranges: []*apiv1.RangeCopy{{State: []string{"serving", "serving", "keeping"}[i], CheckpointMs: sampled - 9000,
+				Watermarks: &apiv1.Watermarks{East: sampled - 100, West: sampled - 200 - int64(i)}}},
+		}
+	}
+	return f
+}
+
+func TestHealthy(t *testing.T) {
+	s := Assess(healthy())
+	if s.Verdict != "healthy" || len(s.Problems) > 0 || !s.Settled || s.Partial || s.LagMs != 200 || s.Shards[0].Node != "a" ||
+		!slices.Equal(s.Nodes[0].Roles, []string{"log", "state", "planner"}) {
+		t.Fatal(s)
+	}
+}
+
+func TestProblems(t *testing.T) {
+	leader := func(f *Facts) *apiv1.ShardStatus { return f.Reports["a"].Shards[0] }
+	lag := func(f *Facts) {
+		for _, r := range f.Reports {
+			r.Ranges[0].Watermarks.West -= 30_000
+		}
+	}
+	for _, c := range []struct {
+		verdict, what, nextStep string
+		fault                   func(*Facts)
+	}{
+		{"degraded", "down: c", "start again", func(f *Facts) { delete(f.Reports, "c") }},
+		{"unavailable", "waiting for a", "twinsurge region abandon a", func(f *Facts) {
+			delete(f.Reports, "a")
+			f.Reports["c"].Shards[0].WaitingFor = []string{"a"}
+		}},
+		{"unavailable", "shard 0: no leader", "election", func(f *Facts) { leader(f).Role = "follower" }},
+		{"unavailable", "west remembers", "twinsurge region rebuild", func(f *Facts) { leader(f).Pairing = "refused" }},
+		{"degraded", "no multipliers", "twinsurge region resume", func(f *Facts) { leader(f).PricingMuted = true }},
+		{"degraded", "30s behind, so reads are partial: the link is cut or still draining; 3.0 MiB", "twinsurge region takeover", func(f *Facts) {
+			leader(f).TwinClosedMs -= 30_000
+			leader(f).BacklogBytes = 3 << 20
+			lag(f)
+		}},
+		{"degraded", "range 0 on a is 30s behind", "add nodes", lag},
+		{"degraded", "commits have stalled", "clock of a", func(f *Facts) { leader(f).ClosedMs -= 5000 }},
+		{"degraded", "range 0: no standby", "", func(f *Facts) { f.Reports["b"].Ranges[0].State = "loading" }},
+		{"degraded", "a checkpoint is over a minute old", "disk", func(f *Facts) { f.Reports["c"].Ranges[0].CheckpointMs -= 60_000 }},
+		{"degraded", "low on disk: b", "free", func(f *Facts) { f.Reports["b"].Node.DiskFreeBytes = 1 << 20 }},
+		{"degraded", "no planner", "", func(f *Facts) { f.Planner = "" }},
+		{"unavailable", "no plan yet", "", func(f *Facts) { f.Plan = nil }},
+		{"healthy", "2 identities", "fix the sender", func(f *Facts) { leader(f).IdentityClashes = 2 }},
+	} {
+		f := healthy()
+		c.fault(&f)
+		s := Assess(f)
+		if s.Verdict != c.verdict || len(s.Problems) == 0 || !strings.Contains(s.Problems[0].What, c.what) || !strings.Contains(s.Problems[0].NextStep, c.nextStep) {
+			t.Errorf("want %s, %q; got %s, %v", c.verdict, c.what, s.Verdict, s.Problems)
+		}
+	}
+}
