@@ -140,6 +140,38 @@ func TestALeaverWaitsForThreeCopies(t *testing.T) {
 	g.settle(2 * interval)
 }
 
+func TestLeaversDoNotCountOnEachOther(t *testing.T) {
+	g := steadyRig(t, 1)
+	g.place("dbc")
+	g.RunUntil(interval, func() bool { return g.node("d").reports[0].Saved != nil })
+	a, d := g.node("a"), g.node("d")
+	g.node("e").full = true
+	g.place("ebc")
+	// Each is asked by the other, as a stale plan would have it.
+	for _, n := range []*node{a, d} {
+		stale := *g.view.Local
+		stale.Ranges = g.nextPlan(map[*node]string{a: "dbc", d: "abc"}[n]).Ranges
+		n.tell(plan.View{Local: &stale})
+	}
+	if g.Run(2 * interval); a.reports[0].Saved == nil || d.reports[0].Saved == nil {
+		t.Fatal("a copy was dropped on the word of a node that is leaving too")
+	}
+}
+
+func TestAKeeperNeverStepsBack(t *testing.T) {
+	g := steadyRig(t, 1)
+	keeper := g.node("c")
+	for _, n := range g.nodes[:2] {
+		n.full = n.name != keeper.custodian.holding(0).source.Node
+	}
+	g.Run(2 * interval)
+	g.node(keeper.custodian.holding(0).source.Node).kill()
+	before := keeper.reports[0].Saved
+	if g.Run(4 * interval); keeper.reports[0].Saved != before {
+		t.Fatal("the keeper took an older checkpoint")
+	}
+}
+
 func TestAFullDiskReportsNothingSaved(t *testing.T) {
 	g := steadyRig(t, 1)
 	a := g.node("a")
