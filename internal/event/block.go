@@ -27,7 +27,10 @@ const (
 	tagLimit       = 32
 )
 
-var columnPool = sync.Pool{New: func() any { return new([]uint64) }}
+var (
+	columnPool = sync.Pool{New: func() any { return new([]uint64) }}
+	eventPool  = sync.Pool{New: func() any { return new([]Event) }}
+)
 
 // borrowColumns returns room for five columns of n values.
 func borrowColumns(n int) (loan *[]uint64, times, cells, tags, actors, fares []uint64) {
@@ -103,6 +106,15 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 		}
 	}
 	return dst[:len(dst)+n], nil
+}
+
+// CheckBlock returns the error that DecodeBlock would.
+func CheckBlock(block []byte) error {
+	scratch := eventPool.Get().(*[]Event)
+	defer eventPool.Put(scratch)
+	var err error
+	*scratch, err = DecodeBlock((*scratch)[:0], block)
+	return err
 }
 
 // appendColumn writes base, shift and width, then (v-base)>>shift for each value.

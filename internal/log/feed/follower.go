@@ -1,29 +1,267 @@
 package feed
 
 import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const (
+	beat = 100 * time.Millisecond
+	// Beyond this many nodes for each log replica, pulls are spaced further apart.
+	pullsPerReplicaBeat = 32
+	maxBeatsPerPull     = 4
+
+	// A range this far behind the node's foremost reads apart, so as not to hold it back.
+	behindBy event.Millis = 1000
+	// A replica whose log ends this long ago is passed over for another.
+	staleAfter event.Millis = 500
+	// A pull that is unanswered this long also goes to the next replica.
+	hedgeAfter = 250 * time.Millisecond
+	// How long before the preferred replica gets another chance.
+	returnAfter = 5 * time.Second
 )
 
 // Follower keeps a node's ranges level with every shard, and tells the shards'
 // leaders how far they have come. It lives inside the state actor, which
 // passes it every message, the *plan.View included.
-type Follower struct{}
+type Follower struct {
+	env     actor.Env
+	cluster *settings.Cluster
+	sink    Sink
+	plan    *plan.Plan
+
+	ranges []*followed // in order of range
+	shards []source
+	pulls  uint64
+	beats  int
+	buf    []event.Event
+
+	reporter
+}
+
+type followed struct {
+	id   event.Range
+	at   []Position
+	pull []uint64 // for each shard, the pull that the range is part of, or zero
+}
+
+// source is the dealings with one shard's replicas.
+type source struct {
+	replicas []string // the preferred first
+	choice   int
+	chosen   time.Duration
+	lanes    [2]lane // for the ranges that are level, and for those behind
+}
+
+// lane has at most one pull open.
+type lane struct {
+	pull  *feedpb.Pull
+	tries int
+	sent  time.Duration
+}
 
 // NewFollower returns a Follower of no ranges yet.
-func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink) *Follower { return &Follower{} }
+func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink) *Follower {
+	f := &Follower{env: env, cluster: cluster, sink: sink, shards: make([]source, cluster.Shards)}
+	f.reporter = newReporter(env, cluster)
+	f.pulls = env.Rand().Uint64() >> 1 // so that an answer to an earlier life matches nothing
+	actor.OnBeat(env, beat, f.onBeat)
+	return f
+}
 
-// Receive takes the messages that are the Follower's, and ignores others.
-func (f *Follower) Receive(from actor.Addr, msg any) {}
+func (f *Follower) find(r event.Range) (int, bool) {
+	return slices.BinarySearchFunc(f.ranges, r, func(x *followed, r event.Range) int { return int(x.id) - int(r) })
+}
 
 // Follow starts feeding r from those positions, one for each shard.
-func (f *Follower) Follow(r event.Range, from []Position) {}
+func (f *Follower) Follow(r event.Range, from []Position) {
+	f.Unfollow(r)
+	i, _ := f.find(r)
+	f.ranges = slices.Insert(f.ranges, i, &followed{r, slices.Clone(from), make([]uint64, len(from))})
+}
 
 // Unfollow stops feeding r at once.
-func (f *Follower) Unfollow(r event.Range) {}
+func (f *Follower) Unfollow(r event.Range) {
+	if i, ok := f.find(r); ok {
+		f.ranges = slices.Delete(f.ranges, i, i+1)
+	}
+}
 
-// Saved records that this node's disk holds a whole, verified checkpoint of r
-// at those positions, or with nil that it no longer does. Logs are trimmed on
-// the strength of it.
-func (f *Follower) Saved(r event.Range, at []Position) {}
+// Receive takes the messages that are the Follower's, and ignores others.
+func (f *Follower) Receive(from actor.Addr, msg any) {
+	if view, ok := msg.(*plan.View); ok {
+		f.setPlan(view.Local)
+	}
+	if from.Service != actor.Feed || from.Region != f.env.Self().Region || int(from.Shard) >= len(f.shards) {
+		return
+	}
+	switch msg := msg.(type) {
+	case *stretch:
+		f.take(from, msg)
+	case *feedpb.Stretch:
+		s, buf, err := unmarshalStretch(msg, f.buf)
+		if f.buf = buf; err == nil {
+			f.take(from, s)
+		}
+	}
+}
+
+// setPlan ranks each shard's replicas: this node's own, which costs no network,
+// then the followers, spread evenly, then the leader, which has other work.
+func (f *Follower) setPlan(p *plan.Plan) {
+	f.plan = p
+	self := f.env.Self().Node
+	for s := range f.shards {
+		nodes := p.LogNodes(event.Shard(s))
+		rank := func(node string) uint64 {
+			member, _ := p.Member(node)
+			switch place := slices.Index(p.Shards[s].Nodes, node); {
+			case node == self:
+				return 0
+			case member.Down || place < 0:
+				return 1<<33 + 1
+			case place == 0:
+				return 1 << 33
+			}
+			return 1 + xxhash.Sum64String(self+node)>>32
+		}
+		slices.SortStableFunc(nodes, func(a, b string) int { return int(int64(rank(a) - rank(b))) })
+		if src := &f.shards[s]; !slices.Equal(src.replicas, nodes) {
+			src.replicas, src.choice = nodes, 0
+		}
+	}
+}
+
+func (f *Follower) onBeat() {
+	if f.plan == nil {
+		return
+	}
+	f.beats++
+	spacing := min(1+len(f.plan.Members)/(2*pullsPerReplicaBeat), maxBeatsPerPull)
+	for s := range f.shards {
+		shard, src := event.Shard(s), &f.shards[s]
+		if src.choice != 0 && f.env.Uptime()-src.chosen > returnAfter {
+			src.choice = 0
+		}
+		for i := range src.lanes {
+			switch l := &src.lanes[i]; {
+			case l.pull == nil && f.beats%spacing == 0:
+				f.startPull(shard, i)
+			case l.pull != nil && f.env.Uptime()-l.sent > hedgeAfter*time.Duration(min(l.tries, 4)):
+				f.passOver(src)
+				f.sendPull(shard, l)
+			}
+		}
+		if f.env.Uptime()-f.last[s].answered > 2*beat*time.Duration(spacing) { // else it is done on an answer, when positions are fresh
+			f.report(shard, false)
+		}
+	}
+}
+
+func (f *Follower) passOver(src *source) { src.choice, src.chosen = src.choice+1, f.env.Uptime() }
+
+func (src *source) replica() string {
+	if len(src.replicas) == 0 {
+		return ""
+	}
+	return src.replicas[src.choice%len(src.replicas)]
+}
+
+func (f *Follower) startPull(s event.Shard, laneIndex int) {
+	var foremost event.Millis
+	for _, r := range f.ranges {
+		foremost = max(foremost, r.at[s].Closed)
+	}
+	var list cursors
+	for _, r := range f.ranges {
+		if behind := r.at[s].Closed < foremost-behindBy; r.pull[s] == 0 && behind == (laneIndex == 1) {
+			list.add(r.id, r.at[s])
+			r.pull[s] = f.pulls + 1
+		}
+	}
+	if list != nil {
+		f.pulls++
+		l := &f.shards[s].lanes[laneIndex]
+		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list}}
+		f.sendPull(s, l)
+	}
+}
+
+func (f *Follower) sendPull(s event.Shard, l *lane) {
+	l.sent, l.tries = f.env.Uptime(), l.tries+1
+	if node := f.shards[s].replica(); node != "" {
+		f.env.Send(f.env.Self().Sibling(actor.Feed, s).At(node), l.pull)
+	}
+}
+
+// take applies the first answer to a pull. A range takes part only if it has
+// been waiting on that very pull, which is what makes delivery exactly once.
+func (f *Follower) take(from actor.Addr, answer *stretch) {
+	s, src := from.Shard, &f.shards[from.Shard]
+	laneIndex := slices.IndexFunc(src.lanes[:], func(l lane) bool { return l.pull != nil && l.pull.Id == answer.id })
+	if laneIndex < 0 {
+		return
+	}
+	src.lanes[laneIndex].pull = nil
+	waiting := func(r event.Range) *followed {
+		if i, ok := f.find(r); ok && f.ranges[i].pull[s] == answer.id {
+			return f.ranges[i]
+		}
+		return nil
+	}
+	frame := Frame{Shard: s, Through: answer.through}
+	var ahead []Frame // see Server.read
+	for _, part := range answer.parts {
+		r := waiting(part.Range)
+		if r == nil {
+			continue
+		}
+		through := answer.through
+		if r.at[s].Incarnation == through.Incarnation && r.at[s].TwinClosed > through.TwinClosed {
+			through.TwinClosed = r.at[s].TwinClosed
+			ahead = append(ahead, Frame{s, through, []Part{part}})
+		} else {
+			frame.Parts = append(frame.Parts, part)
+		}
+		r.at[s], r.pull[s] = through, 0
+	}
+	stranded := slices.DeleteFunc(slices.Clone(answer.stranded), func(r uint32) bool { return waiting(event.Range(r)) == nil })
+	for _, r := range f.ranges {
+		if r.pull[s] == answer.id {
+			r.pull[s] = 0
+		}
+	}
+	for _, frame := range append(ahead, frame) {
+		if len(frame.Parts) > 0 {
+			f.sink.Apply(frame)
+		}
+	}
+	for _, r := range stranded {
+		f.Unfollow(event.Range(r))
+		f.sink.Stranded(event.Range(r), answer.rebuilding)
+	}
+	f.afterTake(from, laneIndex, answer, len(frame.Parts) > 0)
+}
+
+func (f *Follower) afterTake(from actor.Addr, laneIndex int, answer *stretch, moved bool) {
+	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
+	f.last[s].leader = answer.leader
+	if answer.head < now-staleAfter && from.Node == src.replica() {
+		f.passOver(src)
+	}
+	if moved && answer.through.Closed < answer.head-event.Millis(beat.Milliseconds()) {
+		f.startPull(s, laneIndex)
+	}
+	if moved && laneIndex == 0 {
+		f.last[s].answered = f.env.Uptime()
+		f.report(s, answer.through.Closed < now-LagNoticed)
+	}
+}

@@ -25,6 +25,7 @@ const (
 	State
 	Checkpoints
 	Lease
+	Orders
 )
 
 // Addr names an actor anywhere in the two regions.
@@ -61,7 +62,7 @@ type Clock interface {
 	Uptime() time.Duration
 }
 
-// Env is an actor's view of the world. Apart from Clock and Send, it is used
+// Env is an actor's view of the world. Apart from Clock, Self and Send, it is used
 // only by the actor itself, and the functions given to it run as the actor,
 // except where they say otherwise.
 type Env interface {
@@ -88,6 +89,20 @@ func Every(env Env, interval time.Duration, fn func()) {
 		fn()
 		Every(env, interval, fn)
 	})
+}
+
+// OnBeat is Every, at whole multiples of the interval, so that the timers of a
+// node's actors share their wake-ups.
+func OnBeat(env Env, interval time.Duration, fn func()) {
+	env.After(UntilBeat(env, interval), func() {
+		fn()
+		OnBeat(env, interval, fn)
+	})
+}
+
+// UntilBeat returns the time left to the next whole multiple of the interval.
+func UntilBeat(clock Clock, interval time.Duration) time.Duration {
+	return interval - clock.Uptime()%interval
 }
 
 // Call is a message that the runtime runs as the receiving actor, in place of

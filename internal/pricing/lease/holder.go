@@ -1,15 +1,29 @@
 // Package lease decides which node may publish each range's multipliers.
+//
+// Leases are kept in the log shards, where a renewal rides in an entry that was
+// being written anyway and inherits the log's protection against old disks.
+// Table is the shard's side, and Holder the node's.
 package lease
 
 import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // Epoch orders a cell's owners: the zone's region term, then the range's
 // publisher term.
 type Epoch uint64
+
+const publisherTermBits = 32
 
 // Candidacy tells the lease actor which ranges this node could publish: those
 // that are loaded and level with the log. The state actor sends it on every
@@ -24,24 +38,212 @@ type Right struct {
 	Epoch Epoch        // zero unless this node may publish the cell now
 }
 
-// Holder is the actor that gets and renews this node's leases.
-type Holder struct{}
+// Parts of a lease's length.
+const (
+	renewalsPerLease = 5
+	checksPerLease   = 20 // one of which is given up, for clocks that differ in rate
+	candidacyLeases  = 2  // a state actor that is silent this long is taken to be stuck
+)
+
+// Holder is the actor that gets and renews this node's leases, one in each
+// shard where it has ranges. It counts a lease from before it asked for it, and
+// stops using a range or a zone before it says so.
+type Holder struct {
+	env     actor.Env
+	cluster *settings.Cluster
+	session uint64
+	view    *plan.View
+	shards  []tenancy
+	changes atomic.Uint64
+
+	candidacy   Candidacy
+	candidacyAt time.Duration
+}
+
+// tenancy is the dealings with one shard.
+type tenancy struct {
+	standing atomic.Pointer[standing]
+
+	leader   string
+	seq      uint64
+	asked    [checksPerLease]time.Duration // when each recent seq was sent
+	answered uint64                        // the seq of the last grant
+	stamp    int64
+	bids     map[event.Range]bid
+	yield    []uint32
+}
+
+type bid struct {
+	load  uint64
+	since uint64 // every renewal from this seq on has made the bid
+}
+
+// standing is what a grant allows. It is replaced, never changed.
+type standing struct {
+	until          time.Duration
+	holdings       map[event.Range]*leasepb.Holding
+	zones, leaving zone.Table
+	digest         uint64
+}
 
 // NewHolder starts with no leases.
-func NewHolder(env actor.Env, cluster *settings.Cluster) *Holder { return &Holder{} }
+func NewHolder(env actor.Env, cluster *settings.Cluster) *Holder {
+	h := &Holder{env: env, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
+	for s := range h.shards {
+		h.shards[s].standing.Store(new(standing))
+	}
+	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
+	return h
+}
 
 // Receive implements actor.Actor.
-func (h *Holder) Receive(from actor.Addr, msg any) {}
+func (h *Holder) Receive(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *plan.View:
+		h.view = msg
+	case Candidacy:
+		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
+	case *leasepb.Grant:
+		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
+			h.granted(from, msg)
+		}
+	}
+}
+
+func (h *Holder) check() {
+	if h.view == nil {
+		return
+	}
+	if h.env.Uptime()-h.candidacyAt > candidacyLeases*h.cluster.Lease {
+		h.candidacy = nil
+	}
+	wants := make([][]event.Range, len(h.shards))
+	for _, r := range slices.Sorted(maps.Keys(h.candidacy)) {
+		wants[r.LeaseShard(len(wants))] = append(wants[r.LeaseShard(len(wants))], r)
+	}
+	for s, ranges := range wants {
+		t := &h.shards[s]
+		held := t.standing.Load()
+		if len(ranges) == 0 && len(t.bids) == 0 && (t.answered == t.seq || h.env.Uptime() > held.until) {
+			continue
+		}
+		age := h.env.Uptime() - t.asked[t.seq%checksPerLease]
+		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
+		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
+			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].load != h.candidacy[r] })
+		if overdue {
+			t.leader = ""
+		}
+		if overdue || changed || age >= h.cluster.Lease/renewalsPerLease-h.cluster.Lease/checksPerLease/2 {
+			h.renew(event.Shard(s), ranges)
+		}
+	}
+}
+
+func (h *Holder) renew(s event.Shard, ranges []event.Range) {
+	t, self := &h.shards[s], h.env.Self()
+	t.seq++
+	t.asked[t.seq%checksPerLease] = h.env.Uptime()
+	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: t.standing.Load().digest}
+	bids := make(map[event.Range]bid, len(ranges))
+	for _, r := range ranges {
+		if slices.Contains(t.yield, uint32(r)) {
+			continue
+		}
+		b, ok := t.bids[r]
+		if !ok || b.load != h.candidacy[r] {
+			b = bid{h.candidacy[r], t.seq}
+		}
+		bids[r] = b
+		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.load, Rank: h.rank(r)})
+	}
+	t.bids, t.yield = bids, nil
+	held := *t.standing.Load()
+	h.install(t, held, slices.Collect(maps.Values(held.holdings)), t.answered)
+
+	nodes := []string{t.leader}
+	if t.leader == "" {
+		nodes = h.view.Local.LogNodes(s)
+	}
+	for _, node := range nodes {
+		h.env.Send(self.Sibling(actor.Log, s).At(node), renewal)
+	}
+}
+
+func (h *Holder) rank(r event.Range) uint32 {
+	replicas := h.view.Local.Ranges[r].Replicas
+	if i := slices.Index(replicas, h.env.Self().Node); i >= 0 {
+		return uint32(i)
+	}
+	return plan.Copies + 1
+}
+
+func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
+	t := &h.shards[from.Shard]
+	if g.Session != h.session || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
+		g.Seq == t.answered && g.Stamp <= t.stamp {
+		return
+	}
+	next := *t.standing.Load()
+	if g.Zones != nil {
+		next.zones, next.leaving, next.digest = decodeZones(g.Zones), decodeZones(g.Leaving), g.ZonesDigest
+	} else if g.ZonesDigest != next.digest {
+		return
+	}
+	next.until = t.asked[g.Seq%checksPerLease] + h.cluster.Lease - h.cluster.Lease/checksPerLease
+	t.leader, t.answered, t.stamp, t.yield = from.Node, g.Seq, g.Stamp, g.Yield
+	holdings := g.Holdings
+	if g.Muted {
+		holdings = nil
+	}
+	h.install(t, next, holdings, g.Seq)
+}
+
+// install puts a standing in force, with those of the holdings granted for a
+// renewal that this node has not let go of since.
+func (h *Holder) install(t *tenancy, next standing, holdings []*leasepb.Holding, seq uint64) {
+	next.holdings = make(map[event.Range]*leasepb.Holding, len(holdings))
+	for _, holding := range holdings {
+		if b, ok := t.bids[event.Range(holding.Range)]; ok && b.load == holding.Load && b.since <= seq {
+			next.holdings[event.Range(holding.Range)] = holding
+		}
+	}
+	last := t.standing.Swap(&next)
+	lapsed := last.until != next.until && last.until <= h.env.Uptime()
+	if lapsed || last.digest != next.digest ||
+		!maps.EqualFunc(last.holdings, next.holdings, func(a, b *leasepb.Holding) bool { return a.Term == b.Term }) {
+		h.changes.Add(1)
+	}
+}
 
 // Right may be called from any goroutine. It is the fence: call it before
 // reading a price and again after, and send the price only if both calls gave
 // the same non-zero Epoch.
-func (h *Holder) Right(r event.Range, load uint64, zone event.Cell) Right { return Right{} }
+func (h *Holder) Right(r event.Range, load uint64, z event.Cell) Right {
+	s, home := h.standing(r), h.cluster.Home(z)
+	regionTerm, publisherTerm := s.zones.Term(z, home), h.term(s, r, load)
+	right := Right{Owner: regionTerm.Owner()}
+	if right.Owner == h.env.Self().Region && publisherTerm != 0 && s.leaving.Term(z, home) <= regionTerm {
+		right.Epoch = Epoch(regionTerm)<<publisherTermBits | Epoch(publisherTerm)
+	}
+	return right
+}
 
 // Term returns the publisher term under which this node holds r now, or zero.
 // It may be called from any goroutine.
-func (h *Holder) Term(r event.Range, load uint64) uint64 { return 0 }
+func (h *Holder) Term(r event.Range, load uint64) uint64 { return h.term(h.standing(r), r, load) }
+
+func (h *Holder) standing(r event.Range) *standing {
+	return h.shards[r.LeaseShard(len(h.shards))].standing.Load()
+}
+
+func (h *Holder) term(s *standing, r event.Range, load uint64) uint64 {
+	if held := s.holdings[r]; held != nil && held.Load == load && h.env.Uptime() < s.until {
+		return held.Term
+	}
+	return 0
+}
 
 // Changes counts the times that any Right may have changed other than by a
 // lease running out. It may be called from any goroutine.
-func (h *Holder) Changes() uint64 { return 0 }
+func (h *Holder) Changes() uint64 { return h.changes.Load() }

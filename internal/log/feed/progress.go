@@ -1,0 +1,151 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const (
+	// LagNoticed is the lag from which a node reports early, and a shard eases off its backlog.
+	LagNoticed event.Millis = 250
+
+	reportEvery = time.Second // for each nodesPerReportPeriod nodes in the region
+	urgentEvery = 200 * time.Millisecond
+
+	nodesPerReportPeriod = 50
+	// A range that lags more than this no longer keeps the log from being trimmed.
+	waitForLaggard event.Millis = 5 * 60 * 1000
+)
+
+// reporter is the part of a Follower that tells the leaders about its node.
+type reporter struct {
+	session uint64
+	seq     uint64
+	saved   map[event.Range][]Position
+	last    []report // by shard
+}
+
+type report struct {
+	at       time.Duration
+	answered time.Duration // when a pull last moved the foremost ranges
+	lagging  bool
+	leader   string // as far as is known
+}
+
+func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
+	return reporter{session: env.Rand().Uint64(), saved: map[event.Range][]Position{}, last: make([]report, cluster.Shards)}
+}
+
+// Saved records that this node's disk holds a whole, verified checkpoint of r
+// at those positions, or with nil that it no longer does. Logs are trimmed on
+// the strength of it.
+func (f *Follower) Saved(r event.Range, at []Position) {
+	if f.saved[r] = slices.Clone(at); at == nil {
+		delete(f.saved, r)
+	}
+}
+
+// report sends a Progress if one is due: early while the node lags, and once
+// more when it has stopped.
+func (f *Follower) report(s event.Shard, lagging bool) {
+	last, now := &f.last[s], f.env.Uptime()
+	scale := time.Duration(1 + len(f.plan.Members)/nodesPerReportPeriod)
+	due := reportEvery * scale
+	if lagging || last.lagging {
+		due = urgentEvery * scale
+	}
+	if now-last.at < due || len(f.ranges)+len(f.saved) == 0 {
+		return
+	}
+	last.at, last.lagging = now, lagging
+	f.seq++
+	var applied, saved cursors
+	for _, r := range f.ranges {
+		applied.add(r.id, r.at[s])
+	}
+	for _, r := range slices.Sorted(maps.Keys(f.saved)) {
+		saved.add(r, f.saved[r][s])
+	}
+	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
+		Applied: applied, Saved: saved}
+	nodes := []string{last.leader}
+	if last.leader == "" {
+		nodes = f.shards[s].replicas
+	}
+	for _, node := range nodes {
+		f.env.Send(f.env.Self().Sibling(actor.Log, s).At(node), progress)
+	}
+	last.leader = "" // until the next answer to a pull names it again
+}
+
+// Tracker is a shard leader's picture of its readers. It knows only what nodes
+// have said lately, and concludes nothing from the plan.
+type Tracker struct {
+	ranges int
+	nodes  map[string]heard
+}
+
+type heard struct {
+	*feedpb.Progress
+	head  event.Millis // the shard's closed time when it came
+	until time.Duration
+}
+
+// NewTracker knows nothing yet.
+func NewTracker(cluster *settings.Cluster) *Tracker {
+	return &Tracker{ranges: cluster.Ranges, nodes: map[string]heard{}}
+}
+
+// Observe takes a node's report.
+func (t *Tracker) Observe(node string, p *feedpb.Progress, head event.Millis, now time.Duration) {
+	if last, ok := t.nodes[node]; !ok || last.Session != p.Session || last.Seq < p.Seq {
+		t.nodes[node] = heard{p, head, now + time.Duration(p.ValidForMs)*time.Millisecond}
+	}
+}
+
+// Assess returns how far the slowest range lags, going by its better replica,
+// and the commit time up to which no reader needs the log: every range has
+// checkpoints past it on plan.Copies disks, and none is still reading before it.
+func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpointed event.Millis) {
+	const unknown = event.Millis(1 << 62)
+	maps.DeleteFunc(t.nodes, func(_ string, h heard) bool { return now > h.until })
+	lags, best := slices.Repeat([]event.Millis{unknown}, t.ranges), make([][plan.Copies]event.Millis, t.ranges)
+	counted := make([]*feedpb.Progress, t.ranges) // so that a node counts once for a range
+	checkpointed = unknown
+	for _, h := range t.nodes {
+		t.each(h.Applied, incarnation, func(r uint32, at event.Millis) {
+			if lags[r] = min(lags[r], h.head-at); h.head-at < waitForLaggard {
+				checkpointed = min(checkpointed, at)
+			}
+		})
+		t.each(h.Saved, incarnation, func(r uint32, at event.Millis) {
+			if counted[r] != h.Progress && at > best[r][0] {
+				best[r][0], counted[r] = at, h.Progress
+				slices.Sort(best[r][:])
+			}
+		})
+	}
+	for r := range t.ranges {
+		if checkpointed = min(checkpointed, best[r][0]); lags[r] != unknown {
+			lag = max(lag, lags[r])
+		}
+	}
+	return lag, checkpointed
+}
+
+func (t *Tracker) each(list []*feedpb.Cursor, incarnation uint64, fn func(r uint32, at event.Millis)) {
+	for _, cursor := range list {
+		for _, r := range cursor.Ranges {
+			if at := positionOf(cursor.At); at.Incarnation == incarnation && int(r) < t.ranges {
+				fn(r, at.Closed)
+			}
+		}
+	}
+}

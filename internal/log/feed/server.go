@@ -1,0 +1,226 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const (
+	// A stretch ends after the entry that takes it past either of these.
+	maxStretchEvents  = 128 << 10
+	maxStretchEntries = 1024
+	// Recent entries are kept split by range, for other nodes to share.
+	maxCachedEvents  = 512 << 10
+	maxCachedEntries = 128
+)
+
+// Log is a replica's committed entries. It may be read from any goroutine.
+type Log interface {
+	Extent() Extent
+	// Next returns the first entry after a commit time, unless there is none yet
+	// or some may have been trimmed.
+	Next(after event.Millis) (Position, bool)
+	// Batches returns the events of the entry at a commit time.
+	Batches(closed event.Millis) ([]Batch, error)
+}
+
+// Extent says which positions a Log can go on from.
+type Extent struct {
+	Trimmed event.Millis
+	Head    Position // zero if the replica has nothing to give yet
+	// A rebuilt log starts as a copy of its twin's, so positions of that
+	// Incarnation, up to that Closed, are positions in this log too.
+	Borrowed   Position
+	Rebuilding bool
+	Leader     string // if known
+}
+
+func (e *Extent) continues(p Position) bool {
+	return p.Closed >= e.Trimmed && (p == Position{} || p.Incarnation == e.Head.Incarnation ||
+		p.Incarnation == e.Borrowed.Incarnation && (e.Rebuilding || p.Closed <= e.Borrowed.Closed))
+}
+
+// Batch is a block of events with one origin.
+type Batch struct {
+	Origin     event.Origin
+	TwinClosed event.Millis // of the twin's entry that it came in; zero for our own
+	Block      []byte
+}
+
+// split is one entry's events in order of range.
+type split struct {
+	closed    event.Millis
+	batches   []Batch
+	firstTwin event.Millis
+	events    []event.Event
+	starts    []uint32 // of each range, and then the end
+}
+
+// Server is the actor that answers Pulls from one log replica. It is apart from
+// the replica's own actor so that reading old entries delays no heartbeat.
+type Server struct {
+	env     actor.Env
+	cluster *settings.Cluster
+	log     Log
+
+	incarnation  uint64
+	cache        []*split // oldest first
+	cachedEvents int
+	decoded      []event.Event
+	rangeOf      []event.Range
+}
+
+// NewServer serves log.
+func NewServer(env actor.Env, cluster *settings.Cluster, log Log) *Server {
+	return &Server{env: env, cluster: cluster, log: log}
+}
+
+// Receive implements actor.Actor.
+func (s *Server) Receive(from actor.Addr, msg any) {
+	pull, ok := msg.(*feedpb.Pull)
+	if !ok || from.Region != s.env.Self().Region {
+		return
+	}
+	local := from.Node == s.env.Self().Node
+	if answer := s.answer(pull, !local); local {
+		s.env.Send(from, answer)
+	} else {
+		s.env.Send(from, answer.marshal())
+	}
+}
+
+// reader is one range's place in a Pull.
+type reader struct {
+	at Position
+	Part
+}
+
+func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
+	extent := s.log.Extent()
+	answer := &stretch{id: pull.Id, head: extent.Head.Closed, rebuilding: extent.Rebuilding, leader: extent.Leader}
+	if answer.head == 0 {
+		return answer
+	}
+	if s.incarnation != extent.Head.Incarnation {
+		s.incarnation, s.cache, s.cachedEvents = extent.Head.Incarnation, nil, 0
+	}
+	readers := s.readers(pull, &extent, answer)
+	if len(readers) == 0 {
+		return answer
+	}
+	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
+	for entries, events := 0, 0; entries < maxStretchEntries && events < maxStretchEvents; entries++ {
+		next, ok := s.log.Next(max(from, answer.through.Closed))
+		if !ok || next.Incarnation != s.incarnation {
+			break
+		}
+		n, err := s.read(next, readers, keep)
+		if err != nil {
+			s.env.Logger().Debug("cannot read the log for a range", "error", err)
+			break
+		}
+		answer.through, events = next, events+n
+	}
+	for _, r := range readers {
+		if r.at.Closed < answer.through.Closed {
+			answer.parts = append(answer.parts, r.Part)
+		}
+	}
+	return answer
+}
+
+func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) (readers []reader) {
+	for _, cursor := range pull.Cursors {
+		at := positionOf(cursor.At)
+		for _, r := range cursor.Ranges {
+			switch {
+			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
+			case !extent.continues(at):
+				answer.stranded = append(answer.stranded, r)
+			case at.Incarnation != s.incarnation:
+				readers = append(readers, reader{Position{Closed: at.Closed}, Part{Range: event.Range(r)}})
+			default:
+				readers = append(readers, reader{at, Part{Range: event.Range(r)}})
+			}
+		}
+	}
+	return readers
+}
+
+// read gives each reader its share of one entry, and returns the entry's size.
+func (s *Server) read(entry Position, readers []reader, keep bool) (events int, err error) {
+	whole, err := s.cached(entry.Closed, keep)
+	if err != nil {
+		return 0, err
+	}
+	for i := range readers {
+		r, share := &readers[i], whole
+		if r.at.Closed >= entry.Closed {
+			continue
+		}
+		// If an override lost entries that the range had read, the twin's events
+		// in them are merged a second time. The range must not see them again.
+		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
+			share = s.split(slices.DeleteFunc(slices.Clone(whole.batches), func(b Batch) bool {
+				return b.TwinClosed != 0 && b.TwinClosed <= r.at.TwinClosed
+			}))
+		}
+		if events := share.events[share.starts[r.Range]:share.starts[r.Range+1]]; len(events) > 0 {
+			r.Events = append(r.Events, events)
+		}
+	}
+	return len(whole.events), nil
+}
+
+func (s *Server) cached(closed event.Millis, keep bool) (*split, error) {
+	i, found := slices.BinarySearchFunc(s.cache, closed, func(e *split, t event.Millis) int { return cmp.Compare(e.closed, t) })
+	if found {
+		return s.cache[i], nil
+	}
+	batches, err := s.log.Batches(closed)
+	if err != nil {
+		return nil, err
+	}
+	entry := s.split(batches)
+	if entry.closed = closed; keep {
+		s.cache, s.cachedEvents = slices.Insert(s.cache, i, entry), s.cachedEvents+len(entry.events)
+		for len(s.cache) > maxCachedEntries || s.cachedEvents > maxCachedEvents {
+			s.cachedEvents -= len(s.cache[0].events)
+			s.cache = slices.Delete(s.cache, 0, 1)
+		}
+	}
+	return entry, nil
+}
+
+// split unpacks batches and sorts their events by range, by counting.
+func (s *Server) split(batches []Batch) *split {
+	entry := &split{batches: batches, starts: make([]uint32, s.cluster.Ranges+2)}
+	s.decoded, s.rangeOf = s.decoded[:0], s.rangeOf[:0]
+	for _, b := range batches {
+		start := len(s.decoded)
+		var err error
+		if s.decoded, err = event.DecodeBlock(s.decoded, b.Block); err != nil {
+			panic("feed: a committed block is malformed") // it was checked on the way in, and has been checksummed since
+		}
+		for i := start; i < len(s.decoded); i++ {
+			r := s.decoded[i].Cell.Range(s.cluster.Ranges)
+			s.decoded[i].Origin, s.rangeOf = b.Origin, append(s.rangeOf, r)
+			entry.starts[r+2]++
+		}
+		entry.firstTwin = cmp.Or(entry.firstTwin, b.TwinClosed)
+	}
+	for r := 2; r < len(entry.starts); r++ {
+		entry.starts[r] += entry.starts[r-1]
+	}
+	entry.events = make([]event.Event, len(s.decoded))
+	for i, r := range s.rangeOf {
+		entry.events[entry.starts[r+1]] = s.decoded[i]
+		entry.starts[r+1]++
+	}
+	return entry
+}

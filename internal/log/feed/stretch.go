@@ -1,0 +1,86 @@
+package feed
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+)
+
+// stretch answers a Pull. Within a node it is passed as it is, uncopied.
+type stretch struct {
+	id         uint64
+	head       event.Millis
+	through    Position
+	parts      []Part
+	stranded   []uint32
+	rebuilding bool
+	leader     string
+}
+
+func (s *stretch) marshal() *feedpb.Stretch {
+	pb := &feedpb.Stretch{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
+		Rebuilding: s.rebuilding, Leader: s.leader}
+	var all [][]event.Event
+	for _, part := range s.parts {
+		count := 0
+		for _, events := range part.Events {
+			count += len(events)
+		}
+		all = append(all, part.Events...)
+		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
+	}
+	for events := range slices.Chunk(slices.Concat(all...), blockEvents) {
+		pb.Blocks = append(pb.Blocks, event.AppendBlock(nil, events))
+	}
+	return pb
+}
+
+// blockEvents keeps a block's columns in the processor's cache.
+const blockEvents = 2048
+
+var errBadStretch = errors.New("malformed stretch of log")
+
+// unmarshalStretch unpacks the events into buf, and returns that too.
+func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.Event, error) {
+	s := &stretch{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
+		rebuilding: pb.Rebuilding, leader: pb.Leader}
+	buf = buf[:0]
+	for _, block := range pb.Blocks {
+		n, err := event.BlockLen(block)
+		if err != nil || n > blockEvents {
+			return nil, buf, errBadStretch
+		}
+		if buf, err = event.DecodeBlock(buf, block); err != nil {
+			return nil, buf, err
+		}
+	}
+	rest := buf
+	for i, r := range pb.Ranges {
+		if i >= len(pb.Counts) || int(pb.Counts[i]) > len(rest) {
+			return nil, buf, errBadStretch
+		}
+		s.parts, rest = append(s.parts, Part{event.Range(r), [][]event.Event{rest[:pb.Counts[i]]}}), rest[pb.Counts[i]:]
+	}
+	return s, buf, nil
+}
+
+func positionOf(pb *feedpb.Position) Position {
+	return Position{pb.GetIncarnation(), event.Millis(pb.GetClosed()), event.Millis(pb.GetTwinClosed())}
+}
+
+func (p Position) proto() *feedpb.Position {
+	return &feedpb.Position{Incarnation: p.Incarnation, Closed: int64(p.Closed), TwinClosed: int64(p.TwinClosed)}
+}
+
+// cursors gathers ranges by position. Neighbours nearly always share one.
+type cursors []*feedpb.Cursor
+
+func (c *cursors) add(r event.Range, at Position) {
+	if n := len(*c); n == 0 || positionOf((*c)[n-1].At) != at {
+		*c = append(*c, &feedpb.Cursor{At: at.proto()})
+	}
+	last := (*c)[len(*c)-1]
+	last.Ranges = append(last.Ranges, uint32(r))
+}

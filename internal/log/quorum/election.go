@@ -1,0 +1,212 @@
+package quorum
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+)
+
+// A unanimous election starts a log, and restarts one that has lost its quorum
+// of running voters. It is a Raft election with two changes. The candidate
+// needs every voter's node, not most, so one surviving copy of a committed
+// entry is enough to stop a candidate that lacks it. And a node pledges by
+// becoming a stranger, so nothing of the old group can go on beside the new.
+// It is safe at any time; a survey first keeps it from being a nuisance.
+
+const (
+	leaderlessAfter = 1500 * time.Millisecond
+	surveyEvery     = 150 * time.Millisecond // to twice this
+	pledgeTimeout   = 3 * time.Second
+	abandonFor      = 30 * time.Second
+
+	// A unanimous election opens an era: the next multiple of this many terms.
+	// The electors may have forgotten terms that an entry somewhere still bears.
+	eraTerms = 1 << 32
+	// An override skips this many eras, to clear any that the missing replica saw.
+	overrideEras = 256
+)
+
+// election is the part of a Group that stands in unanimous elections.
+type election struct {
+	campaign   *campaign
+	nextSurvey time.Duration
+	waitingFor []string
+	abandoned  []string
+	abandonEnd time.Duration
+
+	era       uint64 // the term of the election that this ID won; rosters from before it are void
+	witnessed bool
+}
+
+type campaign struct {
+	round    uint64
+	electors []string // the other nodes
+	answers  map[string]*quorumpb.Pledge
+	term     uint64 // zero during the survey
+	lineage  uint64
+	last     wal.ID
+	synced   bool
+}
+
+// Abandon lets the next election do without those nodes, on an operator's word.
+// Entries that only they hold are lost.
+func (g *Group) Abandon(nodes []string) { g.abandoned, g.abandonEnd = nodes, g.env.Uptime()+abandonFor }
+
+func (g *Group) leaderless() bool { return g.env.Uptime()-g.heard >= leaderlessAfter }
+
+// electorate returns the nodes that may have committed something that this
+// replica's log lacks, or nil if it may not stand.
+func (g *Group) electorate() []string {
+	last, state := g.log.Last(), g.log.State()
+	if last.Before(state.Floor) {
+		return nil
+	}
+	rosters := []roster{g.logRoster}
+	for index := g.applied + 1; index <= last.Index; index++ {
+		if header, _ := g.log.Header(index); !header.Roster {
+			continue
+		}
+		e, err := g.log.Entry(index)
+		r, parseErr := parseRosterEntry(e.Data)
+		if err != nil || parseErr != nil {
+			return nil
+		}
+		rosters = append(rosters[len(rosters)-1:], r) // a roster is proposed only once the last is committed
+	}
+	nodes := slices.Concat(rosters...).nodes(true)
+	if len(rosters[0]) == 0 {
+		if state.Lineage > 0 && last.Index == 0 || !slices.Contains(g.wish.Founders, g.env.Self().Node) {
+			return nil
+		}
+		nodes = append(nodes, g.wish.Founders...)
+	}
+	return nodes
+}
+
+func (g *Group) seekElection() {
+	now := g.env.Uptime()
+	if now < g.nextSurvey {
+		return
+	}
+	if c := g.campaign; c != nil && g.leaderless() {
+		g.waitingFor = slices.DeleteFunc(slices.Clone(c.electors), func(n string) bool { return c.answers[n] != nil })
+	}
+	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
+	if !g.leaderless() {
+		return
+	}
+	nodes := g.electorate()
+	if nodes == nil {
+		return
+	}
+	c := &campaign{electors: g.others(nodes), lineage: g.log.State().Lineage}
+	if all := len(c.electors); now < g.abandonEnd {
+		c.electors = slices.DeleteFunc(c.electors, func(n string) bool { return slices.Contains(g.abandoned, n) })
+		if len(c.electors) < all {
+			c.lineage++
+		}
+	}
+	g.canvass(c)
+}
+
+func (g *Group) canvass(c *campaign) {
+	g.campaign, c.round, c.last, c.answers = c, g.env.Rand().Uint64(), g.log.Last(), map[string]*quorumpb.Pledge{}
+	request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
+		CandidateId: g.id, NextLineage: c.lineage}
+	for _, node := range c.electors {
+		g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Canvass{Canvass: request}})
+	}
+	g.tally()
+}
+
+func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
+	state, theirs := g.log.State(), wal.ID{Term: c.GetLastTerm(), Index: c.GetLastIndex()}
+	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Witness: g.machine.Witness()}
+	answer.Granted = !theirs.Before(g.log.Last()) && !theirs.Before(state.Floor)
+	reply := func() {
+		answer.Id = g.id
+		g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Pledge{Pledge: answer}})
+	}
+	if c.GetTerm() == 0 {
+		answer.Granted = answer.Granted && g.leaderless()
+	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term; answer.Granted {
+		g.pledge(c.GetTerm(), c.GetNextLineage(), c.GetCandidateId())
+		g.afterSync(reply)
+		return
+	}
+	reply()
+}
+
+func (g *Group) pledge(term, lineage, candidate uint64) {
+	state := g.log.State()
+	state.Term, state.Lineage = term, max(state.Lineage, lineage)
+	g.log.SetState(state)
+	g.becomeStranger(candidate)
+	g.heard = g.env.Uptime()
+}
+
+func (g *Group) receivePledge(from string, p *quorumpb.Pledge) {
+	if c := g.campaign; c != nil && p.GetRound() == c.round && slices.Contains(c.electors, from) && c.answers[from] == nil {
+		c.answers[from] = p
+		g.tally()
+	}
+}
+
+// tally moves a campaign on once everyone has said yes.
+func (g *Group) tally() {
+	c := g.campaign
+	term := g.log.State().Term
+	for _, node := range c.electors {
+		if !c.answers[node].GetGranted() {
+			return
+		}
+		term = max(term, c.answers[node].GetTerm())
+	}
+	if c.term != 0 {
+		if c.synced && g.log.State().Term == c.term && g.log.Last() == c.last {
+			g.win(c)
+		}
+		return
+	}
+	if !g.leaderless() || g.log.Last() != c.last {
+		return
+	}
+	if c.term = (term/eraTerms + 1) * eraTerms; c.lineage > g.log.State().Lineage {
+		c.term += overrideEras * eraTerms
+	}
+	// The lineage changes only on winning: electors would take it as the news that they were left behind.
+	g.pledge(c.term, 0, nobody)
+	g.nextSurvey = g.env.Uptime() + pledgeTimeout
+	g.afterSync(func() {
+		if c.synced = true; g.campaign == c {
+			g.tally()
+		}
+	})
+	g.canvass(c)
+}
+
+// win makes this replica Raft's leader, by showing Raft the pledges as votes.
+func (g *Group) win(c *campaign) {
+	voters := roster{{g.id, g.env.Self().Node, true}}
+	g.campaign, g.waitingFor, g.era, g.witnessed = nil, nil, c.term, g.machine.Witness()
+	for _, node := range c.electors {
+		voters = append(voters, member{c.answers[node].GetId(), node, true})
+		g.witnessed = g.witnessed || c.answers[node].GetWitness()
+	}
+	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
+	state := g.log.State()
+	state.Lineage = c.lineage
+	g.log.SetState(state)
+	g.newRaft(c.term-1, 0)
+	g.configure(voters)
+	g.raft.Campaign()
+	for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+		for _, m := range voters {
+			g.raft.Step(&raftpb.Message{Type: &kind, From: &m.id, To: new(g.id), Term: &c.term})
+		}
+	}
+}

@@ -1,0 +1,341 @@
+// Package quorum runs one replica of a Raft log, on etcd's Raft, under a rule
+// that holds when a disk comes back old, empty or damaged.
+//
+// Raft assumes that a voter remembers what it promised, and nothing on a disk
+// shows that it doesn't. So here a voter never restarts. A replica takes a new
+// Raft ID whenever it starts, and is a stranger: its log is only a head start,
+// and it has no vote until the leader has caught it up and a quorum without it
+// has committed its admission (roster.go). When too few voters are left for
+// that, the most advanced log must be backed by every replica (election.go).
+//
+// The design that lost kept the ID and held back the vote. It needs the leader
+// to forget what the replica had acknowledged, which etcd's Raft never does.
+package quorum
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// TickInterval is how often the owner calls Tick.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	electionTicks  = 8 // Raft draws a timeout of one to two times this
+
+	maxMessageBytes  = 1 << 20
+	maxInflightBytes = 16 << 20
+	maxUnflushed     = 64 << 20
+)
+
+// Committed is an entry on its way to the state machine.
+type Committed struct {
+	Index uint64
+	Data  []byte
+	// Seen is an Uptime by which the entry existed. Zero means before this
+	// replica opened its log.
+	Seen time.Duration
+	// Current is true if the present leader wrote the entry.
+	Current bool
+}
+
+// State is the replicated state. An error from it stops the replica.
+type State interface {
+	// Restore replaces the state by a snapshot; an empty one is the start.
+	Restore(snapshot []byte) error
+	Apply(Committed) error
+}
+
+// Machine is the owner of a running Group. It is called as the owning actor.
+type Machine interface {
+	State
+	// Lead says that this replica leads, and has applied every earlier entry.
+	// witnessed is true if it won a unanimous election that a Witness joined.
+	Lead(witnessed bool)
+	// Follow ends Lead. What was proposed and not applied may yet be, or never.
+	Follow()
+	// Witness reports something that only a running replica can know.
+	Witness() bool
+	// Failed says that the Group has stopped and closed its log.
+	Failed(error)
+}
+
+// Group is one replica. It is used only by the actor that owns it.
+//
+// Nothing that vouches for the log (an acknowledgement, a vote, a pledge)
+// leaves before the disk has everything written ahead of it: see afterSync.
+type Group struct {
+	env     actor.Env
+	machine Machine
+	log     *wal.Log
+	wish    plan.Shard
+	diskLow bool
+
+	id      uint64
+	raft    *raft.RawNode
+	applied uint64
+	leading bool
+	heard   time.Duration // when there last was a leader, or an election under way
+	peers   map[uint64]*peer
+
+	membership
+	election
+	disk
+}
+
+// peer is what has been heard from one Raft ID.
+type peer struct {
+	node     string
+	heard    time.Duration
+	acked    time.Duration // when it last accepted entries
+	replied  time.Duration // when its answer to a heartbeat was last used
+	clock    event.Millis  // its time of day, as of heard
+	diskLow  bool
+	snapshot time.Duration // if one is on its way: when to give up on it
+}
+
+// Replay brings state up to the last entry of log known to be committed, and
+// returns the replica, not yet started. It blocks on the disk.
+func Replay(log *wal.Log, snapshot []byte, state State) (*Group, error) {
+	g := &Group{log: log}
+	if err := g.restore(log.Base().Index, snapshot, state); err != nil {
+		return nil, err
+	}
+	for g.applied < log.State().Commit {
+		e, err := log.Entry(g.applied + 1)
+		if err == nil {
+			err = g.apply(e, Committed{}, state)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// Start makes the replica a stranger, looking for its group.
+func (g *Group) Start(env actor.Env, machine Machine, wish plan.Shard) {
+	g.env, g.machine, g.wish = env, machine, wish
+	g.heard = env.Uptime() - leaderlessAfter
+	g.becomeStranger(raft.None)
+}
+
+// becomeStranger ends this replica's part under its present ID, for good.
+func (g *Group) becomeStranger(vote uint64) {
+	g.id = g.env.Rand().Uint64N(1<<62) + nobody + 1
+	g.peers, g.strangers, g.era, g.campaign = map[uint64]*peer{}, map[string]stranger{}, 0, nil
+	g.newRaft(g.log.State().Term, vote)
+	g.configure(g.logRoster)
+	g.noteRole()
+}
+
+func (g *Group) newRaft(term, vote uint64) {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.id, Applied: g.applied, Logger: raftLogger{g.env.Logger()},
+		Storage:       storage{g, &raftpb.HardState{Term: &term, Vote: &vote, Commit: new(g.applied)}},
+		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 4 * maxMessageBytes,
+		MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
+		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+	})
+	if err != nil {
+		panic(err)
+	}
+	g.raft, g.roster = node, placeholder(raft.None)
+}
+
+// SetWish says where the plan wants the replicas.
+func (g *Group) SetWish(wish plan.Shard) { g.wish = wish }
+
+// SetDiskLow says whether this node is short of room; see DiskLow.
+func (g *Group) SetDiskLow(low bool) { g.diskLow = low }
+
+// Tick moves the replica's timers on.
+func (g *Group) Tick() {
+	if g.stopped() {
+		return
+	}
+	g.raft.Tick()
+	if g.raft.BasicStatus().RaftState == raft.StateLeader {
+		g.heard = g.env.Uptime()
+		g.expireSnapshots()
+		g.reconcile()
+	} else {
+		g.seekAdmission()
+		g.seekElection()
+	}
+	g.advance()
+}
+
+// Propose appends an entry, and reports whether this replica could. Even then
+// it is committed only if Apply comes before Follow.
+func (g *Group) Propose(data []byte) bool {
+	if !g.CanPropose() || g.raft.Propose(data) != nil {
+		return false
+	}
+	g.advance()
+	return true
+}
+
+// CanPropose reports whether Propose would succeed.
+func (g *Group) CanPropose() bool {
+	_, unflushed := g.log.Unflushed()
+	return g.leading && unflushed < maxUnflushed && g.raft.BasicStatus().LeadTransferee == raft.None
+}
+
+// advance carries out whatever Raft has decided.
+func (g *Group) advance() {
+	if g.advancing {
+		return // called from Apply; the loop below will see it
+	}
+	g.advancing = true
+	defer func() { g.advancing = false }()
+	for !g.stopped() && g.raft.HasReady() {
+		messages := g.raft.Ready().Messages
+		g.noteRole()
+		for _, m := range messages {
+			switch {
+			case g.stopped():
+			case m.GetTo() == raft.LocalAppendThread:
+				g.store(m)
+			case m.GetTo() == raft.LocalApplyThread:
+				g.applyAll(m)
+			default:
+				g.sendRaft(m)
+			}
+		}
+		g.noteRole()
+	}
+	g.flush()
+}
+
+func (g *Group) applyAll(m *raftpb.Message) {
+	term := g.raft.BasicStatus().GetTerm()
+	for _, e := range m.Entries {
+		header, _ := g.log.Header(e.GetIndex())
+		if err := g.apply(fromRaft(e), Committed{Seen: header.Seen, Current: e.GetTerm() == term}, g.machine); err != nil {
+			g.fail(err)
+		}
+		if g.stopped() {
+			return
+		}
+		if header.Roster && e.GetTerm() >= g.era {
+			g.configure(g.logRoster)
+		}
+	}
+	for _, response := range m.Responses {
+		g.raft.Step(response)
+	}
+}
+
+func (g *Group) apply(e wal.Entry, c Committed, state State) (err error) {
+	g.applied, c.Index, c.Data = e.Index, e.Index, e.Data
+	if e.Roster {
+		g.logRoster, err = parseRosterEntry(e.Data)
+	} else if len(e.Data) > 0 {
+		err = state.Apply(c)
+	}
+	if err != nil {
+		return fmt.Errorf("apply entry %d: %w", e.Index, err)
+	}
+	return nil
+}
+
+// noteRole tells the machine when it starts and stops leading.
+func (g *Group) noteRole() {
+	status := g.raft.BasicStatus()
+	header, _ := g.log.Header(g.applied)
+	leads := !g.stopped() && status.RaftState == raft.StateLeader && header.Term == status.GetTerm() &&
+		slices.Equal(g.roster, g.logRoster)
+	if leads == g.leading {
+		return
+	}
+	if g.leading = leads; leads {
+		g.machine.Lead(g.witnessed && status.GetTerm() == g.era)
+	} else {
+		g.machine.Follow()
+	}
+}
+
+// voterPeers returns the other voters that have been heard from lately.
+func (g *Group) voterPeers() (peers []*peer) {
+	for _, m := range g.roster {
+		if p := g.peers[m.id]; m.voter && p != nil && g.env.Uptime()-p.heard < silentAfter {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// Time returns a time of day that most voters' clocks have reached, so that
+// one wrong clock can't carry commit time, which never goes back, into the future.
+func (g *Group) Time() event.Millis {
+	const tolerance = 250
+	own, uptime := g.env.Now(), g.env.Uptime()
+	clocks := append(make([]event.Millis, 0, 4), own)
+	for _, p := range g.voterPeers() {
+		clocks = append(clocks, p.clock+event.Millis((uptime-p.heard).Milliseconds()))
+	}
+	slices.Sort(clocks)
+	if median := clocks[(len(clocks)-1)/2]; max(median-own, own-median) > tolerance || len(clocks) == 1 {
+		return median
+	}
+	return own
+}
+
+// DiskLow reports whether too few voters have room for the log to grow safely.
+func (g *Group) DiskLow() bool {
+	roomy := len(slices.DeleteFunc(g.voterPeers(), func(p *peer) bool { return p.diskLow }))
+	if !g.diskLow {
+		roomy++
+	}
+	return roomy <= plan.Copies/2 && (g.diskLow || roomy <= len(g.voterPeers()))
+}
+
+// Status describes a replica.
+type Status struct {
+	Leader           string // empty if none is known
+	Voter            bool
+	Voters, Learners []string
+	WaitingFor       []string // nodes without which no election can be held
+	Lineage          uint64
+	Retired          bool // it holds nothing, and isn't wanted
+}
+
+// Status describes the replica.
+func (g *Group) Status() Status {
+	dirty, _ := g.log.Unflushed()
+	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
+		WaitingFor: g.waitingFor, Lineage: g.log.State().Lineage,
+		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
+}
+
+// Leader returns the node believed to lead, or "".
+func (g *Group) Leader() string { return g.nodeOf(g.raft.BasicStatus().Lead) }
+
+func (g *Group) nodeOf(id uint64) string {
+	if m := g.roster.find(id); m != nil {
+		return m.node
+	}
+	if p := g.peers[id]; p != nil {
+		return p.node
+	}
+	return ""
+}
+
+func (g *Group) send(node string, e *quorumpb.Envelope) {
+	e.Lineage, e.ClockMs, e.DiskLow = g.log.State().Lineage, int64(g.env.Now()), g.diskLow
+	g.env.Send(g.env.Self().At(node), e)
+}

@@ -1,0 +1,160 @@
+package quorum
+
+import (
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+)
+
+// Receive takes a message from the replica on another node.
+func (g *Group) Receive(from string, e *quorumpb.Envelope) {
+	if g.stopped() || !g.sameLineage(from, e) {
+		return
+	}
+	switch body := e.Body.(type) {
+	case *quorumpb.Envelope_Raft:
+		g.receiveRaft(from, e, body.Raft)
+	case *quorumpb.Envelope_Hello:
+		g.receiveHello(from, body.Hello.GetId())
+	case *quorumpb.Envelope_Dismissal:
+		g.receiveDismissal(body.Dismissal)
+	case *quorumpb.Envelope_Canvass:
+		g.receiveCanvass(from, body.Canvass)
+	case *quorumpb.Envelope_Pledge:
+		g.receivePledge(from, body.Pledge)
+	}
+	g.advance()
+}
+
+// sameLineage keeps apart the replicas on either side of an operator's
+// override. One that was left behind may hold entries that the log has since
+// done without, so it starts again from nothing.
+func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
+	state := g.log.State()
+	switch {
+	case e.Lineage < state.Lineage:
+		if e.GetCanvass().GetNextLineage() == state.Lineage || e.GetPledge() != nil {
+			return true
+		}
+		g.send(from, &quorumpb.Envelope{})
+		return false
+	case e.Lineage > state.Lineage && (g.campaign == nil || g.campaign.lineage != e.Lineage):
+		g.env.Logger().Warn("the log went on without this replica; starting it again from nothing")
+		state.Lineage, state.Floor = e.Lineage, wal.ID{}
+		g.wipe(state)
+	}
+	return !g.stopped()
+}
+
+func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
+	m := new(raftpb.Message)
+	if proto.Unmarshal(data, m) != nil || m.GetTo() != g.id || raft.IsLocalMsgTarget(m.GetFrom()) || m.GetTerm() == 0 {
+		return
+	}
+	now := g.env.Uptime()
+	p := g.peer(m.GetFrom(), from)
+	p.heard, p.clock, p.diskLow = now, event.Millis(e.ClockMs), e.DiskLow
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
+			g.heard, g.waitingFor = now, nil
+		}
+		if m.Snapshot.GetMetadata() != nil { // Raft refuses a snapshot that doesn't name its receiver
+			m.Snapshot.Metadata.ConfState = placeholder(g.id).confState()
+		}
+	case raftpb.MsgHeartbeatResp:
+		// A peer that wakes answers its whole backlog, and each answer would have us read from the disk.
+		if now-p.replied < TickInterval/2 {
+			return
+		}
+		p.replied = now
+	case raftpb.MsgAppResp:
+		if !m.GetReject() {
+			p.acked = now
+			g.stepQuietly(m)
+			return
+		}
+	}
+	g.raft.Step(m)
+}
+
+func (g *Group) peer(id uint64, node string) *peer {
+	if g.peers[id] == nil {
+		g.peers[id] = &peer{node: node}
+	}
+	return g.peers[id]
+}
+
+// stepQuietly takes an acknowledgement without announcing the new commit index
+// at once. The next entry is never far off, and carries it for nothing.
+func (g *Group) stepQuietly(m *raftpb.Message) {
+	g.quiet = true
+	g.raft.Step(m)
+	g.advance()
+	g.quiet = false
+}
+
+func (g *Group) sendRaft(m *raftpb.Message) {
+	node := g.nodeOf(m.GetTo())
+	if node == "" || g.needless(m) {
+		return
+	}
+	if m.GetType() == raftpb.MsgSnap {
+		g.sendSnapshot(node, m)
+		return
+	}
+	data, _ := proto.Marshal(m)
+	g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Raft{Raft: data}})
+}
+
+// needless picks out messages that tell a follower in good standing nothing
+// that the stream of entries doesn't. They would be half of all messages.
+func (g *Group) needless(m *raftpb.Message) bool {
+	empty := m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && g.quiet
+	if !empty && m.GetType() != raftpb.MsgHeartbeat {
+		return false
+	}
+	p := g.peers[m.GetTo()]
+	return p != nil && g.env.Uptime()-p.acked < (heartbeatTicks+1)*TickInterval &&
+		g.progress(m.GetTo()).State == tracker.StateReplicate
+}
+
+func (g *Group) progress(id uint64) (found tracker.Progress) {
+	g.raft.WithProgress(func(of uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if of == id {
+			found = pr
+		}
+	})
+	return found
+}
+
+// raftLogger keeps Raft's commentary at debug level, and its panics.
+type raftLogger struct{ log *slog.Logger }
+
+func (l raftLogger) Debug(...any)                {}
+func (l raftLogger) Debugf(string, ...any)       {}
+func (l raftLogger) Info(...any)                 {}
+func (l raftLogger) Infof(f string, v ...any)    { l.log.Debug("raft", "note", lazy{f, v}) }
+func (l raftLogger) Warning(...any)              {}
+func (l raftLogger) Warningf(f string, v ...any) { l.Infof(f, v...) }
+func (l raftLogger) Error(v ...any)              { l.log.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any)   { l.log.Error(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Fatal(v ...any)              { l.Panic(v...) }
+func (l raftLogger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
+func (l raftLogger) Panic(v ...any)              { panic(fmt.Sprint(v...)) }
+func (l raftLogger) Panicf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
+
+type lazy struct {
+	format string
+	args   []any
+}
+
+func (l lazy) LogValue() slog.Value { return slog.StringValue(fmt.Sprintf(l.format, l.args...)) }

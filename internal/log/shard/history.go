@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+)
+
+// History finds a replica's committed entries by commit time. It implements
+// feed.Log, and may be read from any goroutine.
+type History struct {
+	region event.Region
+
+	mu       sync.Mutex
+	log      *wal.Log // nil while closed
+	extent   feed.Extent
+	lines    []line
+	accepted int64 // bytes of accepted spans in every line ever added
+	damage   error
+}
+
+// line locates one entry.
+type line struct {
+	closed, twinClosed event.Millis
+	index              uint64
+	acceptedBefore     int64
+	empty              bool
+}
+
+func (h *History) attach(log *wal.Log) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.log, h.extent, h.lines, h.damage = log, feed.Extent{}, nil, nil
+}
+
+func (h *History) reset(at *frontier) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.extent, h.lines = feed.Extent{Trimmed: at.closed}, nil
+	h.moveHead(at)
+}
+
+func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(e.Accepted)+len(e.Merged) == 0})
+	h.accepted += int64(len(e.Accepted))
+	h.moveHead(at)
+}
+
+func (h *History) moveHead(at *frontier) {
+	p := at.pairing
+	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed}
+	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
+	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
+	if p.GetShadowFrom() != 0 {
+		h.extent.Borrowed = feed.Position{Incarnation: p.TwinIncarnation, Closed: event.Millis(p.ShadowTo)}
+	}
+}
+
+func (h *History) trim(through event.Millis) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.extent.Trimmed = max(h.extent.Trimmed, through)
+	h.lines = slices.Clone(h.lines[h.after(through):])
+}
+
+func (h *History) setLeader(node string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.extent.Leader = node
+}
+
+// damaged returns the error of a read that failed on the disk.
+func (h *History) damaged() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.damage
+}
+
+// after returns the place of the first line after t.
+func (h *History) after(t event.Millis) int {
+	i, _ := slices.BinarySearchFunc(h.lines, t+1, func(l line, t event.Millis) int { return cmp.Compare(l.closed, t) })
+	return i
+}
+
+// acceptedAfter returns the size of what this region accepted after t.
+func (h *History) acceptedAfter(t event.Millis) int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := h.after(t); i < len(h.lines) {
+		return h.accepted - h.lines[i].acceptedBefore
+	}
+	return 0
+}
+
+// Extent implements feed.Log.
+func (h *History) Extent() feed.Extent {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.extent
+}
+
+// Next implements feed.Log.
+func (h *History) Next(after event.Millis) (feed.Position, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := h.after(after)
+	if after < h.extent.Trimmed || i == len(h.lines) {
+		return feed.Position{}, false
+	}
+	return feed.Position{Incarnation: h.extent.Head.Incarnation, Closed: h.lines[i].closed, TwinClosed: h.lines[i].twinClosed}, true
+}
+
+// entry returns at least the events of the entry at a commit time.
+func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
+	h.mu.Lock()
+	log, i := h.log, h.after(closed-1)
+	if i == len(h.lines) || h.lines[i].closed != closed {
+		h.mu.Unlock()
+		return nil, wal.ErrTrimmed
+	}
+	line := h.lines[i]
+	h.mu.Unlock()
+
+	e := new(shardpb.Entry)
+	if line.empty {
+		return e, nil
+	}
+	stored, err := log.Entry(line.index)
+	if err == nil {
+		err = proto.Unmarshal(stored.Data, e)
+	}
+	if err == nil && event.Millis(e.Closed) != closed {
+		return nil, wal.ErrTrimmed // the log was started again meanwhile
+	}
+	if err != nil && !errors.Is(err, wal.ErrTrimmed) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.log == log {
+			h.damage = err
+		}
+	}
+	return e, err
+}
+
+// Batches implements feed.Log.
+func (h *History) Batches(closed event.Millis) (batches []feed.Batch, _ error) {
+	e, err := h.entry(closed)
+	if err != nil {
+		return nil, err
+	}
+	collect := func(spans []byte, origin event.Origin, twinClosed int64) {
+		err = errors.Join(err, eachSpan(spans, func(s *event.Span) error {
+			batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), Block: s.Block})
+			return nil
+		}))
+	}
+	for _, m := range e.Merged {
+		collect(m.Fresh, event.From(h.region.Twin()), m.Closed)
+		collect(m.Echoes, event.EchoFrom(h.region.Twin()), m.Closed)
+	}
+	collect(e.Accepted, event.From(h.region), 0)
+	return batches, err
+}

@@ -1,0 +1,246 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	maxProposedBytes   = 16 << 20
+	maxProposedEntries = 128
+	maxRenewalsWaiting = 4096
+	assessEvery        = 100 * time.Millisecond
+)
+
+// leader is a replica's extra state for one spell of leading.
+//
+// On each beat it gathers whatever has come into one entry, in this order: the
+// commit time, the twin's events, our own, then leases. It enters the entry's
+// identities in the dedupe table at once, so that the next entry is judged as
+// if this one were committed; if the spell ends first, it takes them back.
+//
+// Nothing leaves because of an entry (an ack, a shipment, a receipt, a grant)
+// until that entry is committed. That goes for the ack of a duplicate too, which
+// waits for an entry after its original's.
+type leader struct {
+	*Shard
+	tip      frontier // as of the last entry proposed
+	proposed []*proposal
+	bytes    int // of those
+	lastAt   time.Duration
+	nonce    uint64
+	settings uint64 // the cluster's fingerprint
+
+	intake
+	inbox
+	outbox
+	twin
+
+	ownership *leasepb.Change // gathered for the next entry
+	orders    orders
+
+	readers    *feed.Tracker
+	assessedAt time.Duration
+	lag        event.Millis
+	trimmable  event.Millis
+}
+
+// proposal is an entry in the making, or on its way to being committed.
+type proposal struct {
+	*shardpb.Entry
+	size  int
+	at    time.Duration
+	acks  []pendingAck
+	echo  uint64 // the twin's nonce, as heard before this was proposed
+	after []func()
+}
+
+func newLeader(s *Shard) *leader {
+	l := &leader{Shard: s, tip: s.ledger.frontier, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
+	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
+	s.env.Logger().Info("leading the log")
+	s.env.After(0, l.beat)
+	return l
+}
+
+func (l *leader) active() bool { return l.Shard.replica != nil && l.Shard.leader == l }
+
+func (l *leader) receive(from actor.Addr, msg any) {
+	if request, ok := msg.(*Append); ok {
+		l.admit(request)
+		return
+	}
+	if from.Region != l.env.Self().Region {
+		l.receiveFromTwin(from, msg)
+		return
+	}
+	switch msg := msg.(type) {
+	case *leasepb.Renewal:
+		if l.open() && len(l.change().Renewals) < maxRenewalsWaiting {
+			l.ownership.Renewals = append(l.ownership.Renewals, msg)
+		}
+	case *feedpb.Progress:
+		l.readers.Observe(from.Node, msg, l.ledger.closed, l.env.Uptime())
+	case *shardpb.Order:
+		l.obey(from, msg)
+	}
+}
+
+func (l *leader) open() bool { return l.tip.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN }
+
+func (l *leader) change() *leasepb.Change {
+	if l.ownership == nil {
+		l.ownership = new(leasepb.Change)
+	}
+	return l.ownership
+}
+
+func (l *leader) beat() {
+	if !l.active() {
+		return
+	}
+	l.env.After(actor.UntilBeat(l.env, l.CommitEvery), l.beat)
+	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
+		l.assessedAt = now
+		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
+	}
+	l.tendLink()
+	if next := l.nextPairing(); next != nil && l.canPropose() {
+		p := l.begin()
+		p.Pairing = next
+		l.propose(p)
+	}
+	switch l.tip.pairing.GetPhase() {
+	case shardpb.Phase_PHASE_SEEDING:
+		l.commitSeed()
+	case shardpb.Phase_PHASE_SHADOWING:
+		l.commitShadow()
+	case shardpb.Phase_PHASE_OPEN:
+		l.commit()
+	}
+}
+
+func (l *leader) canPropose() bool {
+	return l.active() && l.group.CanPropose() && l.bytes < maxProposedBytes && len(l.proposed) < maxProposedEntries
+}
+
+// begin returns an entry that changes nothing.
+func (l *leader) begin() *proposal {
+	return &proposal{Entry: &shardpb.Entry{TwinClosed: int64(l.tip.twinClosed), TwinSaw: int64(l.tip.twinSaw),
+		Checkpointed: int64(max(l.tip.checkpointed, l.trimmable)), Pricing: l.witness}}
+}
+
+// commit proposes an ordinary entry, if one is due.
+func (l *leader) commit() {
+	now := l.env.Uptime()
+	wait := l.CloseEvery
+	switch {
+	case len(l.waiting) > 0 || l.backlogged():
+		wait = 0
+	case l.ownership != nil || l.queuedBytes > 0:
+		wait /= 2
+	}
+	if now-l.lastAt < wait-l.CommitEvery/2 || !l.canPropose() {
+		return
+	}
+	p := l.begin()
+	// Past what the twin has merged of this log too, which after a rebuild was another's.
+	p.Closed = int64(max(l.group.Time(), l.tip.closed+1, l.tip.twinSaw+1))
+	if err := l.merge(p, now-l.lastAt); err != nil {
+		l.group.Stop(err)
+		return
+	}
+	l.accept(p)
+	l.learnZones(p)
+	l.carryOut(p)
+	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
+		l.change().Expiries = expired
+	}
+	if p.Ownership, l.ownership = l.ownership, nil; p.Ownership != nil {
+		p.Ownership.Lineage = l.group.Status().Lineage
+	}
+	l.propose(p)
+}
+
+func (l *leader) propose(p *proposal) {
+	data, err := proto.Marshal(p.Entry)
+	if err != nil {
+		panic(err)
+	}
+	p.size, p.at = len(data), l.env.Uptime()
+	l.tip.advance(p.Entry)
+	l.proposed, l.bytes, l.lastAt = append(l.proposed, p), l.bytes+p.size, p.at
+	if !l.group.Propose(data) {
+		panic("shard: the log refused an entry that it had room for")
+	}
+}
+
+// committed applies the oldest proposal, and lets out what waited for it.
+func (l *leader) committed(c quorum.Committed) error {
+	p := l.proposed[0]
+	if p.size != len(c.Data) {
+		panic("shard: the leader was handed an entry that it didn't propose")
+	}
+	l.proposed, l.bytes = slices.Delete(l.proposed, 0, 1), l.bytes-p.size
+	before := l.ledger.closed
+	notify, err := l.ledger.enter(c, p.Entry)
+	if err != nil {
+		return err
+	}
+	l.witness = l.witness || p.Pricing
+	for _, a := range p.acks {
+		a.done(a.Ack, a.err)
+	}
+	for _, session := range notify {
+		node, grant := l.ledger.ownership.Grant(session)
+		grant.Stamp, grant.Muted = p.Closed, !p.Pricing
+		l.env.Send(l.env.Self().Sibling(actor.Lease, 0).At(node), grant)
+	}
+	for _, fn := range p.after {
+		fn()
+	}
+	if p.echo != 0 {
+		l.echo = p.echo
+	}
+	l.shipFresh(before, p.Entry)
+	return nil
+}
+
+// resign answers everyone who is waiting, and forgets what wasn't committed.
+func (l *leader) resign() {
+	l.env.Logger().Info("no longer leading the log")
+	for _, p := range l.proposed {
+		for _, a := range p.acks {
+			a.done(Ack{}, refusal.New(refusal.Unavailable, "the log changed leader before the events were confirmed; resend them"))
+		}
+	}
+	for _, request := range l.waiting {
+		request.Done(Ack{}, l.notLeading())
+	}
+	l.ledger.dedupe.TakeBack(max(l.ledger.closed, l.ledger.seeded))
+}
+
+func (l *leader) describe(status *apiv1.ShardStatus) {
+	status.Role = "leader"
+	if err := l.refusing(); err != nil {
+		status.Refusing = err.Error()
+	}
+	if l.discord != "" {
+		status.Pairing = l.discord
+	}
+	if l.acked > 0 {
+		status.BacklogBytes = uint64(l.history.acceptedAfter(l.acked))
+	}
+}

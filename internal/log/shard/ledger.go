@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// ageSlack is how much more lenient a shard is about an event's age than the
+// gateway, which goes by another clock and must be able to promise that a
+// request it calls too old was stored nowhere.
+const ageSlack event.Millis = 30_000
+
+// frontier is how far a shard has come, as of some entry.
+type frontier struct {
+	closed, twinClosed, twinSaw, checkpointed, seeded event.Millis
+	pairing                                           *shardpb.Pairing
+}
+
+func (f *frontier) advance(e *shardpb.Entry) {
+	f.closed, f.twinClosed = max(f.closed, event.Millis(e.Closed)), event.Millis(e.TwinClosed)
+	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
+	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
+	if e.Pairing != nil {
+		f.pairing = e.Pairing
+	}
+}
+
+// ledger is the state that a shard replicates.
+type ledger struct {
+	region  event.Region
+	cluster *settings.Cluster
+	history *History
+
+	frontier
+	dedupe    *dedupe.Table
+	ownership *lease.Table
+	clashes   uint64
+	lastClash string
+
+	pricing          bool   // as the last entry says
+	accepted, merged uint64 // events applied by this process
+}
+
+func newLedger(region event.Region, cluster *settings.Cluster, history *History) *ledger {
+	return &ledger{region: region, cluster: cluster, history: history}
+}
+
+// Apply implements quorum.State.
+func (l *ledger) Apply(c quorum.Committed) error {
+	e := new(shardpb.Entry)
+	if err := proto.Unmarshal(c.Data, e); err != nil {
+		return err
+	}
+	stamp := event.Millis(e.Closed)
+	var err error
+	for _, m := range e.Merged {
+		err = errors.Join(err, l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
+	}
+	if err = errors.Join(err, l.remember(e.Accepted, l.region, stamp)); err == nil {
+		_, err = l.enter(c, e)
+	}
+	return err
+}
+
+// remember adds spans to the dedupe table. A leader does it as it proposes.
+func (l *ledger) remember(spans []byte, accepted event.Region, stamp event.Millis) error {
+	return eachSpan(spans, func(s *event.Span) error {
+		l.add(dedupe.KeyOf(s.Source, s.FirstSeq), s, accepted, stamp)
+		return nil
+	})
+}
+
+func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp event.Millis) {
+	l.dedupe.Add(key, dedupe.RecordOf(s, accepted, stamp))
+	if accepted == l.region {
+		l.accepted += uint64(s.Count)
+	} else {
+		l.merged += uint64(s.Count)
+	}
+}
+
+// enter applies all of an entry but its spans' identities, and returns the
+// lease sessions that should hear of it.
+func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
+	l.advance(e)
+	l.pricing = e.Pricing
+	if e.Clashes > 0 {
+		l.clashes, l.lastClash = l.clashes+e.Clashes, e.LastClash
+	}
+	if e.Ownership != nil {
+		notify = l.ownership.Apply(e.Ownership, c.Seen)
+	}
+	if e.Closed != 0 {
+		l.history.add(c.Index, &l.frontier, e)
+	}
+	// Neither region can accept an equal event any more, and all that the twin did accept is merged.
+	l.dedupe.Forget(min(l.closed, l.twinClosed) - millis(l.cluster.MaxAge) - 2*ageSlack)
+	return notify, l.dedupe.Load(e.Seed.GetRecords())
+}
+
+func (l *ledger) snapshot() *shardpb.Ledger {
+	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
+		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing,
+		Ownership: l.ownership.Snapshot(), Clashes: l.clashes, LastClash: l.lastClash}
+}
+
+// writeSnapshot writes a ledger, and the identities that had been stored by then.
+func writeSnapshot(w io.Writer, at *shardpb.Ledger, identities dedupe.View) error {
+	head, err := proto.Marshal(at)
+	if err != nil {
+		return err
+	}
+	if _, err := w.Write(append(binary.AppendUvarint(nil, uint64(len(head))), head...)); err != nil {
+		return err
+	}
+	_, err = identities.Encode(w, 0, event.Millis(at.Closed), math.MaxInt)
+	return err
+}
+
+// Restore implements quorum.State.
+func (l *ledger) Restore(snapshot []byte) error {
+	at := new(shardpb.Ledger)
+	if len(snapshot) > 0 {
+		size, n := binary.Uvarint(snapshot)
+		if n <= 0 || size > uint64(len(snapshot)-n) {
+			return errors.New("malformed snapshot")
+		}
+		if err := proto.Unmarshal(snapshot[n:][:size], at); err != nil {
+			return err
+		}
+		snapshot = snapshot[n+int(size):]
+	}
+	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
+		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing}
+	l.dedupe, l.ownership = dedupe.NewTable(), lease.NewTable(l.region, l.cluster, at.Ownership)
+	l.clashes, l.lastClash = at.Clashes, at.LastClash
+	l.history.reset(&l.frontier)
+	return l.dedupe.Load(snapshot)
+}

@@ -1,0 +1,176 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+)
+
+const (
+	maxMergedPerEntry = 4 << 20
+	maxQueuedBytes    = 2 * shipWindow
+
+	// Bounds and steps of the allowance for a backlog, in bytes an entry.
+	minAllowance  = 32 << 10
+	maxAllowance  = 1 << 20
+	allowanceStep = 2 << 10
+
+	// At this lag even the twin's live traffic waits.
+	haltLag = 3 * overloadLag
+)
+
+// inbox holds the twin's entries that have come and are not merged yet.
+//
+// The twin's live traffic has the same standing as our own: its log is always
+// merged a little faster than time passes. A backlog gets an allowance on top,
+// which grows while the log and the ranges keep up and shrinks when they don't.
+type inbox struct {
+	queue       []*shardpb.Shipped // one without spans only moves the twin's closed time
+	queuedBytes int
+	received    event.Millis
+
+	pace      event.Millis
+	allowance int
+	own       *shardpb.Entry // the last of our entries read for a comparison
+}
+
+func (l *leader) backlogged() bool { return l.queuedBytes > 0 && l.allowance > minAllowance }
+
+// enqueue takes a shipment, and reports whether it follows on from the last.
+func (l *leader) enqueue(s *shardpb.Shipment) bool {
+	if event.Millis(s.After) > l.received || l.queuedBytes > maxQueuedBytes || len(l.queue) > 1<<16 || !wellFormed(s) {
+		return false
+	}
+	for _, e := range append(slices.Clip(s.Entries), &shardpb.Shipped{Closed: s.Through, Saw: s.Saw}) {
+		if event.Millis(e.Closed) > l.received {
+			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+len(e.Spans), event.Millis(e.Closed)
+		}
+	}
+	return true
+}
+
+func wellFormed(s *shardpb.Shipment) bool {
+	for _, e := range s.Entries {
+		if eachSpan(e.Spans, func(s *event.Span) error { return event.CheckBlock(s.Block) }) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *leader) dequeue() *shardpb.Shipped {
+	next := l.queue[0]
+	l.queue[0], l.queue, l.queuedBytes = nil, l.queue[1:], l.queuedBytes-len(next.Spans)
+	return next
+}
+
+// merge moves as much of the inbox into an entry as there is room for.
+func (l *leader) merge(p *proposal, elapsed time.Duration) error {
+	if l.lag > haltLag || l.free < l.DiskReserve/4 {
+		return nil
+	}
+	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
+	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
+		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && bytes+len(next.Spans)/2 > l.allowance {
+			break
+		}
+		bytes += len(l.queue[0].Spans)
+		if err := l.mergeEntry(p, l.dequeue()); err != nil {
+			return err
+		}
+	}
+	strained := l.lag > feed.LagNoticed || len(l.proposed) > 0 && l.env.Uptime()-l.proposed[0].at > 3*l.CommitEvery/2
+	if l.queuedBytes > 0 && !strained {
+		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)
+	} else {
+		l.allowance -= l.allowance / 32
+	}
+	return nil
+}
+
+func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
+	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
+	if len(theirs.Spans) == 0 {
+		return nil
+	}
+	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans))}
+	p.Merged = append(p.Merged, merged)
+	// The twin knew of our entries up to Saw, and would have turned a copy away.
+	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
+	return eachSpan(theirs.Spans, func(s *event.Span) error {
+		key := dedupe.KeyOf(s.Source, s.FirstSeq)
+		ours := slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), func(r dedupe.Record) bool {
+			return r.Region != l.ledger.region || r.Stamp <= known
+		})
+		if len(ours) > 0 {
+			return l.mergeContested(p, merged, s, ours)
+		}
+		merged.Fresh = appendSpan(merged.Fresh, s)
+		l.ledger.add(key, s, l.ledger.region.Twin(), event.Millis(p.Closed))
+		return nil
+	})
+}
+
+// mergeContested merges a span whose seqs we had accepted too. Each event that
+// equals our own is an echo. One that differs was acknowledged like ours, so it
+// counts as well, and the clash is reported.
+func (l *leader) mergeContested(p *proposal, merged *shardpb.Merged, s *event.Span, ours []dedupe.Record) error {
+	events, _ := event.DecodeBlock(nil, s.Block)
+	verdicts := make([]dedupe.Verdict, len(events))
+	for _, r := range ours {
+		from, to := r.Within(s.FirstSeq, len(events))
+		copies, err := l.ownEvents(r.Stamp, s.Source, s.FirstSeq+uint64(from), to-from)
+		if err != nil {
+			return err
+		}
+		for i, ours := range copies {
+			if ours == events[from+i] {
+				verdicts[from+i] = dedupe.Duplicate
+			} else {
+				verdicts[from+i] = max(verdicts[from+i], dedupe.Reused)
+			}
+		}
+	}
+	for from, to := range dedupe.Runs(verdicts) {
+		part := event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])
+		l.ledger.add(dedupe.KeyOf(s.Source, s.FirstSeq), &part, l.ledger.region.Twin(), event.Millis(p.Closed))
+		if verdicts[from] == dedupe.Duplicate {
+			merged.Echoes = appendSpan(merged.Echoes, &part)
+			continue
+		}
+		merged.Fresh = appendSpan(merged.Fresh, &part)
+		if verdicts[from] == dedupe.Reused {
+			p.Clashes += uint64(part.Count)
+			p.LastClash = fmt.Sprintf("source %q, seq %d to %d", s.Source, part.FirstSeq, part.FirstSeq+uint64(part.Count-1))
+		}
+	}
+	return nil
+}
+
+// ownEvents reads events that we accepted, as one span, at a commit time.
+func (l *leader) ownEvents(stamp event.Millis, source string, firstSeq uint64, count int) (events []event.Event, err error) {
+	if i := slices.IndexFunc(l.proposed, func(p *proposal) bool { return event.Millis(p.Closed) == stamp }); i >= 0 {
+		l.own = l.proposed[i].Entry
+	} else if event.Millis(l.own.GetClosed()) != stamp {
+		if l.own, err = l.history.entry(stamp); err != nil {
+			return nil, fmt.Errorf("read our copy of the twin's events: %w", err)
+		}
+	}
+	err = eachSpan(l.own.Accepted, func(s *event.Span) (err error) {
+		if skip := firstSeq - s.FirstSeq; s.Source == source && firstSeq >= s.FirstSeq && skip < uint64(s.Count) {
+			if events, err = event.DecodeBlock(nil, s.Block); err == nil {
+				events = events[skip:]
+			}
+		}
+		return err
+	})
+	if err == nil && len(events) < count {
+		err = fmt.Errorf("the entry at %d lacks seq %d of source %q", stamp, firstSeq, source)
+	}
+	return events[:min(count, len(events))], err
+}

@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+const (
+	repeatOrderEvery = 200 * time.Millisecond
+	maxOrders        = 64
+)
+
+// orders is the operators' commands that a leader has taken on, oldest first.
+type orders []*order
+
+type order struct {
+	*shardpb.Order
+	proposed, committed bool
+}
+
+// obey takes an order on, or says how far it has come.
+func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
+	outcome := &shardpb.Outcome{Id: msg.Id}
+	if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
+		outcome.Done = l.orders[i].committed && l.settled(msg)
+	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" {
+		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg})
+	}
+	l.env.Send(from, outcome)
+}
+
+func (l *leader) objection(msg *shardpb.Order) string {
+	if !l.open() {
+		return "this region is not paired with the other yet; see 'twinsurge status'"
+	}
+	switch msg.What.(type) {
+	case *shardpb.Order_HandOver:
+		if !l.linked() && l.env.Uptime()-l.heardAt > 3*linkTimeout && l.heardAt > 0 {
+			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
+		}
+	case *shardpb.Order_RebuildTwin:
+		if l.theirs == nil || l.env.Uptime()-l.heardAt > 3*linkTimeout {
+			return "the other region can't be reached; start its nodes on empty disks first"
+		}
+		if l.theirs.Incarnation != l.tip.pairing.TwinIncarnation && l.theirs.Phase != shardpb.Phase_PHASE_PAIRING {
+			return "the other region has data of its own; stop all its nodes, and start them on empty disks"
+		}
+	}
+	return ""
+}
+
+// settled reports whether a committed order has had its whole effect.
+func (l *leader) settled(msg *shardpb.Order) bool {
+	if z, ok := msg.What.(*shardpb.Order_HandOver); ok {
+		table := l.ledger.ownership
+		return table.Owner(event.Cell(z.HandOver)) != l.ledger.region && table.ZonesDigest() == l.theirZones
+	}
+	return true
+}
+
+// carryOut puts the new orders in an entry.
+func (l *leader) carryOut(p *proposal) {
+	for _, o := range l.orders {
+		if o.proposed {
+			continue
+		}
+		o.proposed, p.after = true, append(p.after, func() { o.committed = true })
+		l.change().NowMs = p.Closed
+		switch what := o.What.(type) {
+		case *shardpb.Order_HandOver:
+			l.ownership.HandOver = append(l.ownership.HandOver, what.HandOver)
+		case *shardpb.Order_TakeOver:
+			l.ownership.TakeOver, p.Pricing = true, true
+		case *shardpb.Order_ResumePricing:
+			p.Pricing = true
+		case *shardpb.Order_RebuildTwin:
+			if l.theirs.Incarnation != l.tip.pairing.TwinIncarnation && l.theirs.Phase == shardpb.Phase_PHASE_PAIRING {
+				l.adopt(p)
+			}
+		}
+	}
+}
+
+// Command asks a Herald to have every shard of the region carry out an order.
+// Done is called once, as the Herald's actor.
+type Command struct {
+	Order   *shardpb.Order
+	Timeout time.Duration
+	Done    func(error)
+}
+
+// ErrUnfinished means that a Command ran out of time. It may be given again.
+var ErrUnfinished = errors.New("not every log shard has finished")
+
+// Herald is the actor that takes operators' commands to the shards.
+type Herald struct {
+	env     actor.Env
+	view    *plan.View
+	errands map[uint64]*errand
+}
+
+type errand struct {
+	*Command
+	done []bool // by shard
+}
+
+// NewHerald returns an idle Herald.
+func NewHerald(env actor.Env) *Herald { return &Herald{env: env, errands: map[uint64]*errand{}} }
+
+// Receive implements actor.Actor.
+func (h *Herald) Receive(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *plan.View:
+		h.view = msg
+	case *Command:
+		if h.view == nil || len(h.errands) >= maxOrders {
+			msg.Done(ErrUnfinished)
+			return
+		}
+		msg.Order.Id = h.env.Rand().Uint64()
+		h.errands[msg.Order.Id] = &errand{msg, make([]bool, len(h.view.Local.Shards))}
+		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
+	case *shardpb.Outcome:
+		e := h.errands[msg.Id]
+		if e == nil || int(from.Shard) >= len(e.done) {
+			return
+		}
+		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused != "" {
+			h.finish(msg.Id, fmt.Errorf("log shard %d: %s", from.Shard, msg.Refused))
+		} else if !slices.Contains(e.done, false) {
+			h.finish(msg.Id, nil)
+		}
+	}
+}
+
+func (h *Herald) repeat(id uint64, deadline time.Duration) {
+	e := h.errands[id]
+	if e == nil {
+		return
+	}
+	if h.env.Uptime() > deadline {
+		h.finish(id, ErrUnfinished)
+		return
+	}
+	for s, done := range e.done {
+		for _, node := range h.view.Local.LogNodes(event.Shard(s)) {
+			if !done {
+				h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), e.Order)
+			}
+		}
+	}
+	h.env.After(repeatOrderEvery, func() { h.repeat(id, deadline) })
+}
+
+func (h *Herald) finish(id uint64, err error) {
+	h.errands[id].Done(err)
+	delete(h.errands, id)
+}

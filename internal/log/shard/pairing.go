@@ -1,0 +1,181 @@
+package shard
+
+import (
+	"bytes"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+)
+
+// A log draws an incarnation when it starts from nothing, and takes no events
+// until its twin has recorded that one. A twin that has recorded another
+// refuses: this region has lost its data, and must be rebuilt.
+//
+// On an operator's word the survivor records the newcomer at some commit time X.
+// The newcomer copies the survivor's identities up to X (seeding), then copies
+// its log from X on, entry for entry and with the same commit times (shadowing).
+// So any of the survivor's checkpoints past X is also a checkpoint of the new
+// log, and nothing has to stand still. When every range has checkpoints of its
+// own, the new log opens.
+
+// What a leader may find wrong between itself and its twin, as status shows it.
+const (
+	disowned = "refused"
+	twinLost = "twin_lost"
+)
+
+const maxSeedBytes = 4 << 20
+
+// twin is what a leader has heard from the other region.
+type twin struct {
+	theirs  *shardpb.Pairing
+	heardAt time.Duration
+	discord string
+
+	theirNonce, echo uint64 // as last heard, and as last committed after
+	theirZones       uint64
+	learned          *leasepb.Zones // not yet in an entry
+	answered         bool           // they have sent their zones since hearing from this leader
+
+	seed     *shardpb.Seed
+	seededAt time.Duration
+	seedSent event.Millis
+}
+
+func (l *leader) greeting() *shardpb.Greeting {
+	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo,
+		ZonesDigest: l.ledger.ownership.ZonesDigest()}
+	if g.ZonesDigest != l.theirZones {
+		g.Zones = l.ledger.ownership.Zones()
+	}
+	return g
+}
+
+// greeted notes a greeting, and reports whether it is from our recorded twin,
+// which has recorded us.
+func (l *leader) greeted(g *shardpb.Greeting) bool {
+	ours, theirs := l.tip.pairing, g.GetPairing()
+	if ours == nil || theirs.GetIncarnation() == 0 || g.Settings != l.settings {
+		return false
+	}
+	l.theirs, l.heardAt, l.discord = theirs, l.env.Uptime(), ""
+	known := theirs.Incarnation == ours.TwinIncarnation
+	switch {
+	case theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !l.open()):
+		l.discord = disowned
+	case !known && ours.Phase != shardpb.Phase_PHASE_PAIRING:
+		l.discord = twinLost
+	}
+	if !known || theirs.TwinIncarnation != ours.Incarnation {
+		return false
+	}
+	l.theirNonce, l.theirZones = g.Nonce, g.ZonesDigest
+	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
+	if g.Echo == l.nonce && (same || g.Zones != nil) {
+		l.answered = true
+	}
+	if !same && g.Zones != nil {
+		l.learned = lease.MergeZones(l.learned, g.Zones) // greetings can overtake each other
+	}
+	return true
+}
+
+// learnZones puts the twin's zones in an entry. The region may publish from
+// that entry on, if they came in answer to this leader.
+func (l *leader) learnZones(p *proposal) {
+	if l.learned != nil {
+		l.change().Learned, l.learned = l.learned, nil
+	}
+	p.Pricing, p.echo = p.Pricing || l.answered, l.theirNonce
+}
+
+func (l *leader) opening() string {
+	if l.tip.pairing.GetPhase() == shardpb.Phase_PHASE_PAIRING {
+		return "pairing"
+	}
+	return "being rebuilt to agree"
+}
+
+// nextPairing returns the next step toward opening, or nil.
+func (l *leader) nextPairing() *shardpb.Pairing {
+	if l.tip.pairing == nil {
+		return &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1}
+	}
+	next, theirs := proto.CloneOf(l.tip.pairing), l.theirs
+	switch {
+	case theirs == nil || l.discord != "" || next.Phase != shardpb.Phase_PHASE_PAIRING:
+		return nil
+	case theirs.TwinIncarnation == next.Incarnation && theirs.TwinRebuiltAt != 0:
+		next.Phase, next.ShadowFrom = shardpb.Phase_PHASE_SEEDING, theirs.TwinRebuiltAt
+	case theirs.TwinIncarnation == next.Incarnation:
+		next.Phase = shardpb.Phase_PHASE_OPEN
+	case next.TwinIncarnation == theirs.Incarnation:
+		return nil
+	}
+	next.TwinIncarnation = theirs.Incarnation
+	return next
+}
+
+// adopt records, in an entry, a twin that has started again from nothing.
+func (l *leader) adopt(p *proposal) {
+	p.Pairing = proto.CloneOf(l.tip.pairing)
+	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
+	l.change().TwinRebuilt = true
+	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}
+}
+
+// sendSeed sends the next page of identities to a twin that is being rebuilt.
+func (l *leader) sendSeed(node string, after event.Millis) {
+	through := event.Millis(l.ledger.pairing.TwinRebuiltAt)
+	if after >= through || after == l.seedSent && l.env.Uptime()-l.seededAt < 2*time.Second {
+		return
+	}
+	var records bytes.Buffer
+	through, _ = l.ledger.dedupe.View().Encode(&records, after, through, maxSeedBytes)
+	l.seedSent, l.seededAt = after, l.env.Uptime()
+	l.env.Send(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(),
+		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes()}})
+}
+
+func (l *leader) commitSeed() {
+	if !l.canPropose() {
+		return
+	}
+	p, from := l.begin(), l.tip.pairing.ShadowFrom
+	switch seed := l.seed; {
+	case int64(l.tip.seeded) >= from:
+		p.Pairing = proto.CloneOf(l.tip.pairing)
+		p.Pairing.Phase, p.Closed, p.TwinClosed = shardpb.Phase_PHASE_SHADOWING, from, from
+		l.received = event.Millis(from)
+	case seed != nil && event.Millis(seed.After) == l.tip.seeded && dedupe.NewTable().Load(seed.Records) == nil:
+		p.Seed, l.seed = seed, nil
+	default:
+		return
+	}
+	l.propose(p)
+}
+
+func (l *leader) commitShadow() {
+	const levelWithin = 1000
+	for len(l.queue) > 0 && l.canPropose() {
+		p, theirs := l.begin(), l.dequeue()
+		p.Closed = theirs.Closed
+		if err := l.mergeEntry(p, theirs); err != nil {
+			l.group.Stop(err)
+			return
+		}
+		l.propose(p)
+	}
+	if int64(l.tip.checkpointed) >= l.tip.pairing.ShadowFrom && l.tip.closed > l.group.Time()-levelWithin && l.canPropose() {
+		p := l.begin()
+		p.Pairing = proto.CloneOf(l.tip.pairing)
+		p.Pairing.Phase, p.Pairing.ShadowTo = shardpb.Phase_PHASE_OPEN, int64(l.tip.closed)
+		l.propose(p)
+	}
+}

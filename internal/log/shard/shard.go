@@ -1,0 +1,358 @@
+// Package shard is one replica of one log shard: it takes events in, drops
+// the ones it has seen, stamps and closes time, and trades its log with its twin.
+//
+// The leader makes every decision (leader.go, accept.go, merge.go, pairing.go)
+// and writes the outcome in an entry. Every replica applies entries to its
+// ledger, and shows them to the feed through its History.
+package shard
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// Tuning holds the numbers that may differ from node to node.
+type Tuning struct {
+	CommitEvery time.Duration // the wait for a group commit
+	CloseEvery  time.Duration // how often time is closed when nothing is sent
+	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
+	DiskReserve int64         // bytes of the disk that events may not fill
+	DedupeBytes int           // the most that one shard's identities may hold
+	Log         wal.Limits
+}
+
+// DefaultTuning suits a real node.
+func DefaultTuning() Tuning {
+	return Tuning{CommitEvery: 25 * time.Millisecond, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
+		DiskReserve: 512 << 20, DedupeBytes: 1 << 30, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
+}
+
+// Config places a Shard.
+type Config struct {
+	Cluster *settings.Cluster
+	FS      vfs.FS
+	Dir     string
+	Tuning
+}
+
+// Append is the message that asks a shard to store valid spans. Done is called
+// once, as the shard's actor.
+type Append struct {
+	Spans []event.Span
+	Done  func(Ack, error)
+}
+
+// Ack says that some spans are on a majority's disks.
+type Ack struct {
+	Commit               event.Millis
+	Accepted, Duplicates int
+}
+
+const (
+	reopenAfter = time.Second
+	choreTicks  = 5 // chores are done once in this many of the group's ticks
+	maxMarks    = 64
+)
+
+var errRetired = errors.New("retired")
+
+// Shard is the actor of one log replica. It sleeps on a node that has none.
+type Shard struct {
+	Config
+	env     actor.Env
+	view    *plan.View
+	history *History
+	status  atomic.Pointer[apiv1.ShardStatus]
+
+	awake   bool  // opening, running, or waiting to open again
+	failure error // why it last stopped, until it runs again
+	*replica
+}
+
+// replica is what exists only while the log is open.
+type replica struct {
+	log    *wal.Log
+	group  *quorum.Group
+	ledger *ledger
+	leader *leader // nil unless leading
+	marks  []mark  // oldest first
+	since  time.Duration
+	free   int64 // on the disk
+
+	// witness is true if this process knows that the region has not been wholly
+	// down since it last heard from its twin. If it has, the twin may have taken
+	// over its zones. No disk can say this, so it passes only from a running
+	// leader to running replicas.
+	witness bool
+}
+
+// mark is a point that the log could be trimmed to, and the ledger there.
+type mark struct {
+	quorum.Mark
+	ledger *shardpb.Ledger
+}
+
+// New returns a shard that wakes when its first view comes.
+func New(env actor.Env, cfg Config) *Shard {
+	return &Shard{Config: cfg, env: env, history: &History{region: env.Self().Region}}
+}
+
+// History returns the committed log, for the feed.
+func (s *Shard) History() *History { return s.history }
+
+// Status may be called from any goroutine. It is nil if this node has no replica.
+func (s *Shard) Status() *apiv1.ShardStatus { return s.status.Load() }
+
+// Receive implements actor.Actor.
+func (s *Shard) Receive(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *plan.View:
+		s.setView(msg)
+		return
+	case *Append:
+		if s.replica == nil || s.leader == nil {
+			msg.Done(Ack{}, s.notLeading())
+			return
+		}
+	}
+	if s.replica == nil {
+		return
+	}
+	local := from.Region == s.env.Self().Region
+	if e, ok := msg.(*quorumpb.Envelope); ok && local {
+		s.group.Receive(from.Node, e)
+	} else if order, ok := msg.(*shardpb.Order); ok && local && order.GetAbandon() != nil && s.leader == nil {
+		s.group.Abandon(order.GetAbandon().Names)
+	} else if s.leader != nil {
+		s.leader.receive(from, msg)
+	}
+}
+
+func (s *Shard) notLeading() error {
+	if errors.Is(s.failure, syscall.ENOSPC) {
+		return refusal.New(refusal.DiskFull, "the disk of node %s is full; resend later", s.env.Self().Node)
+	}
+	err := refusal.New(refusal.Elsewhere, "node %s doesn't lead log shard %d", s.env.Self().Node, s.env.Self().Shard)
+	if s.replica != nil {
+		err.TryNode = s.group.Leader()
+	}
+	return err
+}
+
+func (s *Shard) wish() plan.Shard { return s.view.Local.Shards[s.env.Self().Shard] }
+
+func (s *Shard) setView(view *plan.View) {
+	first := s.view == nil
+	s.view = view
+	if s.replica != nil {
+		s.group.SetWish(s.wish())
+	}
+	if s.awake {
+		return
+	}
+	wake := s.planned()
+	if first && !wake { // a replica that the plan has dropped must still be dismissed by its log
+		_, err := s.FS.Stat(s.Dir)
+		wake = err == nil
+	}
+	if wake {
+		s.open()
+	}
+}
+
+func (s *Shard) planned() bool {
+	return slices.Contains(s.view.Local.LogNodes(s.env.Self().Shard), s.env.Self().Node)
+}
+
+func (s *Shard) open() {
+	s.awake = true
+	s.publishStatus()
+	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history)}
+	var err error
+	s.env.Go(func() {
+		var snapshot []byte
+		if r.log, snapshot, err = wal.Open(s.FS, s.Dir, s.Log); err != nil {
+			return
+		}
+		s.history.attach(r.log)
+		if r.group, err = quorum.Replay(r.log, snapshot, r.ledger); err != nil {
+			r.log.Close()
+		}
+	}, func() {
+		if err != nil {
+			s.Failed(err)
+			return
+		}
+		s.replica, s.failure, r.since = r, nil, s.env.Uptime()
+		s.checkDisk()
+		r.group.Start(s.env, s, s.wish())
+		s.tick(r, 0)
+	})
+}
+
+// Failed implements quorum.Machine. Whatever went wrong, the replica starts
+// again as a stranger from what its disk can prove.
+func (s *Shard) Failed(err error) {
+	s.replica = nil
+	s.history.attach(nil)
+	if err == errRetired {
+		s.awake = false
+		s.status.Store(nil)
+		s.setView(s.view)
+		return
+	}
+	s.env.Logger().Error("the log replica stopped, and will start again", "error", err)
+	s.failure = err
+	s.publishStatus()
+	s.env.After(reopenAfter, s.open)
+}
+
+func (s *Shard) tick(r *replica, count int) {
+	if s.replica != r {
+		return
+	}
+	r.group.Tick()
+	s.history.setLeader(r.group.Leader())
+	if err := s.history.damaged(); err != nil {
+		r.group.Stop(err)
+	}
+	if count%choreTicks == 0 {
+		s.checkDisk()
+		s.trim()
+		s.publishStatus()
+		if r.group.Status().Retired {
+			r.group.Stop(errRetired)
+		}
+	}
+	s.env.After(actor.UntilBeat(s.env, quorum.TickInterval), func() { s.tick(r, count+1) })
+}
+
+// Restore implements quorum.State.
+func (s *Shard) Restore(snapshot []byte) error {
+	s.marks, s.since = nil, s.env.Uptime()
+	return s.ledger.Restore(snapshot)
+}
+
+// Apply implements quorum.State.
+func (s *Shard) Apply(c quorum.Committed) error {
+	if s.leader != nil {
+		return s.leader.committed(c)
+	}
+	err := s.ledger.Apply(c)
+	if c.Current {
+		s.witness = s.ledger.pricing
+	}
+	return err
+}
+
+// Witness implements quorum.Machine.
+func (s *Shard) Witness() bool { return s.witness }
+
+// Lead implements quorum.Machine.
+func (s *Shard) Lead(witnessed bool) {
+	s.witness = s.witness || witnessed
+	s.leader = newLeader(s)
+}
+
+// Follow implements quorum.Machine.
+func (s *Shard) Follow() {
+	l := s.leader
+	s.leader = nil
+	l.resign()
+}
+
+// checkDisk keeps room for the twin's backlog, which in a cut is taken to grow
+// like ours: none of ours can be trimmed until all of it has been merged.
+func (s *Shard) checkDisk() {
+	s.free = 1 << 62
+	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
+		s.free = int64(usage.AvailBytes)
+	}
+	var replicasHere int64
+	for i := range s.view.Local.Shards {
+		if slices.Contains(s.view.Local.Shards[i].Nodes, s.env.Self().Node) {
+			replicasHere++
+		}
+	}
+	s.group.SetDiskLow(s.free < s.DiskReserve+replicasHere*s.history.acceptedAfter(s.ledger.twinSaw))
+}
+
+// trim drops the log that neither a range nor the twin can need. The twin needs
+// an entry until it has merged it; and we need it, to compare with the twin's
+// copies, until we have merged all that the twin accepted before then.
+func (s *Shard) trim() {
+	if n := len(s.marks); s.ledger.closed > 0 && (n == 0 || s.ledger.closed-event.Millis(s.marks[n-1].ledger.Closed) > millis(s.TrimSlack/4)) {
+		if n == maxMarks {
+			s.marks = slices.Delete(s.marks, n/2, n/2+1)
+		}
+		s.marks = append(s.marks, mark{s.group.Mark(), s.ledger.snapshot()})
+	}
+	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.twinSaw)
+	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
+		s.marks = s.marks[1:]
+	}
+	if len(s.marks) == 0 || event.Millis(s.marks[0].ledger.Closed) > limit {
+		return
+	}
+	// A snapshot rewrites the whole dedupe table, so it must free more than that.
+	to, identities := s.marks[0], s.ledger.dedupe
+	if _, freed, snapshot := s.log.Bytes(to.Index); freed <= 2*snapshot && (freed <= snapshot || s.free > 2*s.DiskReserve) {
+		return
+	}
+	view := identities.View()
+	s.group.Trim(to.Mark, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, func() {
+		if s.ledger.dedupe == identities {
+			s.history.trim(event.Millis(to.ledger.Closed))
+		}
+	})
+}
+
+func (s *Shard) publishStatus() {
+	self := s.env.Self()
+	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}
+	defer s.status.Store(status)
+	if s.replica == nil {
+		if s.failure != nil {
+			status.Refusing = s.failure.Error()
+		}
+		return
+	}
+	group, l := s.group.Status(), s.ledger
+	logBytes, _, snapshotBytes := s.log.Bytes(0)
+	status.Leader, status.Voters, status.Learners, status.WaitingFor = group.Leader, group.Voters, group.Learners, group.WaitingFor
+	status.ClosedMs, status.TwinClosedMs, status.TrimmedMs = int64(l.closed), int64(l.twinClosed), int64(s.history.Extent().Trimmed)
+	status.LogBytes, status.DedupeBytes = uint64(logBytes+snapshotBytes), uint64(l.dedupe.Bytes())
+	status.BacklogBytes = uint64(s.history.acceptedAfter(l.twinSaw))
+	status.IdentityClashes, status.LastClash = l.clashes, l.lastClash
+	status.EventsAccepted, status.EventsMerged = l.accepted, l.merged
+	status.Pairing = phaseNames[l.pairing.GetPhase()]
+	status.PricingMuted = !s.witness && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
+	if group.Voter {
+		status.Role = "follower"
+	}
+	if s.leader != nil {
+		s.leader.describe(status)
+	}
+}
+
+var phaseNames = map[shardpb.Phase]string{shardpb.Phase_PHASE_PAIRING: "pairing", shardpb.Phase_PHASE_SEEDING: "rebuilding",
+	shardpb.Phase_PHASE_SHADOWING: "rebuilding", shardpb.Phase_PHASE_OPEN: "paired"}
+
+func millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()) }

@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+const (
+	shipWindow       = 8 << 20 // bytes sent and not yet merged
+	maxShipmentBytes = 1 << 20
+	maxShipmentLines = 4096
+
+	probeEvery   = 200 * time.Millisecond
+	receiptEvery = 200 * time.Millisecond
+	linkTimeout  = 700 * time.Millisecond
+	rewindEvery  = 300 * time.Millisecond // about the time that a rewind takes to show
+)
+
+// outbox sends this region's committed events to the twin shard. It keeps no
+// queue: the log is the queue, and the twin says where to go on from. While the
+// twin's leader is unknown or silent, only probes are sent, to all its replicas.
+type outbox struct {
+	target      string // the twin's leader; empty while probing
+	sent, acked event.Millis
+	reading     bool
+
+	receiptAt, probedAt, rewoundAt time.Duration
+
+	sender     actor.Addr // the twin's leader, as its shipments show
+	shipmentAt time.Duration
+	repliedAt  time.Duration
+	replied    event.Millis
+}
+
+func (l *leader) twinAt(node string) actor.Addr {
+	to := l.env.Self().At(node)
+	to.Region = to.Region.Twin()
+	return to
+}
+
+func (l *leader) linked() bool { return l.target != "" }
+
+func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *shardpb.Shipment:
+		restart := !l.greeted(msg.Greeting) || msg.Probe
+		if !restart {
+			restart = !l.take(msg)
+			l.sender, l.shipmentAt = from, l.env.Uptime()
+		}
+		if restart {
+			l.sendReceipt(from, true)
+		}
+	case *shardpb.Receipt:
+		if l.greeted(msg.Greeting) {
+			l.onReceipt(from.Node, msg)
+		}
+	}
+}
+
+func (l *leader) take(s *shardpb.Shipment) bool {
+	switch l.tip.pairing.GetPhase() {
+	case shardpb.Phase_PHASE_SEEDING:
+		l.seed = s.Seed
+		return true
+	case shardpb.Phase_PHASE_SHADOWING, shardpb.Phase_PHASE_OPEN:
+		return s.Seed == nil && l.enqueue(s)
+	}
+	return false
+}
+
+func (l *leader) sendReceipt(to actor.Addr, restart bool) {
+	if l.ledger.pairing == nil {
+		return
+	}
+	l.repliedAt, l.replied = l.env.Uptime(), l.ledger.twinClosed
+	l.env.Send(to, &shardpb.Receipt{Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received),
+		Restart: restart, Seeded: int64(l.ledger.seeded)})
+}
+
+func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
+	now := l.env.Uptime()
+	switch r.Greeting.Pairing.Phase {
+	case shardpb.Phase_PHASE_PAIRING:
+		return
+	case shardpb.Phase_PHASE_SEEDING:
+		l.sendSeed(node, event.Millis(r.Seeded))
+		return
+	}
+	if l.ledger.closed == 0 || node != l.target && l.linked() && !r.Restart {
+		return
+	}
+	if node != l.target || r.Restart && now-l.rewoundAt > rewindEvery {
+		l.target, l.sent, l.rewoundAt = node, event.Millis(r.Received), now
+	}
+	l.acked, l.receiptAt = event.Millis(r.Merged), now
+	l.shipBacklog()
+}
+
+// tendLink does the link's periodic work.
+func (l *leader) tendLink() {
+	now := l.env.Uptime()
+	if now-l.receiptAt > linkTimeout {
+		l.target = ""
+	}
+	if !l.linked() && now-l.probedAt >= probeEvery && l.view.Twin != nil && l.ledger.pairing != nil {
+		l.probedAt = now
+		probe := &shardpb.Shipment{Greeting: l.greeting(), Probe: true}
+		if shard := l.env.Self().Shard; int(shard) < len(l.view.Twin.Shards) {
+			for _, node := range l.view.Twin.LogNodes(shard) {
+				l.env.Send(l.twinAt(node), probe)
+			}
+		}
+	}
+	draining := l.backlogged() && l.ledger.twinClosed > l.replied
+	if l.shipmentAt > 0 && (now-l.shipmentAt < linkTimeout || l.queuedBytes > 0) && (draining || now-l.repliedAt >= receiptEvery) {
+		l.sendReceipt(l.sender, false)
+	}
+}
+
+func (l *leader) windowOpen() bool {
+	return l.linked() && !l.reading && l.history.acceptedAfter(l.acked)-l.history.acceptedAfter(l.sent) < shipWindow
+}
+
+// shipFresh sends an entry that was just committed, if the twin has been sent all before it.
+func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
+	if l.sent != before || e.Closed == 0 || !l.windowOpen() {
+		l.shipBacklog()
+		return
+	}
+	s := &shardpb.Shipment{After: int64(before), Through: e.Closed, Saw: e.TwinClosed}
+	if len(e.Accepted) > 0 {
+		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: e.Accepted}}
+	}
+	l.ship(s)
+}
+
+func (l *leader) ship(s *shardpb.Shipment) {
+	s.Greeting, l.sent = l.greeting(), event.Millis(s.Through)
+	l.env.Send(l.twinAt(l.target), s)
+}
+
+// shipBacklog reads the log in the background and sends it, while the window lasts.
+func (l *leader) shipBacklog() {
+	if l.sent >= l.ledger.closed || !l.windowOpen() {
+		return
+	}
+	after, from := l.sent, max(l.sent, event.Millis(l.ledger.pairing.ShadowFrom)) // a rebuilt log has nothing of ours before that
+	if from < l.history.Extent().Trimmed {
+		l.discord, l.target = twinLost, "" // it has lost what it once confirmed
+		return
+	}
+	l.reading = true
+	s := &shardpb.Shipment{After: int64(after)}
+	l.env.Go(func() { l.history.fill(s, from) }, func() {
+		if l.reading = false; l.active() && l.linked() && l.sent == after && s.Through != 0 {
+			l.ship(s)
+			l.shipBacklog()
+		}
+	})
+}
+
+// fill adds to a shipment the entries after from, as far as they can be read.
+func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
+	for bytes, lines := 0, 0; bytes < maxShipmentBytes && lines < maxShipmentLines; lines++ {
+		next, ok := h.Next(from)
+		if !ok {
+			return
+		}
+		e, err := h.entry(next.Closed)
+		if err != nil {
+			return
+		}
+		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
+		if len(e.Accepted) > 0 {
+			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted})
+			bytes += len(e.Accepted)
+		}
+	}
+}

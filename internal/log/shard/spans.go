@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Spans lie end to end in an entry, packed by hand so that the many readers of
+// each one allocate nothing. docs/formats/log.md has the layout.
+
+var errBadSpans = errors.New("malformed list of spans")
+
+func appendSpan(buf []byte, s *event.Span) []byte {
+	buf = append(append(buf, byte(len(s.Source))), s.Source...)
+	buf = binary.LittleEndian.AppendUint32(buf, s.Digest)
+	for _, v := range [...]uint64{s.FirstSeq, uint64(s.Earliest), uint64(s.Latest - s.Earliest), uint64(len(s.Block))} {
+		buf = binary.AppendUvarint(buf, v)
+	}
+	return append(buf, s.Block...)
+}
+
+// eachSpan calls fn for each span in buf, reusing one Span.
+func eachSpan(buf []byte, fn func(*event.Span) error) error {
+	var s event.Span
+	for len(buf) > 0 {
+		size := int(buf[0])
+		if size == 0 || size > event.MaxSourceBytes || len(buf) < 1+size+4 {
+			return errBadSpans
+		}
+		if source := buf[1:][:size]; s.Source != string(source) {
+			s.Source = string(source)
+		}
+		s.Digest, buf = binary.LittleEndian.Uint32(buf[1+size:]), buf[1+size+4:]
+		var v [4]uint64
+		for i := range v {
+			if v[i], size = binary.Uvarint(buf); size <= 0 {
+				return errBadSpans
+			}
+			buf = buf[size:]
+		}
+		if v[3] > uint64(len(buf)) {
+			return errBadSpans
+		}
+		s.FirstSeq, s.Earliest, s.Latest, s.Block, buf = v[0], event.Millis(v[1]), event.Millis(v[1]+v[2]), buf[:v[3]], buf[v[3]:]
+		if s.Count, _ = event.BlockLen(s.Block); s.Count == 0 || int(uint16(s.FirstSeq))+s.Count > 1<<event.PageBits {
+			return errBadSpans
+		}
+		if err := fn(&s); err != nil {
+			return err
+		}
+	}
+	return nil
+}

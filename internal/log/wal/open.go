@@ -1,0 +1,168 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open reads and verifies the whole log in dir, and returns it with its
+// snapshot. Whatever follows the first damage is removed.
+func Open(disk vfs.FS, dir string, limits Limits) (_ *Log, snapshot []byte, err error) {
+	l := &Log{fs: disk, dir: dir, limits: limits}
+	defer func() {
+		if err != nil {
+			l.Close()
+		}
+	}()
+	if err := l.makeDir(); err != nil {
+		return nil, nil, err
+	}
+	var keep []string
+	l.snapshot, snapshot, err = l.readSnapshot()
+	switch {
+	case err == nil:
+		keep = append(keep, snapshotName)
+	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged):
+		return nil, nil, err
+	}
+	l.base, l.state = l.snapshot.Base, l.snapshot.State
+	if err := l.replay(); err != nil {
+		return nil, nil, err
+	}
+	l.state.Commit = max(min(l.state.Commit, l.Last().Index), l.base.Index)
+	for _, seg := range l.segments {
+		keep = append(keep, disk.PathBase(l.segmentPath(seg.number)))
+	}
+	if err := l.removeAllBut(keep); err != nil {
+		return nil, nil, err
+	}
+	return l, snapshot, l.rewriteLast()
+}
+
+func (l *Log) makeDir() error {
+	if err := l.fs.MkdirAll(l.dir, 0o755); err != nil {
+		return err
+	}
+	parent := l.fs.PathDir(l.dir)
+	return errors.Join(l.syncDir(parent), l.syncDir(l.fs.PathDir(parent)))
+}
+
+// replay reads segments in order, until one is missing or damaged.
+func (l *Log) replay() error {
+	from := l.snapshot.Offset
+	for number := l.snapshot.Segment; ; number, from = number+1, 0 {
+		buf, err := l.readFile(l.segmentPath(number))
+		missing := errors.Is(err, fs.ErrNotExist)
+		if err != nil && !missing {
+			return err
+		}
+		start := max(from, int64(len(segmentMagic)))
+		if missing || !bytes.HasPrefix(buf, []byte(segmentMagic)) || start > int64(len(buf)) {
+			if from > 0 { // the snapshot points into this segment, so a new one can't take its number
+				return l.repoint()
+			}
+			return nil
+		}
+		seg, err := l.addSegment(number, start)
+		if err != nil {
+			return err
+		}
+		if !l.replaySegment(seg, buf[start:]) {
+			return nil
+		}
+	}
+}
+
+// replaySegment reports whether it reached the mark that ends a whole segment.
+// The mark isn't counted in the size, so that a last segment can be reopened.
+func (l *Log) replaySegment(seg *segment, records []byte) bool {
+	for {
+		kind, body, rest := parseRecord(records)
+		if kind == kindEnd || !l.replayRecord(seg, kind, body) {
+			return kind == kindEnd
+		}
+		seg.size.Add(int64(len(records) - len(rest)))
+		records = rest
+	}
+}
+
+func (l *Log) replayRecord(seg *segment, kind byte, body []byte) bool {
+	if kind == kindState {
+		var s State
+		if _, err := binary.Decode(body, le, &s); err != nil {
+			return false
+		}
+		if s.Term >= l.state.Term { // a snapshot's state is newer than the records just after it
+			l.state = s
+		}
+		return true
+	}
+	e, ok := parseEntry(kind, body)
+	size := len(e.Data)
+	e.Data = nil
+	return ok && l.place(&slot{Entry: e, size: size, in: seg, at: seg.size.Load()})
+}
+
+// repoint rewrites the snapshot to go on at the start of its segment.
+func (l *Log) repoint() error {
+	file, data, err := l.readSnapshot()
+	if err != nil {
+		return err
+	}
+	if err := l.removeAllBut([]string{snapshotName}); err != nil {
+		return err
+	}
+	return l.writeRestart(file.Base, data, file.State)
+}
+
+func (l *Log) removeAllBut(keep []string) error {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !slices.Contains(keep, name) {
+			if err := l.fs.Remove(l.fs.PathJoin(l.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return l.syncDir(l.dir)
+}
+
+// rewriteLast copies the good part of the last segment to a new file, which
+// becomes the tail. That cuts off a torn write, and makes durable what may so
+// far be only in the page cache: after a failed fsync, a second one proves nothing.
+func (l *Log) rewriteLast() error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	seg := l.segments[len(l.segments)-1]
+	path := l.segmentPath(seg.number)
+	file, err := l.fs.Create(path+".new", category)
+	if err != nil {
+		return err
+	}
+	l.tail = newTail(seg, file)
+	if _, err := io.Copy(l.tail.out, io.NewSectionReader(seg.file, 0, seg.size.Load())); err != nil {
+		return err
+	}
+	if err := errors.Join(l.tail.out.Flush(), file.Sync()); err != nil {
+		return err
+	}
+	seg.close()
+	if err := l.fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	if seg.file, err = l.fs.Open(path); err != nil {
+		return err
+	}
+	return l.syncDir(l.dir)
+}

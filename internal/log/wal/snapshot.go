@@ -1,0 +1,144 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+const (
+	snapshotName  = "snapshot"
+	snapshotMagic = "TSSNAP\x00\x01"
+)
+
+// snapshotHead says what a snapshot covers, and where the log goes on.
+type snapshotHead struct {
+	Base    ID
+	State   State
+	Segment uint64
+	Offset  int64
+}
+
+type snapshotFile struct {
+	snapshotHead
+	size int64
+}
+
+// Compact returns the work that replaces the entries up to index by a snapshot,
+// or nil if that entry isn't durable yet. It may run beside a Flush. Call Drop
+// once it is done. An error leaves the Log as it was.
+func (l *Log) Compact(index uint64, encode func(io.Writer) error) func() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.slot(index)
+	if s == nil || s.in == nil {
+		return nil
+	}
+	head := snapshotHead{s.ID, l.state, s.in.number, s.at + int64(recordOverhead+s.size)}
+	head.State.Commit = index
+	return func() error { return l.writeSnapshot(head, encode) }
+}
+
+func (l *Log) writeRestart(base ID, snapshot []byte, state State) error {
+	if l.tail != nil {
+		l.tail.file.Close()
+		l.tail = nil
+	}
+	state.Commit = base.Index
+	return l.writeSnapshot(snapshotHead{Base: base, State: state, Segment: l.nextSegment()}, func(w io.Writer) error {
+		_, err := w.Write(snapshot)
+		return err
+	})
+}
+
+func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) error {
+	l.files.Lock()
+	defer l.files.Unlock()
+	if head.Segment < l.snapshot.Segment {
+		return nil // a Restart overtook this Compact
+	}
+	size, err := l.publish(l.fs.PathJoin(l.dir, snapshotName), func(file io.Writer) error {
+		sum := crc32.New(castagnoli)
+		out := bufio.NewWriterSize(io.MultiWriter(file, sum), 256<<10)
+		out.WriteString(snapshotMagic)
+		if err := errors.Join(binary.Write(out, le, head), encode(out), out.Flush()); err != nil {
+			return err
+		}
+		return binary.Write(file, le, sum.Sum32())
+	})
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.snapshot = snapshotFile{head, size}
+	old := slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return s.number >= head.Segment })
+	l.segments = l.segments[len(old):]
+	l.mu.Unlock()
+	for _, seg := range old {
+		seg.close()
+		l.fs.Remove(l.segmentPath(seg.number)) // if this fails, the next Open does it
+	}
+	return nil
+}
+
+// publish replaces a file in one step: written aside, synced, renamed.
+func (l *Log) publish(path string, write func(io.Writer) error) (size int64, err error) {
+	aside := path + ".new"
+	file, err := l.fs.Create(aside, category)
+	if err != nil {
+		return 0, err
+	}
+	err = errors.Join(write(file), file.Sync())
+	info, statErr := file.Stat()
+	if err = errors.Join(err, statErr, file.Close()); err == nil {
+		size, err = info.Size(), l.fs.Rename(aside, path)
+	}
+	if err != nil {
+		l.fs.Remove(aside)
+		return 0, err
+	}
+	return size, l.syncDir(l.dir)
+}
+
+// Snapshot reads the snapshot from the disk, from any goroutine.
+func (l *Log) Snapshot() (ID, []byte, error) {
+	file, data, err := l.readSnapshot()
+	return file.Base, data, err
+}
+
+func (l *Log) readSnapshot() (snapshotFile, []byte, error) {
+	buf, err := l.readFile(l.fs.PathJoin(l.dir, snapshotName))
+	if err != nil {
+		return snapshotFile{}, nil, err
+	}
+	file, end := snapshotFile{size: int64(len(buf))}, len(buf)-4
+	if end < len(snapshotMagic) || !bytes.HasPrefix(buf, []byte(snapshotMagic)) ||
+		crc32.Checksum(buf[:end], castagnoli) != le.Uint32(buf[end:]) {
+		return snapshotFile{}, nil, ErrDamaged
+	}
+	body := buf[len(snapshotMagic):end]
+	n, err := binary.Decode(body, le, &file.snapshotHead)
+	if err != nil {
+		return snapshotFile{}, nil, ErrDamaged
+	}
+	return file, body[n:], nil
+}
+
+func (l *Log) readFile(path string) ([]byte, error) {
+	file, err := l.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	buf := make([]byte, info.Size())
+	_, err = io.ReadFull(file, buf)
+	return buf, err
+}

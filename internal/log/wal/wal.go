@@ -1,0 +1,273 @@
+// Package wal stores one Raft log: a snapshot, and the entries after it in
+// checksummed segment files. docs/formats/log.md has the layout.
+//
+// Damage is never repaired here. Open keeps the longest undamaged prefix, which
+// is what an older copy of the disk would hold, and the restart rule in package
+// quorum already trusts no disk to be up to date.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrTrimmed means that an entry is no longer, or not yet, in the log.
+var ErrTrimmed = errors.New("entry is not in the log")
+
+// ID names an entry.
+type ID struct{ Term, Index uint64 }
+
+// Before reports whether a log that ends at a is less advanced than one that ends at b.
+func (a ID) Before(b ID) bool { return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index }
+
+// Entry is one record of the log. Its Data is never changed.
+type Entry struct {
+	ID
+	Roster bool // a change of membership
+	Data   []byte
+}
+
+// State is what a replica remembers besides its entries.
+type State struct {
+	Term    uint64
+	Commit  uint64 // a hint: it may be behind
+	Lineage uint64
+	Floor   ID // a committed entry that a retired replica knew of
+}
+
+// Limits sizes a Log.
+type Limits struct {
+	SegmentBytes int64
+	CacheBytes   int // of written entries kept in memory
+}
+
+// Log is changed in memory by its owner, which then runs Flush in the
+// background; nothing is durable before that returns. Entry may be called
+// from any goroutine.
+type Log struct {
+	fs     vfs.FS
+	dir    string
+	limits Limits
+
+	mu         sync.Mutex
+	base       ID      // the snapshot's last entry
+	slots      []*slot // the entries after it
+	state      State
+	snapshot   snapshotFile
+	segments   []*segment
+	cached     []*slot // written, and still holding their data; oldest first
+	cacheBytes int
+	queue      []write
+	queueBytes int
+	termDirty  bool
+
+	// files orders the work that adds and removes files.
+	files sync.Mutex
+	tail  *tail // used only by the running Flush
+}
+
+type slot struct {
+	Entry
+	size int
+	seen time.Duration
+	in   *segment // nil until written
+	at   int64
+}
+
+// write is one queued step: an entry to append, or a snapshot to start again from.
+type write struct {
+	entry    *slot
+	base     ID
+	snapshot []byte
+}
+
+// Base returns the last entry that the snapshot covers.
+func (l *Log) Base() ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.base
+}
+
+// Last returns the last entry.
+func (l *Log) Last() ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.slots) == 0 {
+		return l.base
+	}
+	return l.slots[len(l.slots)-1].ID
+}
+
+func (l *Log) slot(index uint64) *slot {
+	if index <= l.base.Index || index > l.base.Index+uint64(len(l.slots)) {
+		return nil
+	}
+	return l.slots[index-l.base.Index-1]
+}
+
+// Header is what is known of an entry without reading it.
+type Header struct {
+	Term   uint64
+	Roster bool
+	Seen   time.Duration // as given to Append
+}
+
+// Header describes an entry, or the base.
+func (l *Log) Header(index uint64) (Header, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.slot(index); s != nil {
+		return Header{s.Term, s.Roster, s.seen}, true
+	}
+	return Header{Term: l.base.Term}, index == l.base.Index
+}
+
+// Entry returns an entry from memory, or verified from the disk.
+func (l *Log) Entry(index uint64) (Entry, error) {
+	l.mu.Lock()
+	s := l.slot(index)
+	if s == nil {
+		l.mu.Unlock()
+		return Entry{}, ErrTrimmed
+	}
+	found := *s
+	l.mu.Unlock()
+	if len(found.Data) == found.size {
+		return found.Entry, nil
+	}
+	return found.in.readEntry(found.at, found.size, found.ID)
+}
+
+// Append adds entries, replacing any from the first one's index on.
+func (l *Log) Append(seen time.Duration, entries ...Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		s := &slot{Entry: e, size: len(e.Data), seen: seen}
+		if !l.place(s) {
+			panic(fmt.Sprintf("wal: entry %d does not follow on from %d+%d", e.Index, l.base.Index, len(l.slots)))
+		}
+		l.queue = append(l.queue, write{entry: s})
+		l.queueBytes += s.size
+	}
+}
+
+func (l *Log) place(s *slot) bool {
+	keep := s.Index - l.base.Index - 1
+	if s.Index <= l.base.Index || keep > uint64(len(l.slots)) {
+		return false
+	}
+	l.slots = append(l.slots[:keep], s)
+	return true
+}
+
+// Restart drops every entry, and goes on from a snapshot.
+func (l *Log) Restart(base ID, snapshot []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.base, l.slots, l.state.Commit = base, nil, base.Index
+	l.queue = append(l.queue, write{base: base, snapshot: snapshot})
+}
+
+// State returns the latest State.
+func (l *Log) State() State {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state
+}
+
+// SetState records s. A change of Commit alone waits for the next entry.
+func (l *Log) SetState(s State) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.state.Commit = s.Commit
+	l.termDirty = l.termDirty || s != l.state
+	l.state = s
+}
+
+// Unflushed reports whether Flush has work, and the size of the entries in it.
+func (l *Log) Unflushed() (dirty bool, bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.termDirty || len(l.queue) > 0, l.queueBytes
+}
+
+// Flush returns the work that makes every change so far durable. Only one may
+// run at a time. After an error, the Log must be closed.
+func (l *Log) Flush() func() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue, state := l.queue, l.state
+	l.queue, l.queueBytes, l.termDirty = nil, 0, false
+	return func() error {
+		for _, w := range queue {
+			var err error
+			if w.entry != nil {
+				err = l.writeEntry(w.entry)
+			} else {
+				err = l.writeRestart(w.base, w.snapshot, state)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return l.sync(state)
+	}
+}
+
+// written notes where entries are, and lets go of the oldest data in memory.
+func (l *Log) written(in *segment, entries []placed) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range entries {
+		p.slot.in, p.slot.at = in, p.at
+		l.cached = append(l.cached, p.slot)
+		l.cacheBytes += p.slot.size + recordOverhead
+	}
+	for l.cacheBytes > l.limits.CacheBytes {
+		l.cacheBytes -= l.cached[0].size + recordOverhead
+		l.cached[0].Data = nil
+		l.cached = l.cached[1:]
+	}
+}
+
+// Bytes returns the size of the segments, of those wholly before index, and of the snapshot.
+func (l *Log) Bytes(index uint64) (all, before, snapshot int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.slot(index)
+	for _, seg := range l.segments {
+		all += seg.size.Load()
+		if s != nil && s.in != nil && seg.number < s.in.number {
+			before += seg.size.Load()
+		}
+	}
+	return all, before, l.snapshot.size
+}
+
+// Drop forgets the entries that a finished Compact covers.
+func (l *Log) Drop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if base := l.snapshot.Base; l.slot(base.Index) != nil && l.slot(base.Index).ID == base {
+		l.slots = slices.Clone(l.slots[base.Index-l.base.Index:])
+		l.base = base
+	}
+}
+
+// Close releases the files. No Flush or Compact may be running.
+func (l *Log) Close() {
+	if l.tail != nil {
+		l.tail.file.Close()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, seg := range l.segments {
+		seg.close()
+	}
+}

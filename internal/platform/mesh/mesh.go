@@ -1,0 +1,307 @@
+// Package mesh carries actors' messages between nodes: one way, in order on
+// each connection, and dropped whenever holding on to them would cost memory.
+// A connection starts as an HTTP upgrade on the peer port.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/clock"
+)
+
+const (
+	// Path is where a Mesh is served on the peer port.
+	Path     = "/mesh/v1"
+	protocol = "twinsurge-mesh"
+
+	headerRegion   = "Twinsurge-Region"
+	headerFrom     = "Twinsurge-From"
+	headerTo       = "Twinsurge-To"
+	headerSettings = "Twinsurge-Settings"
+
+	maxQueuedBytes = 64 << 20 // for one link; a single message may be larger
+	bulkBytes      = 8 << 20  // a larger message goes where it holds up nothing urgent
+	dialTimeout    = time.Second
+	redialAfter    = 100 * time.Millisecond
+	stallTimeout   = 5 * time.Second // without an acknowledgement, a connection is given up
+	idleTimeout    = time.Minute
+)
+
+// Config connects a Mesh to its node.
+type Config struct {
+	Region   event.Region
+	Node     string
+	Settings uint64 // the cluster's fingerprint; peers must share it
+	Dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	TLS      *tls.Config // for dialling; nil for none
+	Clock    *clock.Steady
+	Deliver  func(from, to actor.Addr, msg any, size int)
+	Logger   *slog.Logger
+}
+
+// Mesh is one node's end of every connection.
+type Mesh struct {
+	Config
+	view     atomic.Pointer[plan.View]
+	messages atomic.Uint64
+	ctx      context.Context
+	close    context.CancelFunc
+
+	mu    sync.Mutex
+	links map[route]*link
+}
+
+// route picks a connection. Kinds of traffic have their own, so that a
+// checkpoint never delays a heartbeat, and so that each shard's shipping has a
+// TCP window to itself across the long link.
+type route struct {
+	region event.Region
+	node   string
+	lane   int
+}
+
+const (
+	laneUrgent = iota
+	laneFeed
+	laneBulk
+	laneShipping // plus the shard
+)
+
+func laneOf(from, to actor.Addr, size int) int {
+	switch {
+	case to.Service == actor.Checkpoints || size > bulkBytes && from.Region == to.Region:
+		return laneBulk
+	case from.Region != to.Region:
+		return laneShipping + int(to.Shard)
+	case from.Service == actor.Feed || to.Service == actor.Feed:
+		return laneFeed
+	}
+	return laneUrgent
+}
+
+type link struct {
+	wake        chan struct{}
+	queue       []frame // guarded by Mesh.mu
+	queuedBytes int
+}
+
+// New returns a Mesh that knows no peers until SetView.
+func New(cfg Config) *Mesh {
+	m := &Mesh{Config: cfg, links: map[route]*link{}}
+	m.ctx, m.close = context.WithCancel(context.Background())
+	return m
+}
+
+// SetView tells the Mesh where nodes are.
+func (m *Mesh) SetView(v *plan.View) { m.view.Store(v) }
+
+// Messages counts the messages sent and received.
+func (m *Mesh) Messages() uint64 { return m.messages.Load() }
+
+// Close ends every connection.
+func (m *Mesh) Close() { m.close() }
+
+// Send queues a message, or drops it.
+func (m *Mesh) Send(from, to actor.Addr, msg proto.Message) {
+	size := proto.Size(msg)
+	r := route{to.Region, to.Node, laneOf(from, to, size)}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.links[r]
+	if l == nil {
+		l = &link{wake: make(chan struct{}, 1)}
+		m.links[r] = l
+		go m.write(r, l)
+	}
+	if l.queuedBytes < maxQueuedBytes {
+		l.queue, l.queuedBytes = append(l.queue, frame{from: from, to: to, msg: msg}), l.queuedBytes+size+frameOverhead
+	}
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// write sends a link's queue for as long as it is used.
+func (m *Mesh) write(r route, l *link) {
+	var conn net.Conn
+	defer func() {
+		if conn != nil {
+			conn.Close()
+		}
+	}()
+	idle := time.NewTicker(idleTimeout)
+	defer idle.Stop()
+	var frames []frame
+	var buf []byte
+	for used := false; ; {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-idle.C:
+			if !used && m.retire(r, l) {
+				return
+			}
+			used, buf = false, nil
+			continue
+		case <-l.wake:
+		}
+		var err error
+		if used = true; conn == nil {
+			conn, err = m.dial(r)
+		}
+		m.mu.Lock()
+		frames, l.queue, l.queuedBytes = l.queue, frames[:0], 0
+		m.mu.Unlock()
+		if err == nil {
+			if buf, err = m.writeFrames(conn, frames, buf); err != nil {
+				conn.Close()
+			}
+		}
+		if clear(frames); err != nil {
+			m.Logger.Debug("cannot reach a peer", "peer", r.node, "error", err)
+			conn = nil
+			time.Sleep(redialAfter)
+		}
+	}
+}
+
+func (m *Mesh) retire(r route, l *link) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(l.queue) == 0 {
+		delete(m.links, r)
+	}
+	return len(l.queue) == 0
+}
+
+func (m *Mesh) writeFrames(conn net.Conn, frames []frame, buf []byte) (_ []byte, err error) {
+	m.messages.Add(uint64(len(frames)))
+	for i, f := range frames {
+		f.wall = m.Clock.Wall()
+		if buf, err = f.appendTo(buf); err != nil {
+			return nil, err
+		}
+		if len(buf) >= 256<<10 || i == len(frames)-1 {
+			const slowestBytesPerSecond = 1 << 20
+			conn.SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(len(buf)/slowestBytesPerSecond)*time.Second))
+			if _, err = conn.Write(buf); err != nil {
+				return nil, err
+			}
+			if buf = buf[:0]; cap(buf) > bulkBytes {
+				buf = nil
+			}
+		}
+	}
+	return buf, nil
+}
+
+func (m *Mesh) address(r route) (string, bool) {
+	view := m.view.Load()
+	switch {
+	case view == nil:
+	case r.region == m.Region:
+		member, ok := view.Local.Member(r.node)
+		return member.PeerAddr, ok
+	case view.Twin != nil:
+		member, ok := view.Twin.Member(r.node)
+		return member.WANAddr, ok
+	}
+	return "", false
+}
+
+func (m *Mesh) dial(r route) (net.Conn, error) {
+	addr, ok := m.address(r)
+	if !ok {
+		return nil, errors.New("not a member")
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
+	defer cancel()
+	conn, err := m.Dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	if m.TLS != nil {
+		cfg := m.TLS.Clone()
+		if cfg.NextProtos = []string{"http/1.1"}; cfg.ServerName == "" {
+			cfg.ServerName, _, _ = net.SplitHostPort(addr)
+		}
+		conn = tls.Client(conn, cfg)
+	}
+	if err := m.upgrade(conn, addr, r.node); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	go func() { // nothing comes back, so a read ends only when the peer has gone
+		io.Copy(io.Discard, conn)
+		conn.Close()
+	}()
+	return conn, nil
+}
+
+func (m *Mesh) upgrade(conn net.Conn, addr, node string) error {
+	conn.SetDeadline(time.Now().Add(dialTimeout))
+	defer conn.SetDeadline(time.Time{})
+	request, err := http.NewRequest(http.MethodGet, "http://"+addr+Path, nil)
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, headerRegion: {m.Region.String()},
+		headerFrom: {m.Node}, headerTo: {node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}}
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
+		return fmt.Errorf("refused: %s", response.Status)
+	}
+	return err
+}
+
+// ServeHTTP takes one peer's connection, and delivers what comes over it.
+func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	region, err := event.ParseRegion(r.Header.Get(headerRegion))
+	if err != nil || r.Header.Get("Upgrade") != protocol || r.Header.Get(headerTo) != m.Node ||
+		r.Header.Get(headerSettings) != strconv.FormatUint(m.Settings, 16) {
+		http.Error(w, "not this node, or not the same cluster settings", http.StatusConflict)
+		return
+	}
+	conn, rw, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
+	rw.WriteString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")
+	if rw.Flush() != nil {
+		return
+	}
+	peer := r.Header.Get(headerFrom)
+	for in := newFrameReader(conn); ; {
+		f, size, err := in.next()
+		if err != nil {
+			return
+		}
+		f.from.Region, f.from.Node, f.to.Region, f.to.Node = region, peer, m.Region, m.Node
+		m.messages.Add(1)
+		m.Clock.Observe(peer, f.wall)
+		m.Deliver(f.from, f.to, f.msg, size)
+	}
+}

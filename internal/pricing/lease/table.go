@@ -1,0 +1,242 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// lineageTermBits keeps the terms after an operator's override, which may have
+// lost entries, clear of those before it.
+const lineageTermBits = 24
+
+// Table is one shard's replicated record of who may publish.
+//
+// A range changes hands in two ways only. Its holder leaves it out of a renewal,
+// having already stopped. Or the leader expires the holder's session, having
+// watched one renewal stand for a whole lease, and the expiry names that renewal
+// so that a later one ahead of it in the log defeats it.
+//
+// A zone leaves the region in two steps. It is first marked as leaving, which
+// every grant from then on says. Its term is raised, for the twin to see, once
+// every session has renewed saying that it has heard.
+type Table struct {
+	region   event.Region
+	cluster  *settings.Cluster
+	sessions map[uint64]*session
+	holdings map[event.Range]*leasepb.Holding
+	lastTerm uint64
+
+	zones, leaving zone.Table
+	zonesDigest    uint64 // of zones, as the twin sees them
+	digest         uint64 // of both, as holders see them
+}
+
+type session struct {
+	*leasepb.Renewal
+	seen time.Duration // this replica's Uptime by which the renewal had been asked for
+}
+
+// NewTable returns the table that a snapshot describes; nil is an empty one.
+func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.Table) *Table {
+	t := &Table{region: region, cluster: cluster, lastTerm: snapshot.GetLastTerm(),
+		sessions: map[uint64]*session{}, holdings: map[event.Range]*leasepb.Holding{}}
+	for _, r := range snapshot.GetSessions() {
+		t.sessions[r.Session] = &session{Renewal: r}
+	}
+	for _, h := range snapshot.GetHoldings() {
+		t.holdings[event.Range(h.Range)] = h
+	}
+	t.setZones(decodeZones(snapshot.GetZones()), decodeZones(snapshot.GetLeaving()))
+	return t
+}
+
+// Snapshot captures the table. The result shares nothing that will change.
+func (t *Table) Snapshot() *leasepb.Table {
+	snapshot := &leasepb.Table{LastTerm: t.lastTerm, Zones: t.Zones(), Leaving: encodeZones(t.leaving)}
+	for _, s := range t.sortedSessions() {
+		snapshot.Sessions = append(snapshot.Sessions, s.Renewal)
+	}
+	for _, r := range slices.Sorted(maps.Keys(t.holdings)) {
+		snapshot.Holdings = append(snapshot.Holdings, t.holdings[r])
+	}
+	return snapshot
+}
+
+func (t *Table) sortedSessions() []*session {
+	return slices.SortedFunc(maps.Values(t.sessions), func(a, b *session) int { return cmp.Compare(a.Session, b.Session) })
+}
+
+func (t *Table) setZones(zones, leaving zone.Table) {
+	t.zones, t.leaving, t.zonesDigest, t.digest = zones, leaving, zone.Digest(zones), zone.Digest(zones, leaving)
+}
+
+// Zones returns the zone terms, for the twin.
+func (t *Table) Zones() *leasepb.Zones { return encodeZones(t.zones) }
+
+// ZonesDigest differs whenever Zones does.
+func (t *Table) ZonesDigest() uint64 { return t.zonesDigest }
+
+// Owner returns the region that owns a zone, or zone.AllOf a home.
+func (t *Table) Owner(z event.Cell) event.Region { return t.zones.Term(z, t.home(z)).Owner() }
+
+func (t *Table) home(z event.Cell) event.Region {
+	if z <= zone.AllOf(event.West) {
+		return event.Region(z)
+	}
+	return t.cluster.Home(z)
+}
+
+// Apply makes a committed change, and returns the sessions that should hear of it.
+func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
+	digest, reshuffle := t.digest, false
+	t.lastTerm = max(t.lastTerm, c.Lineage<<lineageTermBits)
+	for _, e := range c.Expiries {
+		if s := t.sessions[e.Session]; s != nil && s.Seq == e.Seq {
+			delete(t.sessions, e.Session)
+			reshuffle = true
+		}
+	}
+	for _, r := range c.Renewals {
+		if s := t.sessions[r.Session]; s == nil || r.Seq > s.Seq {
+			reshuffle = reshuffle || s == nil || !slices.EqualFunc(s.Bids, r.Bids, sameBid)
+			t.sessions[r.Session] = &session{r, seen}
+			notify = append(notify, r.Session)
+		}
+	}
+	if reshuffle {
+		notify = append(notify, t.assign()...)
+	}
+	if t.applyZones(c); t.digest != digest {
+		return slices.Sorted(maps.Keys(t.sessions))
+	}
+	slices.Sort(notify)
+	return slices.Compact(notify)
+}
+
+func sameBid(a, b *leasepb.Bid) bool {
+	return a.Range == b.Range && a.Load == b.Load && a.Rank == b.Rank
+}
+
+func (s *session) bid(r uint32) *leasepb.Bid {
+	if s == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(s.Bids, func(b *leasepb.Bid) bool { return b.Range == r }); i >= 0 {
+		return s.Bids[i]
+	}
+	return nil
+}
+
+// assign frees the ranges whose holders are gone or have let go, and gives each
+// free range to its best bidder. It returns the sessions that gained one.
+func (t *Table) assign() (gained []uint64) {
+	maps.DeleteFunc(t.holdings, func(_ event.Range, h *leasepb.Holding) bool {
+		bid := t.sessions[h.Session].bid(h.Range)
+		return bid == nil || bid.Load != h.Load
+	})
+	type offer struct {
+		session uint64
+		*leasepb.Bid
+	}
+	var offers []offer
+	for _, s := range t.sortedSessions() {
+		for _, bid := range s.Bids {
+			offers = append(offers, offer{s.Session, bid})
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(a.Rank, b.Rank) })
+	for _, o := range offers {
+		if t.holdings[event.Range(o.Range)] == nil {
+			t.lastTerm++
+			t.holdings[event.Range(o.Range)] = &leasepb.Holding{Range: o.Range, Session: o.session, Load: o.Load, Term: t.lastTerm}
+			gained = append(gained, o.session)
+		}
+	}
+	return gained
+}
+
+func (t *Table) applyZones(c *leasepb.Change) {
+	if c.Learned != nil {
+		t.setZones(t.zones.Merge(decodeZones(c.Learned)), t.leaving)
+	}
+	for _, z := range c.HandOver {
+		t.setZones(t.zones, t.leaving.Merge(t.zones.Give(event.Cell(z), t.home(event.Cell(z)), t.region.Twin())))
+	}
+	if c.TakeOver {
+		t.setZones(t.zones.Merge(t.leaving).Seize(t.region, event.Millis(c.NowMs)), nil)
+	}
+	if c.TwinRebuilt {
+		t.setZones(t.zones.Renew(t.home, event.Millis(c.NowMs)), nil)
+	}
+	if len(t.leaving) > 0 && !slices.ContainsFunc(t.sortedSessions(), func(s *session) bool { return s.ZonesSeen != t.digest }) {
+		t.setZones(t.zones.Merge(t.leaving), nil)
+	}
+}
+
+// Expired returns the sessions whose last renewal has stood for a whole lease.
+// One that came from a snapshot or the disk counts from since.
+func (t *Table) Expired(now, since time.Duration) (expired []*leasepb.Expiry) {
+	for _, s := range t.sessions {
+		if now-max(s.seen, since) > t.cluster.Lease {
+			expired = append(expired, &leasepb.Expiry{Session: s.Session, Seq: s.Seq})
+		}
+	}
+	slices.SortFunc(expired, func(a, b *leasepb.Expiry) int { return cmp.Compare(a.Session, b.Session) })
+	return expired
+}
+
+// Grant returns what a session now holds, and its node.
+func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
+	s := t.sessions[id]
+	grant = &leasepb.Grant{Session: id, Seq: s.Seq, ZonesDigest: t.digest}
+	if s.ZonesSeen != t.digest {
+		grant.Zones, grant.Leaving = t.Zones(), encodeZones(t.leaving)
+	}
+	for _, bid := range s.Bids {
+		if h := t.holdings[event.Range(bid.Range)]; h != nil && h.Session == id {
+			grant.Holdings = append(grant.Holdings, h)
+			if bid.Rank > 0 && t.outbid(s, bid) {
+				grant.Yield = append(grant.Yield, bid.Range)
+			}
+		}
+	}
+	return s.Node, grant
+}
+
+// outbid reports whether a better-ranked node, which seems alive, wants the range.
+func (t *Table) outbid(holder *session, bid *leasepb.Bid) bool {
+	for _, s := range t.sessions {
+		if other := s.bid(bid.Range); other != nil && other.Rank < bid.Rank && holder.seen-s.seen < t.cluster.Lease/3 {
+			return true
+		}
+	}
+	return false
+}
+
+// MergeZones merges two zone tables as they travel.
+func MergeZones(a, b *leasepb.Zones) *leasepb.Zones {
+	return encodeZones(decodeZones(a).Merge(decodeZones(b)))
+}
+
+func encodeZones(t zone.Table) *leasepb.Zones {
+	pb := new(leasepb.Zones)
+	for _, z := range t.Zones() {
+		pb.Zones, pb.Terms = append(pb.Zones, uint64(z)), append(pb.Terms, uint32(t[z]))
+	}
+	return pb
+}
+
+func decodeZones(pb *leasepb.Zones) zone.Table {
+	t := zone.Table{}
+	for i := range min(len(pb.GetZones()), len(pb.GetTerms())) {
+		t[event.Cell(pb.Zones[i])] = zone.Term(pb.Terms[i])
+	}
+	return t
+}

@@ -1,0 +1,108 @@
+// Package zone decides which region prices each zone.
+package zone
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Term counts a zone's changes of owner. East owns under odd terms and West
+// under even ones, so two regions that can't talk never pick the same.
+type Term uint32
+
+// Owner returns the region that owns a zone under t.
+func (t Term) Owner() event.Region { return event.Region(^t & 1) }
+
+// next returns the first term after t that r owns.
+func (t Term) next(r event.Region) Term {
+	if (t + 1).Owner() == r {
+		return t + 1
+	}
+	return t + 2
+}
+
+// AllOf stands, in place of a zone, for every zone at home in r.
+func AllOf(r event.Region) event.Cell { return event.Cell(r) }
+
+// Table holds the terms that have been raised. A zone's term is the greater of
+// its own and that of all the zones of its home. Tables merge by taking the
+// greater term, so the regions may trade them in any order, any number of times.
+// A Table is never changed once made; nil is the start.
+type Table map[event.Cell]Term
+
+// Term returns the term of a zone whose home is that region.
+func (t Table) Term(zone event.Cell, home event.Region) Term {
+	return max(t[zone], t[AllOf(home)], Term(home)+1)
+}
+
+// Merge returns the table with the greater of each term.
+func (t Table) Merge(other Table) Table {
+	merged := make(Table, len(t))
+	maps.Copy(merged, t)
+	for zone, term := range other {
+		merged[zone] = max(merged[zone], term)
+	}
+	return merged
+}
+
+// Give returns the raise that makes a zone r's: nothing if it already is.
+func (t Table) Give(zone event.Cell, home, r event.Region) Table {
+	if term := t.Term(zone, home); term.Owner() != r {
+		return Table{zone: term.next(r)}
+	}
+	return nil
+}
+
+// Seize returns the table in which r owns every zone.
+func (t Table) Seize(r event.Region, now event.Millis) Table {
+	term := t.beyond(now).next(r)
+	return t.Merge(Table{AllOf(event.East): term, AllOf(event.West): term})
+}
+
+// Renew returns the table in which every zone has its present owner and a term
+// beyond any that a lost region can have used.
+func (t Table) Renew(home func(event.Cell) event.Region, now event.Millis) Table {
+	beyond := t.beyond(now)
+	renewed := Table{}
+	for _, r := range []event.Region{event.East, event.West} {
+		renewed[AllOf(r)] = beyond.next(t.Term(AllOf(r), r).Owner())
+	}
+	for zone := range t {
+		if zone > AllOf(event.West) {
+			renewed[zone] = (beyond + 2).next(t.Term(zone, home(zone)).Owner())
+		}
+	}
+	return renewed
+}
+
+// beyond returns a term past every one in the table. A region that is dead may
+// have taken terms that nobody heard of, and only a clock can order those, so it
+// is also past the seconds since 2026. A wrong clock can't make terms collide.
+func (t Table) beyond(now event.Millis) Term {
+	const year2026, margin = 1767225600, 16
+	top := Term(min(max(now.Second()-year2026, 2), 1<<31))
+	for _, term := range t {
+		top = max(top, term)
+	}
+	return top + margin
+}
+
+// Zones returns the zones with a raised term, in order.
+func (t Table) Zones() []event.Cell { return slices.Sorted(maps.Keys(t)) }
+
+// Digest differs whenever the tables do.
+func Digest(tables ...Table) uint64 {
+	var buf []byte
+	for _, t := range tables {
+		buf = binary.LittleEndian.AppendUint32(buf, uint32(len(t)))
+		for _, zone := range t.Zones() {
+			buf = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(buf, uint64(zone)), uint32(t[zone]))
+		}
+	}
+	return xxhash.Sum64(buf)
+}
