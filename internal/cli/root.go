@@ -38,7 +38,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
 
-	addGroup(root, "Run a cluster:") // node
+	addGroup(root, "Run a cluster:", newNodeCommand())
 
 	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand())
 

@@ -2,6 +2,7 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,4 +47,24 @@ func (c *Cluster) Fingerprint() uint64 {
 		fmt.Fprintln(h, zone, c.ZoneHomes[zone])
 	}
 	return h.Sum64()
+}
+
+// Validate reports the first setting that is out of bounds.
+func (c *Cluster) Validate() error {
+	const maxShards, maxRanges, maxAge = 64, 4096, 7 * 24 * time.Hour
+	switch {
+	case c.Shards < 1 || c.Shards > maxShards:
+		return fmt.Errorf("shards must be from 1 to %d", maxShards)
+	case c.Ranges < c.Shards || c.Ranges > maxRanges:
+		return fmt.Errorf("ranges must be from the number of shards to %d", maxRanges)
+	case c.MaxAge < time.Second || c.MaxAge > maxAge:
+		return fmt.Errorf("the age limit must be from 1s to %v", maxAge)
+	case c.MaxAhead < time.Second || c.MaxAhead > 10*time.Minute:
+		return errors.New("the limit on future events must be from 1s to 10m")
+	case c.History < 0 || c.History > maxAge:
+		return fmt.Errorf("history must be from 0s to %v", maxAge)
+	case c.Lease < 500*time.Millisecond:
+		return errors.New("a lease must last at least 500ms")
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 const (
@@ -133,7 +133,7 @@ func (h *Herald) Receive(from actor.Addr, msg any) {
 			return
 		}
 		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused != "" {
-			h.finish(msg.Id, fmt.Errorf("log shard %d: %s", from.Shard, msg.Refused))
+			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {
 			h.finish(msg.Id, nil)
 		}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+// Core is what the protocol side of a node needs to know.
+type Core struct {
+	Region          event.Region
+	Name            string
+	Cluster         *settings.Cluster
+	Policy          price.Policy
+	FS              vfs.FS
+	Dir             string
+	Log             shard.Tuning
+	CheckpointEvery time.Duration
+}
+
+// Actors is the protocol side of a node: all of it that the simulator runs.
+type Actors struct {
+	Shards      []*shard.Shard
+	State       *replica.Host
+	Checkpoints *checkpoint.Custodian
+	Leases      *lease.Holder
+}
+
+// Addr returns the address of one of the node's actors.
+func (c *Core) Addr(service actor.Service, s event.Shard) actor.Addr {
+	return actor.Addr{Region: c.Region, Node: c.Name, Service: service, Shard: s}
+}
+
+// Assemble makes a node's actors. spawn must call build before it returns.
+func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.Actor)) *Actors {
+	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards)}
+	for s := range event.Shard(c.Cluster.Shards) {
+		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
+			dir := c.FS.PathJoin(c.Dir, "log", fmt.Sprint(s))
+			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Tuning: c.Log})
+			return a.Shards[s]
+		})
+		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History()) })
+	}
+	spawn(c.Addr(actor.Orders, 0), func(env actor.Env) actor.Actor { return shard.NewHerald(env) })
+	spawn(c.Addr(actor.Lease, 0), func(env actor.Env) actor.Actor {
+		a.Leases = lease.NewHolder(env, c.Cluster)
+		return a.Leases
+	})
+	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
+		a.Checkpoints = checkpoint.NewCustodian(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
+			Dir: c.FS.PathJoin(c.Dir, "checkpoints"), Interval: c.CheckpointEvery})
+		return a.Checkpoints
+	})
+	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: c.Policy, Leases: a.Leases})
+		return a.State
+	})
+	return a
+}
+
+// ShardStatus describes the log replicas that the node has.
+func (a *Actors) ShardStatus() (replicas []*apiv1.ShardStatus) {
+	for _, s := range a.Shards {
+		if status := s.Status(); status != nil {
+			replicas = append(replicas, status)
+		}
+	}
+	return replicas
+}
+
+// Close frees the ranges' memory. The actors must have stopped.
+func (a *Actors) Close() {
+	a.State.Close()
+	a.Checkpoints.Close()
+}

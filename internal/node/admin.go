@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const orderTimeout = 4 * time.Second
+
+// admin serves the operators' calls.
+type admin struct {
+	apiv1connect.UnimplementedAdminHandler // ScanRange is the gateway's
+	node                                   *node
+}
+
+func (a admin) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.Status], error) {
+	return respond(a.node.coordinator.Status(ctx))
+}
+
+func (a admin) RemoveNode(ctx context.Context, r *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.RemoveNodeResponse], error) {
+	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg.Name))
+}
+
+func (a admin) MoveZone(_ context.Context, r *connect.Request[apiv1.MoveZoneRequest]) (*connect.Response[apiv1.MoveZoneResponse], error) {
+	z, err := event.ParseCell(r.Msg.Zone)
+	if home, notRegion := event.ParseRegion(r.Msg.Zone); notRegion == nil {
+		z = zone.AllOf(home)
+	} else if err != nil || z.Zone() != z {
+		return nil, refusal.New(refusal.Invalid, "zone must be an H3 cell of resolution 3, or east or west")
+	}
+	if err = a.order(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}}); errors.Is(err, shard.ErrUnfinished) {
+		return respond(&apiv1.MoveZoneResponse{}, nil)
+	}
+	return respond(&apiv1.MoveZoneResponse{Done: true}, err)
+}
+
+func (a admin) TakeOver(context.Context, *connect.Request[apiv1.TakeOverRequest]) (*connect.Response[apiv1.TakeOverResponse], error) {
+	return respond(&apiv1.TakeOverResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}}))
+}
+
+func (a admin) ResumePricing(context.Context, *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {
+	return respond(&apiv1.ResumePricingResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}))
+}
+
+func (a admin) RebuildTwin(context.Context, *connect.Request[apiv1.RebuildTwinRequest]) (*connect.Response[apiv1.RebuildTwinResponse], error) {
+	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}))
+}
+
+func (a admin) AbandonReplicas(_ context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
+	if len(r.Msg.Nodes) == 0 {
+		return nil, refusal.New(refusal.Invalid, "nodes must name the nodes to go on without")
+	}
+	return respond(&apiv1.AbandonReplicasResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Nodes{Names: r.Msg.Nodes}}}))
+}
+
+// order has every shard of the region carry out an order.
+func (a admin) order(order *shardpb.Order) error {
+	done := make(chan error, 1)
+	a.node.runtime.Post(a.node.Addr(actor.Orders, 0), &shard.Command{Order: order, Timeout: orderTimeout, Done: func(err error) { done <- err }})
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(2 * orderTimeout): // the node is stopping
+		return shard.ErrUnfinished
+	}
+}
+
+func respond[T any](msg *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(msg), nil
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// Config is everything that a node is told.
+type Config struct {
+	Core
+	Domain     string
+	Resolution int
+
+	Listen, PeerListen, EtcdListen string
+	Advertise                      string // the host under which others reach those
+	AdvertiseWAN                   string // where the other region reaches PeerListen, if not there
+
+	Join, Twin    []string
+	Expect        int
+	ReplaceAfter  time.Duration
+	EtcdEndpoints []string
+
+	Insecure bool
+	Faults   string
+}
+
+// DefaultConfig lacks only a name, a region, a directory and the addresses of others.
+func DefaultConfig() *Config {
+	return &Config{
+		Core:       Core{Cluster: new(settings.Default()), Policy: price.Default(), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second},
+		Resolution: 9, Expect: plan.Copies, ReplaceAfter: time.Minute,
+		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
+	}
+}
+
+var validName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// Validate finds what would otherwise go wrong later, and less clearly.
+func (c *Config) Validate() error {
+	host, _, err := net.SplitHostPort(c.advertised(c.PeerListen))
+	switch {
+	case !validName.MatchString(c.Name):
+		return errors.New("--name must be up to 63 letters, digits, dots, dashes and underscores")
+	case c.Dir == "":
+		return errors.New("--data-dir is needed")
+	case len(c.Join) == 0:
+		return errors.New("--join is needed: the peer address of at least one node of this region")
+	case err != nil:
+		return fmt.Errorf("--peer-listen: %w", err)
+	case host == "" || net.ParseIP(host).IsUnspecified():
+		return errors.New("--advertise is needed when listening on every address: the host name under which other nodes reach this one")
+	case c.Resolution < 1 || c.Resolution > 15:
+		return errors.New("--resolution must be from 1 to 15")
+	case c.CheckpointEvery < 100*time.Millisecond || c.Log.CommitEvery < time.Millisecond:
+		return errors.New("--checkpoint-every must be at least 100ms, and --commit-every 1ms")
+	}
+	return errors.Join(c.Cluster.Validate(), c.Policy.Validate())
+}
+
+// advertised returns the address under which others reach a listener.
+func (c *Config) advertised(listen string) string {
+	if _, port, err := net.SplitHostPort(listen); err == nil && c.Advertise != "" {
+		return net.JoinHostPort(c.Advertise, port)
+	}
+	return listen
+}
+
+func (c *Config) member() plan.Member {
+	peer := c.advertised(c.PeerListen)
+	return plan.Member{Name: c.Name, URL: "http://" + c.advertised(c.Listen), PeerAddr: peer,
+		WANAddr: cmp.Or(c.AdvertiseWAN, peer), Domain: c.Domain}
+}
+
+// claimDir locks the data directory, and makes sure that it is this node's.
+// Under another region or number of ranges, its contents would be misread.
+func claimDir(c *Config) (io.Closer, error) {
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(c.Dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("%s is in use by another process: %w", c.Dir, err)
+	}
+	// The identity is a file's name, which a flipped bit or a torn write can't spoil.
+	want := fmt.Sprintf("owner.%s.%s.%d-shards.%d-ranges", c.Region, c.Name, c.Cluster.Shards, c.Cluster.Ranges)
+	found, _ := filepath.Glob(filepath.Join(c.Dir, "owner.*"))
+	if len(found) > 0 && filepath.Base(found[0]) != want {
+		lock.Close()
+		return nil, fmt.Errorf("%s was made as %s, not %s; use the same settings as then, or an empty directory", c.Dir, filepath.Base(found[0]), want)
+	}
+	if err := os.WriteFile(filepath.Join(c.Dir, want), nil, 0o644); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock, nil
+}

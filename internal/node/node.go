@@ -1,0 +1,201 @@
+// Package node wires the stages into one process, with real clocks, disks and sockets.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/clock"
+	"github.com/twinsurge/twinsurge/internal/platform/faults"
+	"github.com/twinsurge/twinsurge/internal/platform/mesh"
+)
+
+// How long a stopping node gives its leaders and leases to move, and then its requests to end.
+const (
+	leaveTimeout    = 4 * time.Second
+	shutdownTimeout = 2 * time.Second
+)
+
+// node is one running process.
+type node struct {
+	*Config
+	logger *slog.Logger
+	faults *faults.Injector // nil outside tests
+	clock  *clock.Steady
+	view   atomic.Pointer[plan.View]
+	wan    wanMeter
+	disk   diskMeter
+
+	runtime     *actor.Runtime
+	actors      *Actors
+	mesh        *mesh.Mesh
+	coordinator *coordinator.Coordinator
+	gateway     *gateway.Gateway
+}
+
+// Run runs a node until ctx ends or the node is removed from its region.
+func Run(ctx context.Context, cfg *Config, logger *slog.Logger) error {
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	lock, err := claimDir(cfg)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	n := &node{Config: cfg, logger: logger}
+	if cfg.Faults != "" {
+		if n.faults, err = faults.Open(cfg.Faults); err != nil {
+			return err
+		}
+		defer n.faults.Close()
+	}
+	if err := n.build(); err != nil {
+		return err
+	}
+	return n.serve(ctx)
+}
+
+func (n *node) build() (err error) {
+	start := time.Now()
+	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
+	n.FS = n.faults.FS(vfs.Default)
+	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
+	n.actors = Assemble(&n.Core, n.runtime.Spawn)
+	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
+		Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
+	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
+		Log: n, State: n.actors.State, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
+		Resolution: n.Resolution, Logger: n.logger})
+	n.coordinator, err = coordinator.New(coordinator.Config{
+		Region: n.Region, Self: n.member(), Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, "coordinator"),
+		Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter,
+		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
+		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, IdleConnTimeout: time.Minute}},
+		Logger:     n.logger, Report: n.report, OnView: n.setView,
+	})
+	return err
+}
+
+func (n *node) serve(ctx context.Context) error {
+	clients, err := net.Listen("tcp", n.Listen)
+	if err != nil {
+		return err
+	}
+	peers, err := net.Listen("tcp", n.PeerListen)
+	if err != nil {
+		clients.Close()
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle(mesh.Path, n.mesh)
+	n.gateway.MountPeer(mux)
+	n.coordinator.Mount(mux)
+	clientServer, peerServer := n.gateway.Server(), &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+
+	n.runtime.Start()
+	n.logger.Info("started", "url", n.member().URL, "data", n.Dir)
+	tasks, running := errgroup.WithContext(context.Background())
+	tasks.Go(func() error { return clientServer.Serve(clients) })
+	tasks.Go(func() error { return peerServer.Serve(peers) })
+	tasks.Go(func() error { return n.coordinator.Run(running) })
+	tasks.Go(func() error { return n.keepTime(ctx, running) })
+
+	<-running.Done()
+	n.gateway.Close()
+	closing, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	clientServer.Shutdown(closing)
+	peerServer.Close()
+	err = tasks.Wait()
+	n.mesh.Close()
+	n.runtime.Stop()
+	if err == errStopped || errors.Is(err, coordinator.ErrRemoved) {
+		n.logger.Info("stopped", "reason", err)
+		return nil
+	}
+	return err
+}
+
+var errStopped = errors.New("asked to stop")
+
+// keepTime adjusts the clock until the node is asked to stop, and then hands its work over.
+func (n *node) keepTime(asked, running context.Context) error {
+	for tick := time.Tick(clock.AdjustEvery); ; {
+		select {
+		case <-tick:
+			n.clock.Adjust()
+		case <-running.Done():
+			return nil
+		case <-asked.Done():
+			leaving, cancel := context.WithTimeout(running, leaveTimeout)
+			defer cancel()
+			if err := n.coordinator.Leave(leaving); err != nil {
+				n.logger.Warn("stopping without having handed over", "error", err)
+			}
+			return errStopped
+		}
+	}
+}
+
+func (n *node) setView(view *plan.View) {
+	n.view.Store(view)
+	n.mesh.SetView(view)
+	n.runtime.Broadcast(view)
+	n.gateway.SetView(view)
+}
+
+func (n *node) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Control: mesh.GiveUpWhenStalled}
+	conn, err := n.faults.Dial(dialer.DialContext)(ctx, network, addr)
+	if err == nil && n.acrossWAN(addr) {
+		return n.wan.watch(conn), nil
+	}
+	return conn, err
+}
+
+// Append implements gateway.Log.
+func (n *node) Append(s event.Shard, spans []event.Span, done func(shard.Ack, error)) {
+	n.runtime.Post(n.Addr(actor.Log, s), &shard.Append{Spans: spans, Done: done})
+}
+
+// ready is strict, so that a rolling restart that waits for it never takes a
+// second replica down before the first has its vote back.
+func (n *node) ready() error {
+	view := n.view.Load()
+	if view == nil {
+		return errors.New("waiting for the region's first plan")
+	}
+	if _, ok := view.Local.Member(n.Name); !ok {
+		return errors.New("waiting to be admitted to the region")
+	}
+	for _, s := range n.actors.ShardStatus() {
+		switch {
+		case s.Role == "joining" || s.Leader == "":
+			return fmt.Errorf("log shard %d is catching up, or has no leader", s.Shard)
+		case s.Pairing != "paired" && s.Pairing != "twin_lost":
+			return fmt.Errorf("log shard %d is not paired with the other region (%s)", s.Shard, s.Pairing)
+		}
+	}
+	if !n.actors.State.Ready() {
+		return errors.New("ranges are loading or catching up")
+	}
+	return nil
+}

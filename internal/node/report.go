@@ -1,0 +1,92 @@
+package node
+
+import (
+	"io/fs"
+	"net"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+)
+
+// report samples the node for the planner and for status.
+func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
+	status := &apiv1.NodeStatus{Cores: uint32(runtime.GOMAXPROCS(0)), SampledMs: int64(n.clock.Now()),
+		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime())}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		status.CpuSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			status.RssBytes = uint64(stat.ResidentMemory())
+		}
+	}
+	if disk, err := n.FS.GetDiskUsage(n.Dir); err == nil {
+		status.DiskFreeBytes = disk.AvailBytes
+	}
+	return status, n.actors.ShardStatus(), n.actors.State.Status()
+}
+
+// diskMeter measures a directory now and then, in the background.
+type diskMeter struct {
+	bytes atomic.Uint64
+	next  atomic.Int64
+}
+
+func (m *diskMeter) used(dir string, now time.Duration) uint64 {
+	const every = 5 * time.Second
+	if next := m.next.Load(); int64(now) >= next && m.next.CompareAndSwap(next, int64(now+every)) {
+		go m.measure(dir)
+	}
+	return m.bytes.Load()
+}
+
+func (m *diskMeter) measure(dir string) {
+	var bytes int64
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	m.bytes.Store(uint64(bytes))
+}
+
+// wanMeter counts the bytes, both ways, on the connections that this node opens
+// to the other region. Over all nodes, that is all traffic between the regions.
+type wanMeter struct{ sent atomic.Uint64 }
+
+func (n *node) acrossWAN(addr string) bool {
+	view := n.view.Load()
+	return slices.Contains(n.Twin, addr) || view != nil && view.Twin != nil &&
+		slices.ContainsFunc(view.Twin.Members, func(m plan.Member) bool { return m.WANAddr == addr })
+}
+
+func (m *wanMeter) watch(conn net.Conn) net.Conn { return meteredConn{conn, &m.sent} }
+
+type meteredConn struct {
+	net.Conn
+	bytes *atomic.Uint64
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(uint64(n))
+	return n, err
+}
+
+func (c meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.bytes.Add(uint64(n))
+	return n, err
+}
