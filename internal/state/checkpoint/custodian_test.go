@@ -172,6 +172,17 @@ func TestAKeeperNeverStepsBack(t *testing.T) {
 	}
 }
 
+func TestAheadInOneShardIsNotEnough(t *testing.T) {
+	h := holding{saved: &Manifest{At: Positions{{Closed: 5}, {Closed: 5}}}}
+	mixed := &Manifest{At: Positions{{Closed: 9}, {Closed: 4}}}
+	if h.improvedBy(mixed) {
+		t.Error("the second shard may already be trimmed to 5 on this node's word")
+	}
+	if h.damaged = true; !h.improvedBy(mixed) {
+		t.Error("any whole checkpoint is better than a damaged one")
+	}
+}
+
 func TestAFullDiskReportsNothingSaved(t *testing.T) {
 	g := steadyRig(t, 1)
 	a := g.node("a")
