@@ -17,7 +17,7 @@ type meters struct {
 }
 
 func (g *Gateway) newMeters() meters {
-	with := promauto.With(g.Metrics)
+	with := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"region": g.Region.String(), "node": g.Node}, g.Metrics))
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}

@@ -1,0 +1,97 @@
+# "page" needs a person now; "ticket" can wait for the morning.
+# "twinsurge status" names the cause of each, and the next step.
+groups:
+  - name: twinsurge
+    rules:
+      - alert: TwinsurgeNodeDown
+        expr: up{job="twinsurge"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer. Start it, or remove it."
+
+      - alert: TwinsurgeLogWithoutLeader
+        expr: max by (region, shard) (twinsurge_shard_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Log {{ $labels.shard }} of {{ $labels.region }} has no leader, so it takes no events. Bring back the nodes that it waits for."
+
+      - alert: TwinsurgeLogShortOfReplicas
+        expr: sum by (region, shard) (twinsurge_shard_voter) < 3
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Log {{ $labels.shard }} of {{ $labels.region }} would stop at the next failure. Start or add a node."
+
+      - alert: TwinsurgeLogRefusing
+        expr: max by (region) (twinsurge_shard_refusing * twinsurge_shard_leader) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} is refusing events: a disk is full, or it isn't paired with its twin."
+
+      - alert: TwinsurgeTwinBehind
+        expr: max by (region) (min by (region, shard) (twinsurge_shard_twin_closed_age_seconds)) > 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} is behind on the other region's events, so its answers are partial. Check the link, and the other region."
+
+      - alert: TwinsurgeWindowsStale
+        expr: |
+          twinsurge_watermark_age_seconds{region="east", origin="east"} > 2
+          or twinsurge_watermark_age_seconds{region="west", origin="west"} > 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} is behind on its own region's events. If it is short of CPU, add nodes."
+
+      - alert: TwinsurgeRangesUnpriced
+        expr: sum by (region) (twinsurge_range_leases) < max by (region) (twinsurge_cluster_ranges)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some cells of {{ $labels.region }} have no publisher, and so no multiplier."
+
+      - alert: TwinsurgePricingMuted
+        expr: max by (region) (twinsurge_shard_pricing_muted * twinsurge_shard_leader) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} restarted and can't hear its twin, so it gives no multipliers. See 'twinsurge region --help'."
+
+      - alert: TwinsurgeCheckpointsLate
+        expr: twinsurge_checkpoint_age_seconds > 120
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} isn't completing checkpoints, so the logs can't be trimmed. Check its disk."
+
+      - alert: TwinsurgeDiskFilling
+        expr: predict_linear(twinsurge_disk_free_bytes[15m], 3600) < 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} will be full within an hour, and events will then be refused."
+
+      - alert: TwinsurgeRequestsRefused
+        expr: |
+          sum by (region) (rate(twinsurge_requests_total{outcome=~"overloaded|disk_full|unavailable"}[5m]))
+          > 0.01 * sum by (region) (rate(twinsurge_requests_total[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} is turning away more than 1% of requests."
+
+      - alert: TwinsurgeIdentityClash
+        expr: max by (region) (increase(twinsurge_shard_identity_clashes_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sender gave one identity to two events, and both were counted. 'twinsurge status' names its source."
+
+      - alert: TwinsurgeCertificateExpiring
+        expr: twinsurge_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} runs out within two weeks. Renew it with 'twinsurge certs'."

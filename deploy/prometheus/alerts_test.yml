@@ -1,0 +1,53 @@
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a cut pages as a cut, and not as a slow node
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_shard_twin_closed_age_seconds{region="east",node="east-1",shard="0"}', values: 0.2 0.2 15+15x20}
+      - {series: 'twinsurge_watermark_age_seconds{region="east",node="east-1",origin="west"}', values: 0.2 0.2 15+15x20}
+      - {series: 'twinsurge_watermark_age_seconds{region="east",node="east-1",origin="east"}', values: 0.1x22}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TwinsurgeTwinBehind}
+      - {eval_time: 3m, alertname: TwinsurgeWindowsStale}
+      - eval_time: 3m
+        alertname: TwinsurgeTwinBehind
+        exp_alerts:
+          - exp_labels: {region: east, severity: page}
+            exp_annotations:
+              summary: "east is behind on the other region's events, so its answers are partial. Check the link, and the other region."
+
+  - name: a failover, or one lagging follower, pages nobody
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_shard_leader{region="east",node="east-1",shard="0"}', values: 1 1 0x20}
+      - {series: 'twinsurge_shard_leader{region="east",node="east-2",shard="0"}', values: 0 0 0 1x19}
+      - {series: 'twinsurge_shard_twin_closed_age_seconds{region="east",node="east-1",shard="0"}', values: 0+15x22}
+      - {series: 'twinsurge_shard_twin_closed_age_seconds{region="east",node="east-2",shard="0"}', values: 0.2x22}
+      - {series: 'twinsurge_range_leases{region="east",node="east-1"}', values: 64 64 0x20}
+      - {series: 'twinsurge_range_leases{region="east",node="east-2"}', values: 64 64 64 128x19}
+      - {series: 'twinsurge_cluster_ranges{region="east",node="east-2"}', values: 128x22}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TwinsurgeLogWithoutLeader}
+      - {eval_time: 2m, alertname: TwinsurgeRangesUnpriced}
+      - {eval_time: 3m, alertname: TwinsurgeTwinBehind}
+
+  - name: a log and ranges that stay leaderless do
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_shard_leader{region="west",node="west-1",shard="2"}', values: 1 0x20}
+      - {series: 'twinsurge_range_leases{region="west",node="west-1"}', values: 128 96x20}
+      - {series: 'twinsurge_cluster_ranges{region="west",node="west-1"}', values: 128x21}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TwinsurgeLogWithoutLeader
+        exp_alerts:
+          - exp_labels: {region: west, shard: "2", severity: page}
+            exp_annotations:
+              summary: "Log 2 of west has no leader, so it takes no events. Bring back the nodes that it waits for."
+      - eval_time: 2m
+        alertname: TwinsurgeRangesUnpriced
+        exp_alerts:
+          - exp_labels: {region: west, severity: page}
+            exp_annotations:
+              summary: "Some cells of west have no publisher, and so no multiplier."

@@ -1,0 +1,136 @@
+// Package metrics shows a node's status to Prometheus. It is read when it is
+// scraped, so it costs the hot paths nothing, and can't disagree with
+// "twinsurge status". Nothing is labelled by cell, source or range.
+package metrics
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// Node is what the metrics are read from.
+type Node struct {
+	Region event.Region
+	Name   string
+	Ranges int // in the cluster
+	Clock  actor.Clock
+	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
+}
+
+// NewRegistry returns the node's metrics, with those of its process and of the Go runtime.
+func NewRegistry(n Node) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	prometheus.WrapRegistererWith(prometheus.Labels{"region": n.Region.String(), "node": n.Name}, registry).MustRegister(
+		collector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+type collector struct{ Node }
+
+// Describe describes nothing: which metrics there are depends on the node's roles at the time.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	node, shards, copies := c.Report()
+	s := scrape{out: out, now: c.Clock.Now()}
+	s.node(node, c.Ranges)
+	for _, shard := range shards {
+		s.by("shard", strconv.Itoa(int(shard.Shard))).shard(shard)
+	}
+	s.ranges(copies)
+}
+
+// scrape writes metrics that have the same labels.
+type scrape struct {
+	out    chan<- prometheus.Metric
+	now    event.Millis
+	labels prometheus.Labels
+}
+
+func (s scrape) by(label, value string) scrape {
+	s.labels = prometheus.Labels{label: value}
+	return s
+}
+
+func (s scrape) write(kind prometheus.ValueType, name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinsurge_"+name, help, nil, s.labels), kind, value)
+}
+
+func (s scrape) gauge(name, help string, value uint64) {
+	s.write(prometheus.GaugeValue, name, help, float64(value))
+}
+
+func (s scrape) counter(name, help string, value uint64) {
+	s.write(prometheus.CounterValue, name, help, float64(value))
+}
+
+func (s scrape) flag(name, help string, set bool) {
+	var value uint64
+	if set {
+		value = 1
+	}
+	s.gauge(name, help, value)
+}
+
+// age writes how old the oldest of some times is. Times that are unset are left out.
+func (s scrape) age(name, help string, times ...int64) {
+	if times = slices.DeleteFunc(times, func(ms int64) bool { return ms == 0 }); len(times) > 0 {
+		s.write(prometheus.GaugeValue, name, help, float64(int64(s.now)-slices.Min(times))/1000)
+	}
+}
+
+func (s scrape) node(n *apiv1.NodeStatus, ranges int) {
+	s.gauge("cluster_ranges", "Ranges in the cluster. Each should have one lease and two serving replicas in each region.", uint64(ranges))
+	s.gauge("disk_used_bytes", "Disk that this node's data takes.", n.GetDiskUsedBytes())
+	s.gauge("disk_free_bytes", "Disk that is left for it.", n.GetDiskFreeBytes())
+	s.counter("wan_sent_bytes_total", "Bytes sent to the other region.", n.GetWanSentBytes())
+	s.counter("messages_total", "Messages exchanged with other nodes.", n.GetMessages())
+}
+
+func (s scrape) shard(r *apiv1.ShardStatus) {
+	s.flag("shard_leader", "1 if this replica leads its log.", r.Role == "leader")
+	s.flag("shard_voter", "1 if this replica counts toward its log's quorum.", r.Role == "leader" || r.Role == "follower")
+	s.gauge("shard_awaited_nodes", "Nodes that must return before the log can go on.", uint64(len(r.WaitingFor)))
+	s.flag("shard_paired", "1 if the log is paired with its twin.", r.Pairing == "paired")
+	s.flag("shard_refusing", "1 if the log is refusing events.", r.Refusing != "")
+	s.flag("shard_pricing_muted", "1 if the region was wholly down, and won't price until it hears from its twin.", r.PricingMuted)
+	s.age("shard_closed_age_seconds", "Age of the log's closed time.", r.ClosedMs)
+	s.age("shard_twin_closed_age_seconds", "Age of the twin's closed time, as far as it is merged.", r.TwinClosedMs)
+	s.gauge("shard_log_bytes", "Size of the log.", r.LogBytes)
+	s.gauge("shard_backlog_bytes", "What the other region has yet to take from the log.", r.BacklogBytes)
+	s.gauge("shard_dedupe_bytes", "Size of the table of identities.", r.DedupeBytes)
+	s.counter("shard_identity_clashes_total", "Identities that the regions accepted with different content.", r.IdentityClashes)
+	s.counter("shard_events_accepted_total", "Events from this region's clients that this replica has applied.", r.EventsAccepted)
+	s.counter("shard_events_merged_total", "Events from the other region that this replica has applied.", r.EventsMerged)
+}
+
+func (s scrape) ranges(copies []*apiv1.RangeCopy) {
+	states := map[string]uint64{"serving": 0}
+	var leases, memory, stored uint64
+	var east, west, checkpoints []int64
+	for _, c := range copies {
+		states[c.State]++
+		leases, memory, stored = leases+min(c.PublisherTerm, 1), memory+c.MemoryBytes, stored+c.CheckpointBytes
+		if c.State == "serving" {
+			east, west = append(east, c.Watermarks.GetEast()), append(west, c.Watermarks.GetWest())
+			checkpoints = append(checkpoints, c.CheckpointMs)
+		}
+	}
+	for state, n := range states {
+		s.by("state", state).gauge("range_copies", "This node's copies of ranges.", n)
+	}
+	s.gauge("range_leases", "Ranges whose multipliers this node publishes.", leases)
+	s.gauge("range_memory_bytes", "Memory that this node's windows take.", memory)
+	s.gauge("checkpoint_bytes", "Size of this node's checkpoints.", stored)
+	s.age("checkpoint_age_seconds", "Age of the oldest checkpoint among the ranges served here.", checkpoints...)
+	const watermarkHelp = "Age of the oldest watermark among the ranges served here, by the region that took the events in."
+	s.by("origin", "east").age("watermark_age_seconds", watermarkHelp, east...)
+	s.by("origin", "west").age("watermark_age_seconds", watermarkHelp, west...)
+}
