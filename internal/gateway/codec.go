@@ -87,9 +87,19 @@ func (jsonCodec) Marshal(m any) ([]byte, error) { return appendJSON(nil, m.(prot
 
 func (jsonCodec) Unmarshal(data []byte, m any) error { return decodeJSON(data, m.(proto.Message)) }
 
-// appendJSON strips the spaces that protojson adds at random, so that an
-// answer looks the same from every build.
 func appendJSON(dst []byte, m proto.Message) ([]byte, error) {
+	switch m := m.(type) {
+	case *apiv1.Cell:
+		return appendCellJSON(slices.Grow(dst, cellJSONBytes), m), nil
+	case *apiv1.ReadCellsResponse:
+		return appendCellsJSON(slices.Grow(dst, len(m.Cells)*cellJSONBytes), m.Cells), nil
+	}
+	return appendProtoJSON(dst, m)
+}
+
+// appendProtoJSON strips the spaces that protojson adds at random, so that an
+// answer looks the same from every build.
+func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 	spaced, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m)
 	if err != nil {
 		return dst, err
@@ -105,7 +115,7 @@ func decodeJSON(data []byte, m proto.Message) error {
 		standInForOversized(req)
 		return nil
 	}
-	if len(bytes.TrimSpace(data)) == 0 {
+	if len(bytes.TrimSpace(data)) == 0 || isSend && quickDecode(data, req) {
 		return nil
 	}
 	err := protojson.Unmarshal(data, m)
