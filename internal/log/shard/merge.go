@@ -104,16 +104,45 @@ func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
 	return eachSpan(theirs.Spans, func(s *event.Span) error {
 		key := dedupe.KeyOf(s.Source, s.FirstSeq)
-		ours := slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), func(r dedupe.Record) bool {
-			return r.Region != l.ledger.region || r.Stamp <= known
-		})
-		if len(ours) > 0 {
-			return l.mergeContested(p, merged, s, ours)
+		overlaps := l.ledger.dedupe.Overlaps(key, s)
+		if slices.ContainsFunc(overlaps, l.fromTwin) {
+			return l.mergeRepeated(p, merged, s, overlaps, known)
 		}
-		merged.Fresh = appendSpan(merged.Fresh, s)
-		l.ledger.add(key, s, l.ledger.region.Twin(), event.Millis(p.Closed))
-		return nil
+		return l.mergeSpan(p, merged, key, s, overlaps, known)
 	})
+}
+
+func (l *leader) fromTwin(r dedupe.Record) bool { return r.Region != l.ledger.region }
+
+// mergeSpan merges events that the twin ships for the first time. Only those of
+// our own records that are later than known can be copies of them.
+func (l *leader) mergeSpan(p *proposal, merged *shardpb.Merged, key dedupe.Key, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
+	ours := slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return l.fromTwin(r) || r.Stamp <= known })
+	if len(ours) > 0 {
+		return l.mergeContested(p, merged, s, ours)
+	}
+	merged.Fresh = appendSpan(merged.Fresh, s)
+	l.ledger.add(key, s, l.ledger.region.Twin(), event.Millis(p.Closed))
+	return nil
+}
+
+// mergeRepeated leaves out the events that the twin has shipped before. It ships
+// one again if it lost the end of its log, when a replica was abandoned, and
+// then took the resend for new.
+func (l *leader) mergeRepeated(p *proposal, merged *shardpb.Merged, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
+	key := dedupe.KeyOf(s.Source, s.FirstSeq)
+	events, _ := event.DecodeBlock(nil, s.Block)
+	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !l.fromTwin(r) }))
+	for from, to := range dedupe.Runs(verdicts) {
+		if verdicts[from] == dedupe.Duplicate {
+			continue
+		}
+		part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
+		if err := l.mergeSpan(p, merged, key, part, l.ledger.dedupe.Overlaps(key, part), known); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mergeContested merges a span whose seqs we had accepted too. Each event that
