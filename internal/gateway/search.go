@@ -35,7 +35,6 @@ type search[Q, A any] struct {
 	settled []bool
 	open    int
 	busy    []*errand[Q, A] // calls that haven't returned
-	faults  int             // calls that failed
 
 	mu       sync.Mutex
 	returned []*errand[Q, A]
@@ -156,7 +155,6 @@ func (s *search[Q, A]) collect() {
 	for _, e := range returned {
 		s.busy = slices.DeleteFunc(s.busy, func(b *errand[Q, A]) bool { return b == e })
 		if e.err != nil {
-			s.faults++
 			continue
 		}
 		for at, i := range e.indexes {
@@ -184,9 +182,6 @@ func (s *search[Q, A]) close(i int) {
 func (s *search[Q, A]) expecting() bool {
 	return slices.ContainsFunc(s.busy, func(e *errand[Q, A]) bool { return e.to.reachable() })
 }
-
-// heardAll reports whether every call was answered, so that none can have had an unknown effect.
-func (s *search[Q, A]) heardAll() bool { return s.faults == 0 && len(s.busy) == 0 }
 
 // signal leaves a token in a channel of capacity one.
 func signal(c chan<- struct{}) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -80,8 +81,9 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 	for i := range receipts {
 		receipts[i].refused = errNoLeader
 	}
-	inDoubt := false // whether some attempt may have stored events without saying so
-	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience, ask: g.askAppend,
+	var tried attempts
+	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience,
+		ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
 		nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
 		settle: func(i int, from *peer, r *receipt) bool {
 			here := g.placement(g.Region)
@@ -90,17 +92,24 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 				return false
 			}
 			receipts[i] = *r
-			lost := r.refused != nil && r.refused.Reason == refusal.Unavailable
-			inDoubt = inDoubt || lost
-			return !lost
+			return r.refused == nil || r.refused.Reason != refusal.Unavailable
 		}}
 	s.run(ctx)
-	return sum(receipts, inDoubt || !s.heardAll())
+	res, refused := sum(receipts)
+	switch {
+	case refused == nil:
+		return res, nil
+	case resendable(refused.Reason) || refused.Reason == refusal.IdentityReused || tried.storedNothing():
+		return nil, refused
+	}
+	// The log judged an event's age otherwise than we did. Passing that on
+	// would promise that nothing of the request was stored.
+	return nil, refusal.New(refusal.Unavailable, "some events may be stored, but the log refused others (%v): send them again", refused)
 }
 
 // sum makes one answer of the shards'. A refusal that asks for a resend comes
 // first, as the sender would otherwise give up on events that are fine.
-func sum(receipts []receipt, inDoubt bool) (*apiv1.SendResponse, error) {
+func sum(receipts []receipt) (*apiv1.SendResponse, *refusal.Error) {
 	res := &apiv1.SendResponse{}
 	var final *refusal.Error
 	for _, r := range receipts {
@@ -109,24 +118,39 @@ func sum(receipts []receipt, inDoubt bool) (*apiv1.SendResponse, error) {
 			res.CommitMs = max(res.CommitMs, int64(r.Commit))
 			res.Accepted += uint64(r.Accepted)
 			res.Duplicates += uint64(r.Duplicates)
-			inDoubt = true
 		case resendable(r.refused.Reason):
 			return nil, r.refused
-		case r.refused.Reason == refusal.IdentityReused:
-			final, inDoubt = r.refused, true
-		case final == nil:
+		case final == nil || r.refused.Reason == refusal.IdentityReused:
 			final = r.refused
 		}
 	}
-	switch {
-	case final == nil:
-		return res, nil
-	case final.Reason != refusal.IdentityReused && inDoubt:
-		// The log judged an event's age otherwise than we did. Passing that
-		// on would promise that nothing of the request was stored.
-		return nil, refusal.New(refusal.Unavailable, "some events may be stored, but the log refused others (%v): send them again", final)
+	return res, final
+}
+
+// attempts follows all of a request's appends, the hedges that lost included.
+type attempts struct {
+	out           sync.WaitGroup
+	mayHaveStored atomic.Bool
+}
+
+func (a *attempts) track(done func([]receipt, error)) func([]receipt, error) {
+	a.out.Add(1)
+	return func(receipts []receipt, err error) {
+		mayStore := func(r receipt) bool {
+			return r.refused == nil || r.refused.Reason == refusal.Unavailable || r.refused.Reason == refusal.IdentityReused
+		}
+		if err != nil || slices.ContainsFunc(receipts, mayStore) {
+			a.mayHaveStored.Store(true)
+		}
+		a.out.Done()
+		done(receipts, err)
 	}
-	return nil, final
+}
+
+// storedNothing waits for the attempts that are still out.
+func (a *attempts) storedNothing() bool {
+	a.out.Wait()
+	return !a.mayHaveStored.Load()
 }
 
 func resendable(reason refusal.Reason) bool {
