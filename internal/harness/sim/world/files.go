@@ -121,6 +121,14 @@ func (m *mount) List(name string) ([]string, error) {
 	return slices.Sorted(maps.Keys(dir.names)), nil
 }
 
+func (m *mount) Stat(name string) (vfs.FileInfo, error) {
+	n, err := m.find(name)
+	if err != nil {
+		return nil, err
+	}
+	return fileInfo{size: int64(len(n.data))}, nil
+}
+
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if m.disk.Full {
 		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil

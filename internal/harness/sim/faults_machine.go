@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+)
+
+func kill(g *region, _ time.Duration) func() {
+	n := g.victim()
+	n.Kill()
+	return n.hold()
+}
+
+func killLeader(g *region, _ time.Duration) func() {
+	n := g.leader()
+	if n == nil {
+		return nil
+	}
+	g.run.Note("the victim is %s", n.Name)
+	n.LosePower()
+	return n.hold()
+}
+
+func (g *region) leader() *server {
+	for _, s := range g.shards() {
+		if s.Role == "leader" {
+			return g.find(s.Node)
+		}
+	}
+	return nil
+}
+
+func losePower(g *region, _ time.Duration) func() {
+	n := g.victim()
+	n.LosePower()
+	return n.hold()
+}
+
+// dieInDiskWork often restarts the node first, so as to die during its recovery.
+func dieInDiskWork(g *region, _ time.Duration) func() {
+	n, r := g.victim(), g.run
+	if r.Chance(0.3) {
+		n.Kill()
+		r.After(0, n.start)
+	}
+	n.Disk.DieAfter(1+r.Rand.IntN(world.Pick(r.World, 10, 100)), func() {
+		r.Note("%s dies inside disk work", n.Name)
+		world.Pick(r.World, n.Kill, n.LosePower)()
+		r.After(r.Between(0, time.Second), n.start)
+	})
+	return func() { n.Disk.DieAfter(0, nil) }
+}
+
+func losePowerEverywhere(g *region, _ time.Duration) func() {
+	var releases []func()
+	for _, n := range g.present() {
+		n.LosePower()
+		releases = append(releases, n.hold())
+	}
+	return func() {
+		for _, release := range releases {
+			g.run.After(g.run.Between(0, time.Second), release)
+		}
+	}
+}
+
+func freeze(g *region, d time.Duration) func() {
+	g.victim().Freeze(d)
+	return done
+}
+
+func starve(g *region, d time.Duration) func() {
+	g.victim().Starve(d)
+	return done
+}
+
+// jumpClock reaches the protocol code unfiltered, as a clock that is wrong when
+// a node starts does. One clock of a region is wrong at a time.
+func jumpClock(g *region, _ time.Duration) func() {
+	for _, n := range g.nodes {
+		if n.ClockError.Abs() > g.run.shape.skew {
+			return nil
+		}
+	}
+	n := g.victim()
+	right := n.ClockError
+	n.ClockError += world.Pick(g.run.World, -time.Hour, -3*time.Second, 3*time.Second, time.Hour)
+	g.run.Note("its clock is off by %v", n.ClockError)
+	return func() { n.ClockError = right }
+}
+
+func stopCoordinator(g *region, _ time.Duration) func() {
+	g.outages++
+	return func() { g.outages, g.seat = g.outages-1, nil }
+}
+
+func slowDisk(g *region, _ time.Duration) func() {
+	disk := g.victim().Disk
+	disk.Latency = world.Pick(g.run.World, 200*ms, 2*time.Second)
+	return func() { disk.Latency = g.run.shape.disk }
+}
+
+func fillDisk(g *region, _ time.Duration) func() {
+	disk := g.victim().Disk
+	disk.Full = true
+	return func() { disk.Full = false }
+}
+
+func failSync(g *region, _ time.Duration) func() {
+	disk := g.victim().Disk
+	disk.FailSyncs = 1 + g.run.Rand.IntN(3)
+	return func() { disk.FailSyncs = 0 }
+}
+
+func (r *run) copyDisk() {
+	for _, n := range r.nodes() {
+		if !r.storm.over && (len(n.copies) == 0 || r.Chance(0.3)) {
+			n.copies = append(n.copies, diskCopy{n.Disk.Copy(), n.view})
+		}
+	}
+}
+
+func (n *server) restore(c diskCopy) {
+	n.region.run.Note("%s gets another disk", n.Name)
+	n.Disk.Restore(c.image)
+	n.view = c.view
+}
+
+func restoreOldDisk(g *region, _ time.Duration) func() {
+	n := g.spoil()
+	if n == nil || len(n.copies) == 0 {
+		return nil
+	}
+	n.restore(world.Pick(g.run.World, n.copies...))
+	return n.hold()
+}
+
+func wipeDisk(g *region, _ time.Duration) func() {
+	n := g.spoil()
+	if n == nil {
+		return nil
+	}
+	n.restore(diskCopy{})
+	return n.hold()
+}
+
+// hardCase takes C down while A and B go on. Then those die, and only C and an
+// old copy of B start. A returns when the fault ends.
+func hardCase(g *region, d time.Duration) func() {
+	r, b, a, c := g.run, g.spoil(), g.anyNode(), g.anyNode()
+	if b == nil || a == b || a == c || b == c {
+		return nil
+	}
+	r.Note("A is %s, B is %s, C is %s", a.Name, b.Name, c.Name)
+	c.Kill()
+	startC, startA, old := c.hold(), done, diskCopy{b.Disk.Copy(), b.view}
+	ended, life := false, g.incarnation
+	g.badUntil = max(g.badUntil, r.Elapsed()+d)
+	r.After(d/3, func() {
+		if !ended && g.incarnation == life {
+			a.Kill()
+			startA = a.hold()
+			b.restore(old)
+			b.start()
+		}
+		startC()
+	})
+	return func() {
+		ended = true
+		startA()
+	}
+}
+
+func flipBit(g *region, _ time.Duration) func() {
+	n := g.spoil()
+	if n == nil {
+		return nil
+	}
+	g.hidden = true
+	for range world.Pick(g.run.World, 1, 1, 5) {
+		g.run.Note("%s has a flipped bit in %q", n.Name, n.Disk.FlipBit())
+	}
+	return func() {
+		if g.run.Chance(0.5) {
+			n.Kill()
+			n.start()
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
+)
+
+const (
+	maxNodes     = 7
+	orderTimeout = 2 * time.Second
+	// abandonLasts outlasts the time for which a log heeds an operator's override.
+	abandonLasts = 45 * time.Second
+)
+
+// attend does what status asks of an operator, and no more.
+func (r *run) attend() {
+	for _, g := range r.regions {
+		var refused bool
+		var missing []string
+		for _, s := range g.shards() {
+			refused = refused || s.Pairing == "refused"
+			for _, name := range s.WaitingFor {
+				r.Reached["a log waits for a replica"] = 1
+				if n := g.find(name); n.gone || n.givenUp {
+					missing = append(missing, name)
+				}
+			}
+		}
+		if refused && !g.established {
+			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, func(error) {})
+		}
+		if len(missing) > 0 {
+			r.Reached["override"]++
+			g.badUntil = r.Elapsed() + abandonLasts
+			g.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Nodes{Names: missing}}}, func(error) {})
+		}
+		g.tidy()
+	}
+}
+
+// tidy switches off the nodes that have been removed, and removes those that were destroyed.
+func (g *region) tidy() {
+	if g.plan == nil || g.seat == nil || g.outages > 0 {
+		return
+	}
+	for _, n := range g.nodes {
+		removed := slices.Contains(g.plan.Removed, n.Name)
+		if _, member := g.plan.Member(n.Name); n.gone && member {
+			g.remove(n)
+		} else if removed && !n.gone {
+			g.run.Note("%s has been removed", n.Name)
+			g.run.Reached["node removed"]++
+			n.gone = true
+			n.Kill()
+		}
+	}
+	staying := slices.DeleteFunc(g.present(), func(n *server) bool {
+		member, _ := g.plan.Member(n.Name)
+		return member.Draining
+	})
+	if len(staying) < plan.Copies {
+		g.addNode()
+	}
+}
+
+func (g *region) remove(n *server) bool {
+	next, err := g.planner.Remove(g.plan, n.Name, g.run.Elapsed())
+	if err == nil {
+		g.adopt(next)
+	}
+	return err == nil
+}
+
+// order gives a command at any node. If that dies, done is never called.
+func (g *region) order(order *shardpb.Order, done func(error)) {
+	if n := g.anyNode(); n.Running() {
+		g.run.Note("%s is ordered: %v", n.Name, order)
+		n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: done})
+	}
+}
+
+// insist repeats a command until it succeeds.
+func (g *region) insist(order *shardpb.Order, then func()) {
+	r, succeeded := g.run, false
+	r.storm.unfinished++
+	var try func()
+	try = func() {
+		if succeeded {
+			r.storm.unfinished--
+			then()
+			return
+		}
+		g.order(order, func(err error) { succeeded = succeeded || err == nil })
+		r.After(orderTimeout, try)
+	}
+	try()
+}
+
+func addNode(g *region, _ time.Duration) func() {
+	if len(g.present()) >= maxNodes || g.run.storm.takingOver {
+		return nil
+	}
+	g.addNode()
+	return done
+}
+
+func removeNode(g *region, _ time.Duration) func() {
+	if g.plan == nil || !g.remove(g.victim()) {
+		return nil
+	}
+	return done
+}
+
+func destroyNode(g *region, _ time.Duration) func() {
+	if !g.established || g.run.storm.takingOver {
+		return nil
+	}
+	n := g.spoil()
+	if n == nil {
+		return nil
+	}
+	g.run.Note("the victim is %s", n.Name)
+	n.gone = true
+	n.Kill()
+	g.addNode()
+	return done
+}
+
+// abandonNode gives up on a node that then returns, with a log that may have
+// entries the others went on without. It is the bad disk, so none were acknowledged.
+func abandonNode(g *region, d time.Duration) func() {
+	if !g.established {
+		return nil
+	}
+	n := g.spoil()
+	if n == nil {
+		return nil
+	}
+	g.badUntil = max(g.badUntil, g.run.Elapsed()+d)
+	n.Kill()
+	release, other := n.hold(), g.victim()
+	other.Kill()
+	other.start()
+	n.givenUp = true
+	return func() {
+		n.givenUp = false
+		release()
+	}
+}
+
+func moveZone(g *region, _ time.Duration) func() {
+	r := g.run
+	z := world.Pick(r.World, world.Pick(r.World, r.clients.cells...).Zone(), zone.AllOf(event.Region(r.Rand.IntN(2))))
+	g.order(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}}, func(err error) {
+		if err == nil {
+			r.Reached["zone moved"]++
+		}
+	})
+	return done
+}
+
+var takeOverOrder = &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}}
+
+// takeOver keeps the operator's word: g stays down until its twin has obeyed,
+// and until no copy of the order can still be on its way.
+func takeOver(g *region, d time.Duration) func() {
+	r := g.run
+	if r.storm.takingOver || !g.twin().established {
+		return nil
+	}
+	r.storm.takingOver = true
+	g.outages++ // so that no node is added to it
+	release := losePowerEverywhere(g, d)
+	g.twin().insist(takeOverOrder, func() {
+		r.Reached["region taken over"]++
+		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {
+			r.storm.takingOver = false
+			g.outages--
+			release()
+		})
+	})
+	return done
+}
+
+func takeOverByMistake(g *region, _ time.Duration) func() {
+	g.run.prices.Unordered = true
+	g.order(takeOverOrder, func(error) {})
+	return done
+}
+
+// loseRegion wipes every disk of g. The operator rebuilds it when status says so.
+func loseRegion(g *region, d time.Duration) func() {
+	r := g.run
+	if r.storm.takingOver || !g.twin().established {
+		return nil
+	}
+	r.ledger.LoseRegion(g.id, r.Elapsed())
+	for _, n := range g.nodes {
+		n.restore(diskCopy{})
+		n.copies = nil
+	}
+	g.plan, g.seat, g.established, g.diskBudget = nil, nil, false, diskBudget{}
+	g.incarnation++
+	if r.Chance(0.5) {
+		return takeOver(g, d)
+	}
+	return losePowerEverywhere(g, d)
+}

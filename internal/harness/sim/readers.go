@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// readSomething asks every node of both regions for one cell's multiplier, as
+// if each request had been routed to it, and one node for the cell's windows.
+// A frozen node answers the moment it wakes.
+func (r *run) readSomething() {
+	cell, nodes := world.Pick(r.World, r.clients.cells...), r.nodes()
+	for _, n := range nodes {
+		n.do(func() { r.readPrice(n, cell) })
+	}
+	end := r.Now().Second() + 1
+	if r.Chance(0.3) {
+		end -= event.Second(r.Between(0, r.shape.cluster.History) / time.Second)
+	}
+	n := world.Pick(r.World, nodes...)
+	n.do(func() { r.readCell(n, cell, end) })
+}
+
+func (r *run) readPrice(n *server, cell event.Cell) bool {
+	got, err := n.State.Multiplier(cell)
+	if err == nil {
+		r.Reached["multiplier read"]++
+		r.fail(r.prices.Saw(n.id, got))
+	}
+	return err == nil
+}
+
+func (r *run) readCell(n *server, cell event.Cell, end event.Second) (audit.Read, bool) {
+	read := audit.Read{Node: n.Name, Region: n.Region, At: r.Elapsed(), Cell: cell, End: end}
+	if n.State.Read(cell, end, &read.Reading) != nil {
+		return read, false
+	}
+	r.ledger.Saw(read)
+	return read, true
+}
+
+// behind names a replica that has yet to pass those commit times.
+func (r *run) behind(through replica.Watermarks) error {
+	for _, n := range r.nodes() {
+		if !n.Running() {
+			continue
+		}
+		for _, c := range n.State.Status() {
+			if w := c.Watermarks; w != nil && (event.Millis(w.East) < through[event.East] || event.Millis(w.West) < through[event.West]) {
+				return fmt.Errorf("%s has range %d at %v, short of %v", n.Name, c.Range, w, through)
+			}
+		}
+	}
+	return nil
+}
+
+// unpriced names a cell that nobody publishes, or more than one node does.
+func (r *run) unpriced() error {
+	for _, cell := range r.clients.cells {
+		var owners []string
+		for _, n := range r.nodes() {
+			if n.Running() && r.readPrice(n, cell) {
+				owners = append(owners, n.Name)
+			}
+		}
+		if len(owners) != 1 {
+			return fmt.Errorf("%v is published by %q", cell, owners)
+		}
+	}
+	return nil
+}
+
+// compareReplicas wants one answer from all of them, in the present and the past.
+func (r *run) compareReplicas() error {
+	for _, cell := range r.clients.cells {
+		for _, end := range []event.Second{r.Now().Second() + 1, r.Now().Second() - 15} {
+			var first audit.Read
+			for _, n := range r.nodes() {
+				switch read, ok := r.readCell(n, cell, end); {
+				case ok && first.Node == "":
+					first = read
+				case ok && read.Reading.Reading != first.Reading.Reading:
+					return fmt.Errorf("diverged: %+v and %+v", first, read)
+				}
+			}
+			if first.Node == "" {
+				return fmt.Errorf("stuck: no node can read %v", cell)
+			}
+			if first.Shards.Both != (window.Counts{}) {
+				r.Reached["events taken by both regions"] = 1
+			}
+		}
+	}
+	return nil
+}

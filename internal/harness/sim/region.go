@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+)
+
+// region is one site's nodes, and a stand-in for its coordinator: the real
+// planner, sitting on one node, with a plan that reaches the others late or never.
+type region struct {
+	run   *run
+	id    event.Region
+	nodes []*server // those that are gone too
+
+	planner *planner.Planner
+	seat    *server
+	outages int // faults that keep the coordinator from working
+	plan    *plan.Plan
+	settled bool
+
+	incarnation int  // the times that it has been lost for good
+	established bool // it has been paired since it last started from nothing
+	diskBudget
+}
+
+func newRegion(r *run, id event.Region) *region {
+	g := &region{run: r, id: id}
+	for range r.shape.nodes {
+		g.addNode()
+	}
+	r.every(300*ms, g.coordinate)
+	return g
+}
+
+func (g *region) twin() *region { return g.run.regions[g.id.Twin()] }
+
+func (g *region) addNode() {
+	const maxDrift = 20 // parts in a thousand; leases allow for 50 between two clocks
+	r := g.run
+	n := &server{region: g, Machine: r.AddMachine(fmt.Sprintf("%v-%d", g.id, len(g.nodes)+1), g.id, world.Pick(r.World, -maxDrift, 0, 0, maxDrift))}
+	n.ClockError, n.Disk.Latency = r.Between(-r.shape.skew, r.shape.skew), r.shape.disk
+	g.nodes = append(g.nodes, n)
+	r.After(r.Between(0, 300*ms), n.start)
+}
+
+// present returns the nodes that aren't gone for good.
+func (g *region) present() []*server {
+	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *server) bool { return n.gone })
+}
+
+func (r *run) nodes() []*server {
+	return slices.Concat(r.regions[event.East].present(), r.regions[event.West].present())
+}
+
+func (g *region) coordinate() {
+	r := g.run
+	if g.seat == nil || !g.seat.Running() {
+		g.seat = world.Pick(r.World, g.present()...)
+		g.planner = planner.New(planner.Config{Shards: r.shape.cluster.Shards, Ranges: r.shape.cluster.Ranges,
+			ReplaceAfter: r.shape.replaceAfter, Self: g.seat.Name}, r.Elapsed())
+	}
+	if !g.seat.Running() || g.outages > 0 {
+		return
+	}
+	if next, settled := g.planner.Next(g.plan, r.Elapsed()); next != nil {
+		g.adopt(next)
+		g.settled = settled
+	}
+	for _, n := range g.present() {
+		if r.Network.Reaches(n.Machine, g.seat.Machine) && r.Network.Reaches(g.seat.Machine, n.Machine) && r.Chance(0.8) {
+			n.do(func() { g.exchange(n) })
+		}
+	}
+	g.checkRecovery()
+}
+
+func (g *region) adopt(next *plan.Plan) {
+	if next != g.plan {
+		g.run.Note("%v plan %d: %v %v", g.id, next.Version, next.Shards, next.Ranges)
+		g.run.fail(next.Check(g.run.shape.cluster.Shards, g.run.shape.cluster.Ranges))
+		g.plan, g.settled = next, false
+	}
+}
+
+// exchange takes a node's report, and gives it the latest plans.
+func (g *region) exchange(n *server) {
+	report := planner.Report{Member: plan.Member{Name: n.Name}, Cores: 1, Shards: n.shards(), Ranges: n.State.Status()}
+	view := &plan.View{Local: g.plan}
+	if n.told != nil {
+		report.Version, view.Twin = n.told.Local.Version, n.told.Twin
+	}
+	g.planner.Observe(report, g.run.Elapsed())
+	if twin := g.twin(); twin.plan != nil && twin.seat != nil && twin.seat.Running() && g.run.Network.Reaches(twin.seat.Machine, n.Machine) {
+		view.Twin = twin.plan
+	}
+	if g.plan != nil {
+		n.tell(view)
+	}
+}
+
+func (g *region) shards() (statuses []*apiv1.ShardStatus) {
+	for _, n := range g.nodes {
+		statuses = append(statuses, n.shards()...)
+	}
+	return statuses
+}
+
+// closed returns the latest commit time in any of the region's logs.
+func (g *region) closed() (latest event.Millis) {
+	for _, s := range g.shards() {
+		latest = max(latest, event.Millis(s.ClosedMs))
+	}
+	return latest
+}
+
+// unhealthy says what keeps the region from having all its copies and taking events.
+func (g *region) unhealthy() error {
+	if g.plan == nil {
+		return fmt.Errorf("%v has no plan", g.id)
+	}
+	var problems []error
+	if !g.settled {
+		problems = append(problems, fmt.Errorf("%v's plan is not settled", g.id))
+	}
+	led, replicas := 0, 0
+	for _, s := range g.shards() {
+		wish := g.plan.Shards[s.Shard]
+		if replicas++; s.Role == "leader" {
+			led++
+		}
+		if s.Role == "joining" || len(s.Voters) != plan.Copies || !slices.Contains(wish.Nodes, s.Node) ||
+			s.Pairing != "paired" || s.Refusing != "" || s.PricingMuted {
+			problems = append(problems, fmt.Errorf("a log replica is unwell: %v", s))
+		}
+	}
+	if shards := len(g.plan.Shards); led != shards || replicas != plan.Copies*shards {
+		problems = append(problems, fmt.Errorf("%v has %d log replicas and %d leaders", g.id, replicas, led))
+	}
+	return errors.Join(append(problems, g.lackingCopies())...)
+}
+
+func (g *region) lackingCopies() error {
+	serving, saved := make([]int, len(g.plan.Ranges)), make([]int, len(g.plan.Ranges))
+	for _, n := range g.present() {
+		if !n.Running() {
+			return fmt.Errorf("%s is down", n.Name)
+		}
+		for _, c := range n.State.Status() {
+			if c.State == "serving" {
+				serving[c.Range]++
+			}
+			if c.CheckpointMs != 0 && c.State != "leaving" {
+				saved[c.Range]++
+			}
+		}
+	}
+	for i := range serving {
+		if serving[i] < 2 || saved[i] < plan.Copies {
+			return fmt.Errorf("%v has range %d serving on %d nodes and saved on %d", g.id, i, serving[i], saved[i])
+		}
+	}
+	return nil
+}
+
+// describe puts every node's status in the transcript.
+func (r *run) describe() {
+	for _, n := range r.nodes() {
+		if n.Running() {
+			r.Note("%s: %v %v", n.Name, n.shards(), n.State.Status())
+		}
+	}
+}
+
+// diskBudget keeps the faults within the contract, which can't save data from
+// the loss of all its copies: a region has one bad disk at a time. Another may
+// go bad only once the region has been whole for a while.
+type diskBudget struct {
+	bad        *server
+	losses     int
+	hidden     bool // the bad disk has damage that its process may not have met
+	wholeSince time.Duration
+	badUntil   time.Duration
+}
+
+// spoil returns the node whose disk may now lose anything, or nil.
+func (g *region) spoil() *server {
+	if g.bad == nil {
+		g.bad = world.Pick(g.run.World, g.present()...)
+		g.run.Reached["another disk went bad"] += min(g.losses, 1)
+	}
+	if g.bad.gone {
+		return nil
+	}
+	g.losses, g.wholeSince = g.losses+1, g.run.Elapsed()
+	return g.bad
+}
+
+func (g *region) checkRecovery() {
+	now := g.run.Elapsed()
+	if g.established && g.bad == nil {
+		return
+	}
+	if g.unhealthy() != nil {
+		g.wholeSince = now
+		return
+	}
+	g.established = true
+	if g.bad == nil || now < g.badUntil || now-g.wholeSince < 2*g.run.shape.checkpointEvery+2*time.Second {
+		return
+	}
+	if !g.hidden || g.bad.gone || g.bad.restart == g.losses {
+		g.bad, g.hidden = nil, false
+	}
+}

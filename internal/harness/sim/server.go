@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"fmt"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/node"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+)
+
+// server is a machine, and the process on it if there is one.
+type server struct {
+	*world.Machine
+	region *region
+	*life
+
+	view    *plan.View // cached on its disk
+	copies  []diskCopy
+	lives   int
+	holds   int  // faults that keep it down
+	gone    bool // for good
+	givenUp bool // the operator would go on without it
+}
+
+// life is one process.
+type life struct {
+	*world.Process
+	*node.Actors
+	id      string
+	told    *plan.View
+	restart int // the region's count of disk losses when it started
+}
+
+type diskCopy struct {
+	image world.Image
+	view  *plan.View
+}
+
+func (n *server) addr(service actor.Service, s event.Shard) actor.Addr {
+	return actor.Addr{Region: n.Region, Node: n.Name, Service: service, Shard: s}
+}
+
+func (n *server) start() {
+	r := n.region.run
+	if n.Running() || n.holds > 0 || n.gone {
+		return
+	}
+	r.Note("%s starts", n.Name)
+	n.lives++
+	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
+	n.life = l
+	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Policy: price.Default(),
+		FS: l.FS(), Dir: "/data", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
+	l.OnExit = l.Close
+	n.tell(n.view)
+}
+
+// hold keeps a node down, once something has ended its process, until release.
+func (n *server) hold() (release func()) {
+	n.holds++
+	return func() {
+		n.holds--
+		n.start()
+	}
+}
+
+func (n *server) tell(view *plan.View) {
+	if view != nil && (n.told == nil || *n.told != *view) {
+		n.view, n.told = view, view
+		n.Broadcast(view)
+	}
+}
+
+// do runs fn in the node's process: later if that is frozen, and never if it dies first.
+func (n *server) do(fn func()) {
+	if n.Running() {
+		n.Post(n.addr(actor.Orders, 0), actor.Call(fn))
+	}
+}
+
+// shards returns the status of the log replicas on the node.
+func (n *server) shards() []*apiv1.ShardStatus {
+	if !n.Running() {
+		return nil
+	}
+	return n.ShardStatus()
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const ms = time.Millisecond
+
+// shape is all that a seed decides before it starts. Each seed gets only some
+// of the faults, so that they come thick enough to meet each other: Groce et
+// al., "Swarm Testing". Sizes are tiny, so that segments roll, logs are trimmed
+// and caches miss within seconds.
+type shape struct {
+	cluster         settings.Cluster
+	tuning          shard.Tuning
+	nodes           int // in each region, at first
+	checkpointEvery time.Duration
+	replaceAfter    time.Duration
+
+	local, far, disk time.Duration // latencies
+	weather          world.Weather
+	skew             time.Duration // of each clock, either way
+
+	sendEvery  time.Duration
+	resend     float64       // the share of sends that repeat old events
+	warm       bool          // the storm waits for the cluster to form
+	longCut    time.Duration // before the storm; it heals in the middle of that
+	stormFor   time.Duration
+	faultEvery time.Duration
+	faults     []fault
+}
+
+func drawShape(w *world.World) shape {
+	s := shape{
+		cluster: settings.Cluster{Shards: world.Pick(w, 1, 1, 1, 2, 2, 3), Ranges: world.Pick(w, 1, 2, 3, 4),
+			MaxAge: world.Pick(w, 5*time.Second, time.Hour), MaxAhead: world.Pick(w, time.Second, time.Minute),
+			History: world.Pick(w, 20*time.Second, 15*time.Minute), Lease: world.Pick(w, time.Second, 2*time.Second)},
+		tuning:          shard.DefaultTuning(),
+		nodes:           world.Pick(w, 3, 3, 3, 4, 5),
+		checkpointEvery: world.Pick(w, time.Second, 2*time.Second, 5*time.Second),
+		replaceAfter:    world.Pick(w, 3*time.Second, 8*time.Second, time.Minute),
+
+		local: world.Pick(w, ms/5, ms, 5*ms), far: world.Pick(w, 5*ms, 40*ms, 80*ms), disk: world.Pick(w, ms/2, 5*ms, 30*ms),
+		weather: world.Weather{Loss: world.Pick(w, 0, 0, 0.002, 0.03), Repeat: world.Pick(w, 0, 0, 0.02),
+			Overtake: world.Pick(w, 0, 0, 0.005, 0.05), Straggle: world.Pick(w, 0, 0, 0.02), StraggleFor: world.Pick(w, time.Second, 8*time.Second)},
+		skew: world.Pick(w, 0, 20*ms, 125*ms),
+
+		sendEvery: world.Pick(w, 40*ms, 150*ms, 600*ms), resend: world.Pick(w, 0.05, 0.5),
+		warm:     w.Chance(0.9),
+		stormFor: w.Between(10*time.Second, 30*time.Second), faultEvery: world.Pick(w, 700*ms, 2*time.Second, 4*time.Second),
+	}
+	s.tuning.CommitEvery, s.tuning.TrimSlack = world.Pick(w, 25*ms, 50*ms), world.Pick(w, 0, time.Second, 4*time.Second)
+	s.tuning.Log.SegmentBytes, s.tuning.Log.CacheBytes = world.Pick[int64](w, 512, 4<<10, 32<<10), world.Pick(w, 0, 2<<10, 1<<20)
+	for _, i := range w.Rand.Perm(len(faults))[:world.Pick(w, 2, 4, 6, 10, len(faults))] {
+		s.faults = append(s.faults, faults[i])
+	}
+	switch {
+	case w.Chance(0.02): // identities are due to be forgotten, and enough of them to fill a chunk
+		s.longCut, s.cluster.MaxAge, s.cluster.Shards, s.sendEvery = 100*time.Second, 5*time.Second, 1, 40*ms
+	case w.Chance(0.002): // every window slides past
+		s.longCut, s.cluster.Shards, s.sendEvery = 17*time.Minute, 1, 600*ms
+	}
+	return s
+}
+
+func (s *shape) String() string {
+	described := *s
+	described.faults = nil
+	var names []string
+	for _, f := range s.faults {
+		names = append(names, f.name)
+	}
+	return fmt.Sprintf("%+v %q", described, names)
+}

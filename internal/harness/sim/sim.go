@@ -1,0 +1,157 @@
+// Package sim runs both regions' real protocol code (logs, shipping, ranges,
+// checkpoints, leases and the planner) in a simulated world, under faults drawn
+// from a seed, and checks every answer. See journal/simulation.md.
+//
+// A run has three acts. In the storm, faults strike while clients send and read.
+// Then everything is mended, and the cluster must become healthy by itself, with
+// only the help that status asks an operator for. Last, all replicas must agree,
+// and every read ever made is held against a recount.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+)
+
+const (
+	// recoverWithin is generous: it is there to tell "never" from "slowly".
+	recoverWithin = 150 * time.Second
+	stride        = 250 * time.Millisecond
+)
+
+// Result is what came of one seed.
+type Result struct {
+	Err     error
+	Trace   uint64 // the same for every run of the seed
+	Reached map[string]int
+	Elapsed time.Duration // simulated
+}
+
+// run is one seed's cluster, clients and faults.
+type run struct {
+	*world.World
+	shape   shape
+	regions [2]*region
+	ledger  *audit.Ledger
+	prices  *audit.Prices
+	clients clients
+	storm   storm
+	err     error
+}
+
+// Run plays one seed, and describes it to transcript unless that is nil.
+// Raft draws its timeouts from crypto/rand, so the seed replays only if the
+// caller has pinned that too.
+func Run(seed uint64, transcript io.Writer) Result {
+	return play(seed, transcript, func(*shape) {}, (*run).rage)
+}
+
+// play lets a test bend the seed's shape, and put its own script in place of the storm.
+func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run)) (result Result) {
+	r := &run{World: world.New(seed), ledger: audit.NewLedger(), prices: audit.NewPrices()}
+	defer func() {
+		if crash := recover(); crash != nil {
+			r.fail(fmt.Errorf("panic: %v\n%s", crash, debug.Stack()))
+		}
+		result = Result{r.err, r.Trace(), r.Reached, r.Elapsed()}
+	}()
+	r.Transcript, r.shape = transcript, drawShape(r.World)
+	bend(&r.shape)
+	r.Note("%v", &r.shape)
+	r.build()
+	script(r)
+	r.mend()
+	r.converge()
+	r.audit()
+	for _, n := range r.nodes() {
+		n.Kill()
+	}
+	r.Run(0)
+	return
+}
+
+func (r *run) build() {
+	r.Network.Local, r.Network.Far = r.shape.local, r.shape.far
+	for id := range r.regions {
+		r.regions[id] = newRegion(r, event.Region(id))
+	}
+	r.startClients()
+	r.every(time.Second, r.attend)
+}
+
+// fail keeps the first violation.
+func (r *run) fail(err error) {
+	if r.err == nil && err != nil {
+		r.err = err
+		r.Note("FAILED: %v", err)
+	}
+}
+
+func (r *run) every(interval time.Duration, fn func()) {
+	r.After(r.Between(interval/2, interval*3/2), func() {
+		fn()
+		r.every(interval, fn)
+	})
+}
+
+// pass lets d go by, unless the run fails first.
+func (r *run) pass(d time.Duration) {
+	for ; d > 0 && r.err == nil; d -= stride {
+		r.Run(min(d, stride))
+	}
+}
+
+// await runs until nothing is amiss.
+func (r *run) await(amiss func() error) {
+	for deadline := r.Elapsed() + recoverWithin; r.err == nil; r.Run(stride) {
+		err := amiss()
+		if err == nil {
+			return
+		}
+		if r.Elapsed() > deadline {
+			r.describe()
+			r.fail(fmt.Errorf("stuck: %w", err))
+		}
+	}
+}
+
+func (r *run) unhealthy() error {
+	return errors.Join(r.regions[event.East].unhealthy(), r.regions[event.West].unhealthy())
+}
+
+func (r *run) converge() {
+	r.await(func() error {
+		if r.storm.unfinished > 0 {
+			return errors.Join(errors.New("an operator's command never finished"), r.unhealthy())
+		}
+		return r.unhealthy()
+	})
+	r.clients.closing = true
+	r.await(r.unanswered)
+	// An attempt that was never answered may have been stored up to now.
+	r.pass(time.Second)
+	through := r.ledger.LastCommits()
+	for _, g := range r.regions {
+		through[g.id] = max(through[g.id], g.closed())
+	}
+	r.await(func() error { return errors.Join(r.unhealthy(), r.behind(through), r.unpriced()) })
+}
+
+func (r *run) audit() {
+	if r.err == nil {
+		r.fail(r.compareReplicas())
+	}
+	reads, exact, err := r.ledger.Check()
+	if err != nil { // whatever else went wrong, a wrong answer is the worse news
+		r.err = errors.Join(err, r.err)
+	}
+	r.Reached["cell read"], r.Reached["cell read with one right answer"] = reads, exact
+	r.Reached["epoch change"] = r.prices.EpochChanges
+}
