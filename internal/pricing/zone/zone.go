@@ -58,9 +58,11 @@ func (t Table) Give(zone event.Cell, home, r event.Region) Table {
 	return nil
 }
 
-// Seize returns the table in which r owns every zone.
+// Seize returns the table in which r owns every zone. It raises terms no further
+// than it must: were they to run ahead of the clock, a later takeover by a
+// region that never heard of this one would come out lower.
 func (t Table) Seize(r event.Region, now event.Millis) Table {
-	term := t.beyond(now).next(r)
+	term := (t.beyond(now) - 1).next(r)
 	return t.Merge(Table{AllOf(event.East): term, AllOf(event.West): term})
 }
 
@@ -80,16 +82,16 @@ func (t Table) Renew(home func(event.Cell) event.Region, now event.Millis) Table
 	return renewed
 }
 
-// beyond returns a term past every one in the table. A region that is dead may
+// beyond returns a term no lower than any in the table. A region that is dead may
 // have taken terms that nobody heard of, and only a clock can order those, so it
-// is also past the seconds since 2026. A wrong clock can't make terms collide.
+// is also no lower than the seconds since 2026. A wrong clock can't make terms collide.
 func (t Table) beyond(now event.Millis) Term {
-	const year2026, margin = 1767225600, 16
+	const year2026 = 1767225600
 	top := Term(min(max(now.Second()-year2026, 2), 1<<31))
 	for _, term := range t {
 		top = max(top, term)
 	}
-	return top + margin
+	return top
 }
 
 // Zones returns the zones with a raised term, in order.
