@@ -88,7 +88,7 @@ func (c *Config) member() plan.Member {
 // claimDir locks the data directory, and makes sure that it is this node's.
 // Under another region or number of ranges, its contents would be misread.
 func claimDir(c *Config) (io.Closer, error) {
-	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+	if err := makeDurableDir(c.Dir); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(c.Dir, "lock"))
@@ -107,4 +107,21 @@ func claimDir(c *Config) (io.Closer, error) {
 		return nil, err
 	}
 	return lock, nil
+}
+
+// makeDurableDir syncs the name of each directory that it makes. Without that,
+// a power cut could take a new data directory with all that was synced inside it.
+func makeDurableDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	path = filepath.Clean(path)
+	if err := errors.Join(makeDurableDir(filepath.Dir(path)), os.MkdirAll(path, 0o755)); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
