@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sync"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
@@ -18,8 +19,19 @@ func killLeader(g *region, _ time.Duration) func() {
 		return nil
 	}
 	g.run.Note("the victim is %s", n.Name)
-	n.LosePower()
-	return n.hold()
+	return n.losePowerSoon()
+}
+
+// losePowerSoon waits a moment for a write to interrupt, since that is when it hurts.
+func (n *server) losePowerSoon() (end func()) {
+	r, release := n.region.run, n.hold()
+	cut := sync.OnceFunc(n.LosePower)
+	n.Disk.DieAfter(1+r.Rand.IntN(4), cut)
+	r.After(40*ms, func() {
+		n.Disk.DieAfter(0, nil)
+		cut()
+	})
+	return func() { r.After(40*ms, release) }
 }
 
 func (g *region) leader() *server {
@@ -32,9 +44,7 @@ func (g *region) leader() *server {
 }
 
 func losePower(g *region, _ time.Duration) func() {
-	n := g.victim()
-	n.LosePower()
-	return n.hold()
+	return g.victim().losePowerSoon()
 }
 
 // dieInDiskWork often restarts the node first, so as to die during its recovery.
@@ -55,8 +65,7 @@ func dieInDiskWork(g *region, _ time.Duration) func() {
 func losePowerEverywhere(g *region, _ time.Duration) func() {
 	var releases []func()
 	for _, n := range g.present() {
-		n.LosePower()
-		releases = append(releases, n.hold())
+		releases = append(releases, n.losePowerSoon())
 	}
 	return func() {
 		for _, release := range releases {

@@ -181,6 +181,7 @@ func takeOver(g *region, d time.Duration) func() {
 	r.storm.takingOver = true
 	g.outages++ // so that no node is added to it
 	release := losePowerEverywhere(g, d)
+	r.Run(50 * ms)
 	g.twin().insist(takeOverOrder, func() {
 		r.Reached["region taken over"]++
 		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {

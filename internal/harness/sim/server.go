@@ -54,7 +54,7 @@ func (n *server) start() {
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
 	n.life = l
 	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Policy: price.Default(),
-		FS: l.FS(), Dir: "/data", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
+		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
 	l.OnExit = l.Close
 	n.tell(n.view)
 }
