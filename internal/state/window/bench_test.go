@@ -1,0 +1,260 @@
+//go:build linux
+
+package window_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"flag"
+	"io"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// These benchmarks run one copy of the state, with full windows, in simulated
+// time. An operation is one second of traffic:
+//
+//	go test ./internal/state/window -run - -bench Copy -benchtime 120x -scale 0.1
+var (
+	scale = flag.Float64("scale", 0.01, "share of the standard load")
+	fill  = flag.Int("fill", 960, "seconds of traffic before measuring")
+)
+
+const (
+	benchRanges, benchShards = 128, 4
+	tick                     = 100 // milliseconds between deliveries
+	checkpointEvery          = 15
+)
+
+// hosted is one range, and a disk of its own in memory.
+type hosted struct {
+	*window.Range
+	board      *price.Board
+	checkpoint []window.Piece
+	pieces     map[window.PieceID][]byte
+	puts       uint64
+	written    int
+}
+
+func (h *hosted) Piece(id window.PieceID) io.ReaderAt { return bytes.NewReader(h.pieces[id]) }
+
+func (h *hosted) put(data []byte) (id window.PieceID, err error) {
+	h.puts++
+	binary.LittleEndian.PutUint64(id[:], h.puts)
+	h.pieces[id], h.written = bytes.Clone(data), h.written+len(data)
+	return id, nil
+}
+
+// stateCopy does to all ranges what their host would.
+type stateCopy struct {
+	*testing.B
+	*traffic
+	now     event.Millis
+	ranges  [benchRanges]hosted
+	inbox   [benchShards][benchRanges][]event.Event
+	events  int
+	quotes  int
+	spent   map[string]time.Duration
+	longest time.Duration // of the calls made under a range's lock
+}
+
+func cpuTime(clock int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t)
+	return time.Duration(t.Nano())
+}
+
+// timed charges work to a stage, by this thread's CPU time, and returns that time.
+func (c *stateCopy) timed(stage string, work func()) time.Duration {
+	start := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+	work()
+	spent := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - start
+	c.spent[stage] += spent
+	return spent
+}
+
+func (c *stateCopy) locked(work func()) {
+	start := time.Now()
+	work()
+	c.longest = max(c.longest, time.Since(start))
+}
+
+func (c *stateCopy) must(err error) {
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func newStateCopy(b *testing.B, s shape) *stateCopy {
+	runtime.LockOSThread()
+	b.Cleanup(runtime.UnlockOSThread)
+	c := &stateCopy{B: b, traffic: newTraffic(s, *scale), now: 1_798_761_600_000, spent: map[string]time.Duration{}}
+	for i := range c.ranges {
+		h := &c.ranges[i]
+		h.pieces = map[window.PieceID][]byte{}
+		h.Range, _ = window.Load(nil, h, 900)
+		h.board = price.NewBoard(price.Default(), h.Range, c.now)
+		b.Cleanup(h.Close)
+	}
+	for range *fill {
+		c.second(0)
+	}
+	return c
+}
+
+// deliver applies n events that were sent at some time.
+func (c *stateCopy) deliver(n int, sent event.Millis) {
+	c.timed("generate", func() {
+		for i := range n {
+			e := c.next(sent)
+			inbox := &c.inbox[i%benchShards][e.Cell.Range(benchRanges)]
+			*inbox = append(*inbox, e)
+		}
+	})
+	c.events += n
+	c.timed("apply", func() {
+		for shard := range c.inbox {
+			for i, events := range c.inbox[shard] {
+				c.locked(func() { c.ranges[i].Apply(events) })
+				c.inbox[shard][i] = events[:0]
+			}
+		}
+	})
+}
+
+// second runs one second of live traffic. A backlog that is behind by some
+// seconds merges meanwhile, at ten times its original half of the rate.
+func (c *stateCopy) second(behind event.Second) {
+	c.timed("expire", func() {
+		for i := range c.ranges {
+			c.ranges[i].Advance(c.now.Second(), c.now.Second())
+			c.ranges[i].Apply()
+		}
+	})
+	for t := range 1000 / tick {
+		c.now += tick
+		c.deliver((c.rate+c.crowd)*tick/1000, c.now)
+		if behind > 0 {
+			c.deliver(c.rate/2, c.now-behind.Millis()+event.Millis(900*t))
+		}
+		c.timed("price", func() {
+			for i := t; i < benchRanges; i += 1000 / tick {
+				c.locked(func() { c.ranges[i].board.Step(c.now, func(price.Quote) { c.quotes++ }) })
+			}
+		})
+	}
+	if c.now.Second()%checkpointEvery == 0 {
+		c.timed("checkpoint", func() {
+			for i := range c.ranges {
+				c.save(&c.ranges[i])
+			}
+		})
+	}
+}
+
+func (c *stateCopy) save(h *hosted) {
+	var cut *window.Cut
+	c.locked(func() { cut = h.Cut() })
+	checkpoint, err := cut.Encode(h.put)
+	c.must(err)
+	c.locked(func() { h.Saved(cut) })
+	kept := map[window.PieceID][]byte{}
+	for _, p := range checkpoint {
+		kept[p.ID] = h.pieces[p.ID]
+	}
+	h.checkpoint, h.pieces = checkpoint, kept
+}
+
+// measure reports the cost of the seconds that step runs.
+func (c *stateCopy) measure(step func()) {
+	clear(c.spent)
+	c.events, c.quotes, c.longest = 0, 0, 0
+	for i := range c.ranges {
+		c.ranges[i].written = 0
+	}
+	start := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	pprof.Do(context.Background(), pprof.Labels("phase", "measured"), func(context.Context) {
+		for c.Loop() {
+			step()
+		}
+	})
+	c.spent["all"] = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - start - c.spent["generate"]
+	delete(c.spent, "generate")
+	for stage, spent := range c.spent {
+		c.ReportMetric(float64(spent)/float64(c.events), stage+"-ns/event")
+	}
+	var memory, written int64
+	for i := range c.ranges {
+		memory, written = memory+c.ranges[i].MemoryBytes(), written+int64(c.ranges[i].written)
+	}
+	c.ReportMetric(0, "ns/op")
+	c.ReportMetric(float64(memory)/float64(900*(c.rate+c.crowd)), "memory-B/event")
+	c.ReportMetric(float64(written)/float64(c.events), "disk-B/event")
+	c.ReportMetric(float64(c.quotes)/float64(c.events), "quotes/event")
+	c.ReportMetric(c.longest.Seconds()*1000, "longest-call-ms")
+}
+
+func (c *stateCopy) measureReads(name string, n int, offset event.Second) {
+	cells := make([]event.Cell, n)
+	for i := range cells {
+		cells[i] = cellID(c.pickCell(c.now))
+	}
+	var reading window.Reading
+	spent := c.timed(name, func() {
+		for _, cell := range cells {
+			// The present is the second that has just been run.
+			if finish := c.ranges[cell.Range(benchRanges)].Read(cell, c.now.Second()+offset, &reading); finish != nil {
+				c.must(finish())
+			}
+		}
+	})
+	c.ReportMetric(float64(spent.Nanoseconds())/1000/float64(n), name+"-µs")
+}
+
+func (c *stateCopy) measureLoad() {
+	spent := c.timed("load", func() {
+		for h := range slices.Values(c.ranges[:]) {
+			h.Close()
+			r, err := window.Load(h.checkpoint, &h, 900)
+			c.must(err)
+			c.Cleanup(r.Close)
+		}
+	})
+	c.ReportMetric(spent.Seconds(), "load-s")
+}
+
+func BenchmarkCopy(b *testing.B) {
+	for _, s := range shapes {
+		b.Run(s.name, func(b *testing.B) {
+			c := newStateCopy(b, s)
+			c.measure(func() { c.second(0) })
+			c.measureReads("read", 100_000, 0)
+			c.measureReads("read-ahead", 2000, 1)
+			c.measureReads("read-behind", 2000, -1)
+			c.measureReads("read-past", 50, -30)
+			c.measureLoad()
+		})
+	}
+}
+
+// BenchmarkBacklog merges ten minutes of the twin's events in about a minute.
+func BenchmarkBacklog(b *testing.B) {
+	c := newStateCopy(b, shapes[0])
+	behind := event.Second(600)
+	c.measure(func() {
+		c.second(behind)
+		if behind -= 9; behind <= 0 {
+			behind = 600
+		}
+	})
+}
