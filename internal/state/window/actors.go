@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// A part is rebuilt when it is 4/5 full, at a size that leaves it 3/5 full.
-	fullFifths, rebuiltFifths = 4, 3
+	// A part is rebuilt when it is fullPercent full, to a size that it fills to
+	// rebuiltPercent. Few searches then go past searchLines cache lines.
+	fullPercent, rebuiltPercent = 75, 55
+	searchLines                 = 4
 
 	maxPartActors = 24 << 10 // a larger part is split, so that a rebuild stays well under a millisecond
 	maxPartDepth  = 14       // past this, parts grow instead
@@ -61,8 +63,8 @@ func (t *actorTable) prepare(present event.Second) {
 
 func newActorPart(actors int, depth uint, present event.Second) *actorPart {
 	p := &actorPart{depth: depth, rebuilt: present}
-	p.entries.Grow(uint32(actors*5/rebuiltFifths + 1))
-	p.room = int(p.entries.Len())*fullFifths/5 - actors
+	p.entries.Grow(uint32(actors*100/rebuiltPercent + 1))
+	p.room = int(p.entries.Len())*fullPercent/100 - actors
 	return p
 }
 

@@ -18,7 +18,6 @@ const batchEvents = 128
 
 // batch is Apply's scratch space.
 type batch struct {
-	events    [batchEvents]*event.Event
 	slots     [batchEvents]Slot
 	addresses [2 * batchEvents]unsafe.Pointer
 	// sightings is by kind. All kinds are collected, which saves a branch.
@@ -27,44 +26,65 @@ type batch struct {
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
+// maxPending bounds the events that wait to be counted, and so how long a read
+// may spend on them.
+const maxPending = 4096
+
 // Apply counts events, of any age. Their order makes no difference.
+//
+// They may wait until something looks at the range. A range is cold in the
+// cache whenever its turn comes, and warming it costs as much as a hundred events.
 func (r *Range) Apply(events ...[]event.Event) {
 	defer runtime.KeepAlive(r)
-	r.catchUp()
-	b := batches.Get().(*batch)
-	defer batches.Put(b)
-	n := 0
 	for _, events := range events {
-		for i := range events {
-			b.events[n] = &events[i]
-			if n++; n == batchEvents {
-				r.applyBatch(b, n)
-				n = 0
-			}
+		if len(r.pending)+len(events) < maxPending {
+			r.pending = append(r.pending, events...)
+		} else {
+			r.catchUp()
+			r.count(events)
 		}
 	}
-	if n > 0 {
-		r.applyBatch(b, n)
+}
+
+// catchUp does the work that Advance and Apply have put off.
+func (r *Range) catchUp() {
+	if r.live.present < r.due {
+		r.live.advance(r.due)
+	}
+	if len(r.pending) > 0 {
+		r.count(r.pending)
+		r.pending = r.pending[:0]
 	}
 }
 
-func (r *Range) applyBatch(b *batch, n int) {
-	r.findSlots(b, n)
-	seen := r.countEvents(b, n)
-	r.live.sight(drivers, b.sightings[event.DriverAvailable][:seen[event.DriverAvailable]])
-	r.live.sight(riders, b.sightings[event.RideRequest][:seen[event.RideRequest]])
-	r.live.tidy()
+func (r *Range) count(events []event.Event) {
+	b := batches.Get().(*batch)
+	defer batches.Put(b)
+	for len(events) > 0 {
+		n := min(len(events), batchEvents)
+		arena.PrefetchAll(events[:n])
+		fares := r.findSlots(b, events[:n])
+		seen := r.countEvents(b, events[:n], fares)
+		r.live.sight(drivers, b.sightings[event.DriverAvailable][:seen[event.DriverAvailable]])
+		r.live.sight(riders, b.sightings[event.RideRequest][:seen[event.RideRequest]])
+		if events = events[n:]; len(events) == 0 || len(r.live.late) >= batchEvents || len(r.live.loose) > 0 {
+			r.live.tidy()
+		}
+	}
 }
 
-// findSlots fills in the batch's slots, and starts loading their cells.
-func (r *Range) findSlots(b *batch, n int) {
+// findSlots fills in the batch's slots, and starts loading their cells. It
+// returns the number of events with a fare.
+func (r *Range) findSlots(b *batch, events []event.Event) (fares int) {
 	cells := &r.live.cells
 	cells.index.Grow(1)
-	for i, e := range b.events[:n] {
+	for i := range events {
+		e := &events[i]
 		b.addresses[i] = unsafe.Pointer(cells.index.At(cells.home(e.Cell)))
 	}
-	arena.Prefetch(b.addresses[:n])
-	for i, e := range b.events[:n] {
+	arena.Prefetch(b.addresses[:len(events)])
+	for i := range events {
+		e := &events[i]
 		slot := cells.probe(e.Cell).slot
 		if slot == 0 {
 			slot = r.admit(e.Cell)
@@ -72,8 +92,13 @@ func (r *Range) findSlots(b *batch, n int) {
 		state := cells.state(slot)
 		b.slots[i] = slot
 		b.addresses[2*i], b.addresses[2*i+1] = unsafe.Pointer(state), unsafe.Pointer(&state.windows[1])
+		if e.FareCents != 0 || e.Origin.Echo() {
+			arena.PrefetchLines(unsafe.Pointer(cells.wide.At(uint32(slot))), 2)
+			fares += oneIf[int](e.FareCents != 0)
+		}
 	}
-	arena.Prefetch(b.addresses[:2*n])
+	arena.Prefetch(b.addresses[:2*len(events)])
+	return fares
 }
 
 // admit brings a cell into memory. Its earlier totals, if it may have any,
@@ -87,12 +112,21 @@ func (r *Range) admit(cell event.Cell) Slot {
 	return slot
 }
 
+// oneEvent holds the fields of the tally of one event of each kind.
+var oneEvent = [event.Kinds]tally{
+	event.DriverAvailable: countField(event.DriverAvailable, 1) | actorField(drivers, 1),
+	event.DriverBusy:      countField(event.DriverBusy, 1),
+	event.RideRequest:     countField(event.RideRequest, 1) | actorField(riders, 1),
+	event.TripCompleted:   countField(event.TripCompleted, 1),
+}
+
 // countEvents does all but the distinct counts, for which it collects the
 // sightings, and returns how many there are.
-func (r *Range) countEvents(b *batch, n int) (seen [event.Kinds]int) {
+func (r *Range) countEvents(b *batch, events []event.Event, fares int) (seen [event.Kinds]int) {
 	l := r.live
-	log := r.unsaved.reserve(2 * n)
-	for i, e := range b.events[:n] {
+	log := r.unsaved.reserve(len(events) + fares)
+	for i := range events {
+		e := &events[i]
 		slot, kind, at := b.slots[i], e.Kind%event.Kinds, storedSecond(e.Time.Second())
 		state := (*cellState)(b.addresses[2*i])
 		state.cut = r.cuts
@@ -110,7 +144,7 @@ func (r *Range) countEvents(b *batch, n int) (seen [event.Kinds]int) {
 		state.latest = max(state.latest, at)
 		b.sightings[kind][seen[kind]%batchEvents] = sighting{actor: e.Actor, slot: slot, at: at}
 		seen[kind]++
-		t := emptyTally(slot) | countField(kind, 1)
+		t := emptyTally(slot) | oneEvent[kind]
 		if uint64(l.present-event.Second(at)) >= shortest {
 			l.count(event.Second(at), t)
 			continue
@@ -170,7 +204,8 @@ func (e *logEntry) amount() uint64 {
 // role says whose sighting the entry is, if it is one.
 func (e *logEntry) role() (role int, ok bool) { return e.field() / 2, e.field()&^2 == 0 }
 
-const maxChunkEntries = 16 << 10
+// maxChunkEntries is small, so that a new chunk is still in the cache as it fills.
+const maxChunkEntries = 2 << 10
 
 // eventLog holds what was applied since the last saved Cut. An entry never
 // changes once written, so a snapshot may be read without the lock.
@@ -185,6 +220,8 @@ func (l *eventLog) reserve(n int) []logEntry {
 		size := max(n, min(2*cap(l.open), maxChunkEntries))
 		l.seal()
 		l.open = make([]logEntry, 0, size)
+	} else {
+		arena.PrefetchAll(l.open[len(l.open):][:n])
 	}
 	return l.open
 }

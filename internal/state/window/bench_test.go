@@ -27,6 +27,7 @@ import (
 //	go test ./internal/state/window -run - -bench Copy -benchtime 120x -scale 0.1
 var (
 	scale = flag.Float64("scale", 0.01, "share of the standard load")
+	reads = flag.Float64("reads", 0, "cells read a second at scale 1; a copy's share of the standard load is 25000")
 	fill  = flag.Int("fill", 960, "seconds of traffic before measuring")
 )
 
@@ -60,6 +61,8 @@ type stateCopy struct {
 	*testing.B
 	*traffic
 	now     event.Millis
+	present event.Second
+	reading window.Reading
 	ranges  [benchRanges]hosted
 	inbox   [benchShards][benchRanges][]event.Event
 	events  int
@@ -122,11 +125,14 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 		}
 	})
 	c.events += n
-	c.timed("apply", func() {
+	c.timed("windows", func() {
 		for shard := range c.inbox {
 			for i, events := range c.inbox[shard] {
 				c.locked(func() { c.ranges[i].Apply(events) })
 				c.inbox[shard][i] = events[:0]
+			}
+			for range int(*reads**scale) * tick / 1000 / benchShards {
+				c.read(cellID(c.pickCell(c.now)), c.present+1)
 			}
 		}
 	})
@@ -135,18 +141,21 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 // second runs one second of live traffic. A backlog that is behind by some
 // seconds merges meanwhile, at ten times its original half of the rate.
 func (c *stateCopy) second(behind event.Second) {
-	c.timed("expire", func() {
-		for i := range c.ranges {
-			c.ranges[i].Advance(c.now.Second(), c.now.Second())
-			c.ranges[i].Apply()
-		}
-	})
+	c.present = c.now.Second()
+	for i := range c.ranges {
+		c.ranges[i].Advance(c.present, c.present)
+	}
 	for t := range 1000 / tick {
 		c.now += tick
 		c.deliver((c.rate+c.crowd)*tick/1000, c.now)
 		if behind > 0 {
 			c.deliver(c.rate/2, c.now-behind.Millis()+event.Millis(900*t))
 		}
+		c.timed("windows", func() { // a read first, so that pricing is timed alone
+			for i := t; i < benchRanges; i += 1000 / tick {
+				c.locked(func() { c.ranges[i].Read(0, c.present+1, &c.reading) })
+			}
+		})
 		c.timed("price", func() {
 			for i := t; i < benchRanges; i += 1000 / tick {
 				c.locked(func() { c.ranges[i].board.Step(c.now, func(price.Quote) { c.quotes++ }) })
@@ -204,18 +213,20 @@ func (c *stateCopy) measure(step func()) {
 	c.ReportMetric(c.longest.Seconds()*1000, "longest-call-ms")
 }
 
+func (c *stateCopy) read(cell event.Cell, end event.Second) {
+	if finish := c.ranges[cell.Range(benchRanges)].Read(cell, end, &c.reading); finish != nil {
+		c.must(finish())
+	}
+}
+
 func (c *stateCopy) measureReads(name string, n int, offset event.Second) {
 	cells := make([]event.Cell, n)
 	for i := range cells {
 		cells[i] = cellID(c.pickCell(c.now))
 	}
-	var reading window.Reading
 	spent := c.timed(name, func() {
 		for _, cell := range cells {
-			// The present is the second that has just been run.
-			if finish := c.ranges[cell.Range(benchRanges)].Read(cell, c.now.Second()+offset, &reading); finish != nil {
-				c.must(finish())
-			}
+			c.read(cell, c.present+1+offset)
 		}
 	})
 	c.ReportMetric(float64(spent.Nanoseconds())/1000/float64(n), name+"-µs")

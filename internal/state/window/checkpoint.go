@@ -63,6 +63,7 @@ type Cut struct {
 // open at a time: it ends with Saved, or with Abandon.
 func (r *Range) Cut() *Cut {
 	defer runtime.KeepAlive(r)
+	r.catchUp()
 	r.unsaved.seal()
 	cells := &r.live.cells
 	c := &Cut{number: r.cuts, closed: r.closed, floor: r.floor, disk: r.disk, ids: cells.ids,

@@ -75,7 +75,11 @@ func (l *live) note(at event.Second, e edge) {
 	}
 }
 
-// sight takes in up to batchEvents sightings, of any age.
+// sight takes in up to batchEvents sightings, of any age. Each has been tallied
+// as its actor's latest, and a tally is taken back where that isn't so.
+//
+// Drivers who keep pinging are at the start of their search, and cost one cache
+// miss. Other actors are put off until their further misses can overlap.
 func (l *live) sight(role int, sightings []sighting) {
 	if len(sightings) == 0 {
 		return
@@ -87,32 +91,52 @@ func (l *live) sight(role int, sightings []sighting) {
 		homes[i] = unsafe.Pointer(table.home(actorHash(s.slot, s.actor)))
 	}
 	arena.Prefetch(homes[:len(sightings)])
-	for _, s := range sightings {
-		switch at := event.Second(s.at); {
-		case at > l.present+near:
-			w := l.waitingFor(at)
-			w.sightings[role] = append(w.sightings[role], s)
-		case at > l.present-kept:
-			p, known := table.claim(s.slot, s.actor, l.present)
-			last := p.lastSeen(l.present)
-			if !known {
-				last = at - never
-			}
-			if at > last {
-				l.sightAfter(role, p, at, last)
-			} else if at < last {
-				l.sightBefore(role, p, at, last)
-			}
+	others := 0
+	for i, s := range sightings {
+		p, at := (*presence)(homes[i]), event.Second(s.at)
+		if p.actor == s.actor && p.slot == s.slot && l.onWheel(at) {
+			l.sightAgain(role, p, at)
+			continue
 		}
+		arena.PrefetchLines(homes[i], searchLines)
+		sightings[others] = s
+		others++
+	}
+	for _, s := range sightings[:others] {
+		l.sightOther(role, s)
 	}
 }
 
-// sightAfter takes in a sighting later than all others of that actor.
-func (l *live) sightAfter(role int, p *presence, at, last event.Second) {
-	l.record(at, emptyTally(p.slot)|actorField(role, 1))
-	if last > l.present-kept {
-		l.record(last, emptyTally(p.slot)|actorField(role, -1))
+func (l *live) onWheel(at event.Second) bool { return uint64(l.present+near-at) < kept+near }
+
+func (l *live) sightOther(role int, s sighting) {
+	switch at := event.Second(s.at); {
+	case l.onWheel(at):
+		if p, known := l.actors[role].claim(s.slot, s.actor, l.present); known {
+			l.sightAgain(role, p, at)
+		} else {
+			l.sightAfter(role, p, at, at-never)
+		}
+	case at > l.present:
+		w := l.waitingFor(at)
+		w.sightings[role] = append(w.sightings[role], s)
 	}
+}
+
+func (l *live) sightAgain(role int, p *presence, at event.Second) {
+	last := p.lastSeen(l.present)
+	if last > l.present-kept {
+		l.record(min(at, last), emptyTally(p.slot)|actorField(role, -1))
+	}
+	if at >= last {
+		l.sightAfter(role, p, at, last)
+	} else {
+		l.sightBefore(role, p, at, last)
+	}
+}
+
+// sightAfter takes in a sighting that no other of that actor follows.
+func (l *live) sightAfter(role int, p *presence, at, last event.Second) {
 	gap := at - last
 	if p.last = uint16(at); gap > shortest {
 		p.trail = makeTrail(0, gap)
@@ -127,7 +151,9 @@ func (l *live) sightAfter(role int, p *presence, at, last event.Second) {
 		}
 		if gap > length { // the actor did leave this window: make up for the tally taken back
 			arrival.change[w] = 1
-			l.note(last+length, oneEdge(p.slot, role, w, -1))
+			if last+length > l.present-near {
+				l.note(last+length, oneEdge(p.slot, role, w, -1))
+			}
 		}
 	}
 	l.note(at, arrival)

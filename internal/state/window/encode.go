@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 
@@ -48,6 +49,7 @@ func (e *encoder) survey(log [][]logEntry, ids []event.Cell) (packing piece.Pack
 	clear(e.ends)
 	var leastInverted, greatest [8]uint64 // by field
 	for _, chunk := range log {
+		arena.PrefetchAll(chunk)
 		for i := range chunk {
 			entry := &chunk[i]
 			e.ends[entry.slot()]++

@@ -42,7 +42,8 @@ type live struct {
 	wheel   *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
 	edges   [edgeSeconds][]edge  // seconds in (present-near, present+near]
 	early   map[event.Second]*waiting
-	settled event.Second   // sheets up to this one have had their first combining
+	settled event.Second // sheets up to this one have had their first combining
+	late    []lateTally
 	loose   []event.Second // sheets that are due another
 }
 
@@ -62,13 +63,44 @@ func (l *live) admit(cell event.Cell) Slot {
 	return l.cells.add(cell)
 }
 
-// record puts a tally on the sheet of a second that is on the wheel.
+// lateTally is on its way to an old sheet.
+type lateTally struct {
+	at    event.Second
+	tally tally
+}
+
+// record puts a tally on the sheet of a second that is on the wheel, at the
+// latest by the next tidy.
 func (l *live) record(at event.Second, t tally) {
+	if at <= l.settled {
+		l.late = append(l.late, lateTally{at, t})
+	} else {
+		l.put(at, t)
+	}
+}
+
+func (l *live) put(at event.Second, t tally) {
 	s := l.sheet(at)
 	if s.tallies.Full() {
 		l.extend(at)
 	}
 	s.tallies.Put(t)
+}
+
+// putLate writes to old sheets, which are surely not in the cache.
+func (l *live) putLate(late []lateTally) {
+	var addresses [batchEvents]unsafe.Pointer
+	for i := range late {
+		addresses[i] = unsafe.Pointer(l.sheet(late[i].at))
+	}
+	arena.Prefetch(addresses[:len(late)])
+	for i := range late {
+		addresses[i] = l.sheet(late[i].at).tallies.Next()
+	}
+	arena.Prefetch(addresses[:len(late)])
+	for _, t := range late {
+		l.put(t.at, t.tally)
+	}
 }
 
 // extend makes room on a sheet. It asks for the sheet to be combined once there
@@ -85,9 +117,16 @@ func (l *live) extend(at event.Second) {
 	s.tallies.Extend()
 }
 
-// tidy combines the sheets that are due. It is left to Apply, so that a read
-// never pays for it.
+// tidy ends a round of count and sight. It finishes their records, and
+// combines the sheets that are due.
 func (l *live) tidy() {
+	if l.wheel == nil {
+		return
+	}
+	for late := range slices.Chunk(l.late, batchEvents) {
+		l.putLate(late)
+	}
+	l.late = l.late[:0]
 	for l.settled = max(l.settled, l.present-kept); l.settled < l.present-settle; l.settled++ {
 		l.sheet(l.settled + 1).combine(len(l.cells.ids))
 	}
@@ -97,7 +136,7 @@ func (l *live) tidy() {
 	l.loose = l.loose[:0]
 }
 
-// count adds a tally of events, or of fares, of any age.
+// count adds a tally of any age. Each actor that it counts must be passed to sight.
 func (l *live) count(at event.Second, t tally) {
 	age := l.present - at
 	switch {
@@ -109,7 +148,7 @@ func (l *live) count(at event.Second, t tally) {
 		state := l.cells.state(t.slot())
 		for w, length := range Lengths {
 			if 0 <= age && age < length {
-				state.windows[w].add(t, 1)
+				state.windows[w].add(t.events(), 1)
 			}
 		}
 	}
@@ -144,6 +183,7 @@ func (l *live) advance(to event.Second) {
 	slices.Sort(due)
 	for _, at := range due {
 		l.release(at)
+		l.tidy()
 	}
 }
 
@@ -226,14 +266,14 @@ func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
 // shift does to one cell's windows what the step to a second does, or with a
 // sign of -1 undoes it.
 func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int32) {
-	l.sheet(at).each(slot, func(t tally) { enter(windows, t, sign) })
+	l.sheet(at).each(slot, len(l.cells.ids), func(t tally) { enter(windows, t, sign) })
 	for _, e := range *l.edgesAt(at) {
 		if e.slot == slot {
 			e.apply(windows, sign)
 		}
 	}
 	for w, length := range Lengths {
-		l.sheet(at-length).each(slot, func(t tally) { windows[w].add(t, -sign) })
+		l.sheet(at-length).each(slot, len(l.cells.ids), func(t tally) { windows[w].add(t, -sign) })
 	}
 }
 

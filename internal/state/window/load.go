@@ -40,9 +40,6 @@ func (r *Range) restore(checkpoint []Piece) (err error) {
 			}
 		}
 	}
-	if r.live.wheel != nil {
-		r.live.tidy()
-	}
 	if uncovered == 0 {
 		return nil
 	}
@@ -126,7 +123,11 @@ func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
 }
 
 func (l *loader) flush(role int) {
+	for _, s := range l.sightings[role] {
+		l.live.count(event.Second(s.at), emptyTally(s.slot)|actorField(role, 1))
+	}
 	l.live.sight(role, l.sightings[role])
+	l.live.tidy()
 	l.sightings[role] = l.sightings[role][:0]
 }
 

@@ -23,6 +23,7 @@ type Range struct {
 	live    *live
 	cleanup runtime.Cleanup // frees live if the owner never calls Close; hence the KeepAlives
 	due     event.Second    // the present, which live reaches when it is next used
+	pending []event.Event   // applied, and counted in live when it is next used
 	closed  event.Second
 	history event.Second
 	floor   event.Second // earlier seconds may be gone from the record
@@ -51,12 +52,6 @@ func (r *Range) Advance(present, closed event.Second) {
 	r.due = max(r.due, event.Second(storedSecond(present)))
 	r.closed = max(r.closed, event.Second(storedSecond(closed)))
 	r.floor = max(r.floor, r.closed-r.history-grace-longest)
-}
-
-func (r *Range) catchUp() {
-	if r.live.present < r.due {
-		r.live.advance(r.due)
-	}
 }
 
 // Distinct is a cell's distinct drivers and riders in each of the windows.
@@ -129,7 +124,7 @@ func (r *Range) Cell(slot Slot) event.Cell { return r.live.cells.ids[slot] }
 // MemoryBytes returns about how much memory the range holds.
 func (r *Range) MemoryBytes() int64 {
 	defer runtime.KeepAlive(r)
-	return r.live.bytes() + r.UnsavedBytes() + int64(8*len(r.base.cells))
+	return r.live.bytes() + r.UnsavedBytes() + int64(8*len(r.base.cells)+cap(r.pending)*int(unsafe.Sizeof(event.Event{})))
 }
 
 // UnsavedBytes returns the part of MemoryBytes that only a saved Cut frees.

@@ -98,7 +98,9 @@ func (s *sums) onlyFare() bool {
 // appended one or two for each event, and later combined.
 type sheet struct {
 	tallies  arena.List[tally]
-	combined int // this many at the front are combined, and in order of flag and slot
+	combined int     // this many at the front are combined, and in order of flag and slot
+	searched int     // tallies gone through one by one since then
+	_        [8]byte // fills a cache line
 }
 
 // combiner is scratch space, all zero between uses.
@@ -122,6 +124,9 @@ func (s *sheet) combine(slots int) {
 		c.touched.grow(len(c.sums))
 	}
 	touched := c.touched[:(slots+63)/64]
+	if slots <= 4*s.tallies.Len() {
+		arena.PrefetchAll(c.sums[:slots])
+	}
 	for tallies := range s.tallies.From(0) {
 		for _, t := range tallies {
 			c.sums[t.slot()].add(t, 1)
@@ -134,7 +139,7 @@ func (s *sheet) combine(slots int) {
 		s.tallies.Append(t)
 	}
 	clear(touched)
-	c.fares, s.combined = c.fares[:0], s.tallies.Len()
+	c.fares, s.combined, s.searched = c.fares[:0], s.tallies.Len(), 0
 }
 
 func (c *combiner) drain(slot Slot, into *sheet) {
@@ -148,8 +153,16 @@ func (c *combiner) drain(slot Slot, into *sheet) {
 	}
 }
 
-// each passes fn one cell's tallies.
-func (s *sheet) each(slot Slot, fn func(tally)) {
+// combineCost is about how many tallies can be searched in the time that it
+// takes to combine one.
+const combineCost = 4
+
+// each passes fn one cell's tallies. It first combines the sheet if searches
+// have already cost as much as that would.
+func (s *sheet) each(slot Slot, slots int, fn func(tally)) {
+	if s.searched += s.tallies.Len() - s.combined; s.searched > combineCost*s.tallies.Len() {
+		s.combine(slots)
+	}
 	for _, first := range [...]tally{emptyTally(slot), fareTally(slot, 0)} {
 		i := sort.Search(s.combined, func(i int) bool { return s.tallies.At(i) >= first })
 		for ; i < s.combined && s.tallies.At(i)&^maxCents == first; i++ {
@@ -167,5 +180,5 @@ func (s *sheet) each(slot Slot, fn func(tally)) {
 
 func (s *sheet) free() {
 	s.tallies.Free()
-	s.combined = 0
+	*s = sheet{}
 }

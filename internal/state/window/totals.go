@@ -115,6 +115,7 @@ func (r *Range) Scan(after event.Cell, limit int) func() ([]Row, error) {
 	if limit <= 0 || after == math.MaxUint64 {
 		return func() ([]Row, error) { return nil, nil }
 	}
+	r.catchUp()
 	held, base, disk := r.live.cells.firstAfter(after, limit), r.base.stored, r.disk
 	return func() (rows []Row, err error) {
 		err = mergeTotals(held, base, disk, after+1, func(cell event.Cell, totals *piece.Totals) bool {

@@ -10,16 +10,19 @@ package arena
 
 import (
 	"fmt"
+	"math"
+	"math/bits"
 	"sync"
 	"syscall"
 	"unsafe"
 )
 
 const (
-	blockBytes  = 1 << 10  // what a List grows by, and the unit of a ref
-	pageBytes   = 16 << 10 // what an Array grows by
-	slabBytes   = 2 << 20  // a huge page: it holds one size, and returns to the system whole
-	regionBytes = 64 << 20 // mapped at once
+	blockBytes  = 1 << 10 // what a List grows by, and the unit of a ref
+	pageShift   = 4
+	pageBytes   = blockBytes << pageShift // what an Array grows by
+	slabBytes   = 2 << 20                 // a huge page: it holds one size, and returns to the system whole
+	regionBytes = 64 << 20                // mapped at once
 
 	slabUnits   = slabBytes / blockBytes
 	regionUnits = regionBytes / blockBytes
@@ -37,23 +40,25 @@ func (r ref) pointer() unsafe.Pointer {
 	return unsafe.Add(regions[r/regionUnits], uintptr(r%regionUnits)*blockBytes)
 }
 
-// slab is cut into parts of one size. The freed ones are chained through their
-// first word.
+// slab is cut into parts of one size. They are handed out lowest first, so
+// that parts taken together lie together.
 type slab struct {
-	start, untouched, freed ref
-	used, chained           int
-	place                   int // in its pool's open list
+	start ref
+	taken [slabUnits / 64]uint64 // a bit for each part
+	first int                    // no earlier word of taken has a zero
+	used  int
+	place int // in its pool's open list
 }
 
 // pool holds the slabs of one size that have room.
 type pool struct {
-	units ref
+	shift uint // a part is 1<<shift units
 	open  []*slab
 }
 
 var (
-	blocks = pool{units: 1}
-	pages  = pool{units: pageBytes / blockBytes}
+	blocks = pool{}
+	pages  = pool{shift: pageShift}
 
 	heap struct {
 		sync.Mutex
@@ -70,17 +75,15 @@ func (p *pool) take() ref {
 		p.add(emptySlab())
 	}
 	s := p.open[len(p.open)-1]
-	r := s.untouched
-	if s.chained > 0 {
-		r, s.freed = s.freed, *(*ref)(s.freed.pointer())
-		s.chained--
-	} else {
-		s.untouched += p.units
+	for s.taken[s.first] == math.MaxUint64 {
+		s.first++
 	}
+	bit := bits.TrailingZeros64(^s.taken[s.first])
+	s.taken[s.first] |= 1 << bit
 	if s.used++; p.full(s) {
 		p.remove(s)
 	}
-	return r
+	return s.start + ref(64*s.first+bit)<<p.shift
 }
 
 func (p *pool) free(refs []ref) {
@@ -94,8 +97,9 @@ func (p *pool) free(refs []ref) {
 		if p.full(s) {
 			p.add(s)
 		}
-		*(*ref)(r.pointer()), s.freed = s.freed, r
-		s.chained++
+		part := int(r-s.start) >> p.shift
+		s.taken[part/64] &^= 1 << (part % 64)
+		s.first = min(s.first, part/64)
 		if s.used--; s.used == 0 {
 			p.remove(s)
 			retire(s)
@@ -103,7 +107,7 @@ func (p *pool) free(refs []ref) {
 	}
 }
 
-func (p *pool) full(s *slab) bool { return s.used*int(p.units) == slabUnits }
+func (p *pool) full(s *slab) bool { return s.used<<p.shift == slabUnits }
 
 func (p *pool) add(s *slab) {
 	s.place = len(p.open)
@@ -134,13 +138,12 @@ func emptySlab() *slab {
 	if start%regionUnits == 0 {
 		regions[start/regionUnits] = mapRegion()
 	}
-	s := &slab{start: start, untouched: start}
+	s := &slab{start: start}
 	heap.slabs = append(heap.slabs, s)
 	return s
 }
 
 func retire(s *slab) {
-	*s = slab{start: s.start, untouched: s.start}
 	if len(heap.spare) < spareSlabs {
 		heap.spare = append(heap.spare, s)
 		return

@@ -36,6 +36,7 @@ func (a *Array[T]) Pages() iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
 		var element T
 		for _, page := range a.pages {
+			prefetchBytes(page.pointer(), pageBytes)
 			if !yield(unsafe.Slice((*T)(page.pointer()), pageBytes/unsafe.Sizeof(element))) {
 				return
 			}
@@ -79,6 +80,7 @@ func (l *List[T]) Append(word T) {
 // Extend makes room in a List that is Full. A Put must follow.
 func (l *List[T]) Extend() {
 	block := blocks.take()
+	block.prefetch()
 	l.blocks, l.tail = append(l.blocks, block), (*[BlockWords]T)(block.pointer())
 }
 
@@ -96,7 +98,13 @@ func (l *List[T]) At(i int) T {
 // From yields the words from i on, a stretch of at most BlockWords at a time.
 func (l *List[T]) From(i int) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
+		if i < l.Len() {
+			l.blocks[i/BlockWords].prefetch()
+		}
 		for i < l.Len() {
+			if next := i/BlockWords + 1; next < len(l.blocks) {
+				l.blocks[next].prefetch()
+			}
 			block := (*[BlockWords]T)(l.blocks[i/BlockWords].pointer())
 			words := block[i%BlockWords : min(BlockWords, i%BlockWords+l.Len()-i)]
 			if i += len(words); !yield(words) {
@@ -114,3 +122,17 @@ func (l *List[T]) Free() {
 	blocks.free(l.blocks)
 	*l = List[T]{}
 }
+
+func (r ref) prefetch() { prefetchBytes(r.pointer(), blockBytes) }
+
+// Next returns the address that Put will write, for Prefetch.
+func (l *List[T]) Next() unsafe.Pointer { return unsafe.Add(unsafe.Pointer(l.tail), l.n%BlockWords*8) }
+
+// PrefetchAll starts loading a slice that is too short for the processor to
+// see it coming.
+func PrefetchAll[T any](s []T) {
+	prefetchBytes(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
+}
+
+// PrefetchLines starts loading n cache lines, which need not all exist.
+func PrefetchLines(first unsafe.Pointer, n uintptr) { prefetchBytes(first, 64*n) }

@@ -10,3 +10,6 @@ import "unsafe"
 //
 //go:noescape
 func Prefetch(addresses []unsafe.Pointer)
+
+//go:noescape
+func prefetchBytes(start unsafe.Pointer, n uintptr)

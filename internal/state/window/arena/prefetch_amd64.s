@@ -16,3 +16,15 @@ next:
 
 done:
 	RET
+
+// func prefetchBytes(start unsafe.Pointer, n uintptr)
+TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), SI
+	MOVQ n+8(FP), CX
+
+next:
+	PREFETCHT0 (SI)
+	ADDQ $64, SI
+	SUBQ $64, CX
+	JGT next
+	RET

@@ -14,3 +14,15 @@ next:
 
 done:
 	RET
+
+// func prefetchBytes(start unsafe.Pointer, n uintptr)
+TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD n+8(FP), R1
+
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD $64, R0
+	SUBS $64, R1
+	BGT next
+	RET

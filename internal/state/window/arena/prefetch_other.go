@@ -6,3 +6,5 @@ import "unsafe"
 
 // Prefetch does nothing on this processor.
 func Prefetch([]unsafe.Pointer) {}
+
+func prefetchBytes(unsafe.Pointer, uintptr) {}
