@@ -58,7 +58,7 @@ const BlockWords = blockBytes / 8
 
 // List is a sequence of words that grows in small steps. The zero List is empty.
 type List[T ~uint64] struct {
-	tail   *[BlockWords]T
+	tail   unsafe.Pointer // to the last block; a typed pointer's nil check would be a cache miss
 	n      uint
 	blocks []ref
 }
@@ -81,18 +81,18 @@ func (l *List[T]) Append(word T) {
 func (l *List[T]) Extend() {
 	block := blocks.take()
 	block.prefetch()
-	l.blocks, l.tail = append(l.blocks, block), (*[BlockWords]T)(block.pointer())
+	l.blocks, l.tail = append(l.blocks, block), block.pointer()
 }
 
 // Put is Append for a List that has room.
 func (l *List[T]) Put(word T) {
-	l.tail[l.n%BlockWords] = word
+	*(*T)(l.Next()) = word
 	l.n++
 }
 
 // At returns word i, which is below Len.
 func (l *List[T]) At(i int) T {
-	return (*[BlockWords]T)(l.blocks[i/BlockWords].pointer())[i%BlockWords]
+	return *(*T)(unsafe.Add(l.blocks[i/BlockWords].pointer(), i%BlockWords*8))
 }
 
 // From yields the words from i on, a stretch of at most BlockWords at a time.
@@ -126,7 +126,7 @@ func (l *List[T]) Free() {
 func (r ref) prefetch() { prefetchBytes(r.pointer(), blockBytes) }
 
 // Next returns the address that Put will write, for Prefetch.
-func (l *List[T]) Next() unsafe.Pointer { return unsafe.Add(unsafe.Pointer(l.tail), l.n%BlockWords*8) }
+func (l *List[T]) Next() unsafe.Pointer { return unsafe.Add(l.tail, l.n%BlockWords*8) }
 
 // PrefetchAll starts loading a slice that is too short for the processor to
 // see it coming.
