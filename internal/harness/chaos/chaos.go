@@ -66,6 +66,9 @@ type Report struct {
 	check.Verdict
 	// UnsyncedBytesLost is what power losses took.
 	UnsyncedBytesLost int64 `json:"unsynced_bytes_lost"`
+	// LongestStallMS is the longest that this machine took over a sleep and an fsync.
+	// It excuses nothing, but it tells a slow cluster from a starved one.
+	LongestStallMS int64 `json:"longest_machine_stall_ms"`
 	// Kept is the directory with the logs and the record, if it was kept.
 	Kept string `json:"kept,omitempty"`
 }
@@ -150,6 +153,7 @@ func (r *run) attack(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Down()
+	defer r.watchMachine()()
 	n := newNemesis(r, cluster)
 	r.prepare(localClockSlack, n.targets)
 	r.underLoad(ctx, n.rounds)

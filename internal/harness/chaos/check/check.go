@@ -129,10 +129,7 @@ func (c *Checker) Add(entry record.Entry) {
 	case entry.Conditions != nil:
 		c.timeline = append(c.timeline, *entry.Conditions)
 	case entry.Call != nil:
-		if entry.Call.Send != nil {
-			c.ledger.add(entry.Call)
-		}
-		c.waiting = append(c.waiting, entry.Call)
+		c.note(entry.Call)
 	case entry.Clashes > 0:
 		c.clashReported = true
 	default:
@@ -154,8 +151,20 @@ func (c *Checker) Finish() Verdict {
 	return c.verdict
 }
 
+// note takes from a call what others are judged by. Calls come in order of their ends.
+func (c *Checker) note(call *record.Call) {
+	c.waiting = append(c.waiting, call)
+	if call.Send != nil {
+		c.ledger.add(call, c.knownTo(call, call.Start))
+	} else if call.Read != nil && call.OK() {
+		for _, got := range call.Read.Answers {
+			c.shown[call.Region][0].raise(call.End, got.Watermarks.East, cmp.Compare)
+			c.shown[call.Region][1].raise(call.End, got.Watermarks.West, cmp.Compare)
+		}
+	}
+}
+
 func (c *Checker) judgeUpTo(horizon record.Time) {
-	slices.SortStableFunc(c.waiting, func(a, b *record.Call) int { return cmp.Compare(a.End, b.End) })
 	ready := 0
 	for ; ready < len(c.waiting) && c.waiting[ready].End < horizon; ready++ {
 		c.judge(c.waiting[ready])

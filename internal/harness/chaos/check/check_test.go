@@ -50,6 +50,11 @@ var doctorings = []struct {
 		cellOf(s.read).Partial = true
 	}},
 	{"a slow read overlaps the next version", kept, func(s *story) { s.price1.End = at(4600) }},
+	{"a new identity beside a reused one is stored", kept, func(s *story) {
+		refuse(s.unanswered, 409, "identity_reused").Send.Reuse = true
+		countBusyDriver(s.finalEast, 1)
+		countBusyDriver(s.finalWest, 1)
+	}},
 	{"a clash is reported", kept, func(s *story) { s.clash(); s.clashes = 1 }},
 
 	{"an acknowledged event is missing", Lost, func(s *story) { cellOf(s.read).Totals.RideRequest--; cellOf(s.read).Shards.East.RideRequest-- }},
@@ -71,6 +76,7 @@ var doctorings = []struct {
 	{"an event shows before it is sent", Invented, func(s *story) { countBusyDriver(s.read, 1) }},
 	{"an unanswered send counts twice", Invented, func(s *story) { countBusyDriver(s.finalEast, 2) }},
 	{"part of a refused request is stored", Invented, func(s *story) { cellOf(s.read).Totals.RideRequest++; cellOf(s.read).Shards.West.RideRequest++ }},
+	{"refused content is stored", Invented, func(s *story) { cellOf(s.read).Totals.RideRequest++; cellOf(s.read).Shards.East.RideRequest++ }},
 	{"shards don't add up", ShardSum, func(s *story) { cellOf(s.lagging).Shards.West.TripCompleted++ }},
 	{"the regions settle a doubt differently", Diverged, func(s *story) { countBusyDriver(s.finalWest, 1) }},
 	{"a region never drains", Diverged, func(s *story) { setWatermark(s.finalEast, 304, true) }},

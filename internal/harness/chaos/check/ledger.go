@@ -88,14 +88,19 @@ func sizeOf(send *record.Send) (size int) {
 	return size
 }
 
-func (l *ledger) add(call *record.Call) {
+// add leaves out what can't have been stored, so any trace of that in a read is
+// invented. known says whether the region surely had an event when the send began.
+func (l *ledger) add(call *record.Call, known func(*event) bool) {
 	send, r := call.Send, call.Region
-	if send.Invalid || call.Status == 400 || call.Status == 409 && send.Reuse {
-		return // Nothing was stored, so any trace of it in a read is invented.
+	if send.Invalid || call.Status == 400 {
+		return
 	}
 	allNew := send.Ack.Accepted == sizeOf(send)
 	for id, content := range eventsOf(send) {
 		ref := l.enter(id, content)
+		if !call.OK() && l.hasRival(id, ref.get(), known) {
+			continue
+		}
 		ref.minute.settled = nil
 		e := ref.get()
 		e.sent[r] = min(e.sent[r], call.Start)
@@ -108,6 +113,11 @@ func (l *ledger) add(call *record.Call) {
 		}
 		l.lastAckMS[r] = max(l.lastAckMS[r], send.Ack.CommitMS)
 	}
+}
+
+// hasRival reports whether the identity has a known version other than e.
+func (l *ledger) hasRival(id identity, e *event, known func(*event) bool) bool {
+	return slices.ContainsFunc(l.versions[id], func(ref eventRef) bool { return ref.get() != e && known(ref.get()) })
 }
 
 // enter finds this version of the identity, adding it if it is new.
@@ -156,7 +166,7 @@ func (l *ledger) census() (acked, inDoubt, clashes int64) {
 		for _, ref := range versions {
 			if ref.get().acked() {
 				acked++
-			} else {
+			} else if ref.get().firstSent() != never {
 				inDoubt++
 			}
 		}

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -54,8 +53,6 @@ func (c *Checker) checkReadRefusal(call *record.Call) {
 }
 
 func (c *Checker) checkWatermark(call *record.Call, got *record.Cell) {
-	c.shown[call.Region][0].raise(call.End, got.Watermarks.East, cmp.Compare)
-	c.shown[call.Region][1].raise(call.End, got.Watermarks.West, cmp.Compare)
 	c.checkPartial(call, got.Cell, got.WatermarkMS, got.Partial)
 	waited := call.End.Sub(call.Start)
 	if got.WatermarkMS < call.Read.MinWatermarkMS && waited < watermarkWait*95/100 {

@@ -78,14 +78,17 @@ func (c *Checker) checkAge(call *record.Call, e *event) {
 // first offered this one. The workload only reuses identities in the two ways
 // that the contract says are always noticed.
 func (c *Checker) checkReuse(call *record.Call, id identity, e *event) {
-	r, offered := call.Region, e.sent[call.Region]
-	for _, ref := range c.ledger.versions[id] {
-		rival := ref.get()
-		if rival == e || call.End.Sub(record.FromMS(rival.timeMS)) > c.setup.MaxAge-ageSlack {
-			continue
-		}
-		if rival.ackedAt[r] < offered || rival.ackMS[1-r] <= c.shown[r][1-r].before(offered).value {
-			c.blame(call, ReuseUnnoticed, "(%s, %d) was acknowledged with new content", id.source.Value(), id.seq)
-		}
+	if c.ledger.hasRival(id, e, c.knownTo(call, e.sent[call.Region])) {
+		c.blame(call, ReuseUnnoticed, "(%s, %d) was acknowledged with new content", id.source.Value(), id.seq)
+	}
+}
+
+// knownTo tells the events that the call's region surely had by then, having
+// acknowledged or shown them, and that were too young to be forgotten.
+func (c *Checker) knownTo(call *record.Call, by record.Time) func(*event) bool {
+	r := call.Region
+	return func(e *event) bool {
+		young := call.End.Sub(record.FromMS(e.timeMS)) <= c.setup.MaxAge-ageSlack
+		return young && (e.ackedAt[r] < by || e.ackMS[1-r] <= c.shown[r][1-r].before(by).value)
 	}
 }
