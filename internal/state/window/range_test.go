@@ -1,0 +1,227 @@
+package window
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"sync"
+	"testing"
+	"unsafe"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+)
+
+func TestLayouts(t *testing.T) {
+	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Offsetof(cellState{}.windows), unsafe.Sizeof(wideTotals{}),
+		unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(presence{}), unsafe.Sizeof(logEntry{})}
+	if want := []uintptr{128, 32, 128, 16, 16, 16}; !reflect.DeepEqual(got, want) {
+		t.Errorf("sizes are %v, want %v: arenas need powers of two", got, want)
+	}
+	if Lengths[0] != shortest || Lengths[len(Lengths)-1] != longest || piece.MaxRun > shortest {
+		t.Error("the constants disagree with Lengths")
+	}
+}
+
+// crowdAt returns n events around a second, most of them in cell 0.
+func crowdAt(random *rand.Rand, at event.Second, n, cells, actors int) []event.Event {
+	events := make([]event.Event, n)
+	for i := range events {
+		e := event.Event{Time: (at - event.Second(random.IntN(3))).Millis(), Cell: testCell(0),
+			Actor: spread(uint64(random.IntN(actors))), Kind: event.Kind(random.IntN(6) % 4 &^ random.IntN(2))}
+		if random.IntN(4) == 0 {
+			e.Cell, e.FareCents = testCell(random.IntN(cells)), random.Uint32()
+		}
+		if random.IntN(10) == 0 {
+			e.Time -= event.Millis(random.IntN(1_000_000))
+		}
+		events[i] = e
+	}
+	return events
+}
+
+func checkCells(t *testing.T, r *Range, events []event.Event, cells int, ends ...event.Second) {
+	t.Helper()
+	for _, end := range ends {
+		for n := range cells {
+			if got, want := mustRead(t, r, testCell(n), end), bruteForce(events, testCell(n), end); got != want {
+				t.Fatalf("cell %d at %d:\n got %+v\nwant %+v", n, end, got, want)
+			}
+		}
+	}
+}
+
+// A crowd reaches what the model's few events don't: tables that split, tallies
+// and totals that overflow, and sheets that are combined again.
+func TestCrowd(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 2)), newMemoryDisk()
+	r := mustLoad(t, nil, disk)
+	var events []event.Event
+	now := testStart
+	for _, step := range []event.Second{0, 1, 20, 45, 250, 620} {
+		now += step
+		r.Advance(now, now)
+		batch := crowdAt(random, now+1, 60_000, 3000, 200_000)
+		r.Apply(batch)
+		events = append(events, batch...)
+		mustSave(t, r, disk)
+		checkCells(t, r, events, 2, now+1)
+	}
+	if r.live.actors[drivers].depth == 0 || r.live.cells.wide.At(uint32(r.Slot(testCell(0)))).Totals[0][0] == 0 {
+		t.Error("the crowd was too small to split a table and carry a total")
+	}
+	checkCells(t, r, events, 2, now, now+2, now-600)
+	checkCells(t, mustLoad(t, mustSave(t, r, disk), disk), events, 2, now+1, now-600)
+}
+
+func TestLongLogIsSplitIntoPieces(t *testing.T) {
+	disk := newMemoryDisk()
+	r := mustLoad(t, nil, disk)
+	r.Advance(testStart, testStart)
+	batch := make([]event.Event, 1<<16)
+	for i := range batch {
+		batch[i] = event.Event{Time: testStart.Millis(), Cell: testCell(1), Kind: event.TripCompleted, FareCents: 1<<32 - 1}
+	}
+	const n = piece.MaxEvents/2 + 1<<16
+	for range n / len(batch) {
+		r.Apply(batch)
+	}
+	checkpoint := mustSave(t, r, disk)
+	got := mustRead(t, mustLoad(t, checkpoint, disk), testCell(1), testStart+1).Windows[0]
+	if len(checkpoint) != 2 || got.ByKind[event.TripCompleted] != n || got.FareCents != n*(1<<32-1) {
+		t.Errorf("%d pieces hold %+v", len(checkpoint), got)
+	}
+}
+
+func TestIdleCellsLeaveMemoryAndOldPiecesLeaveTheDisk(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(3, 4)), newMemoryDisk()
+	r := mustLoad(t, nil, disk)
+	r.Advance(testStart, testStart)
+	events := crowdAt(random, testStart, 100_000, 500, 1e9)
+	r.Apply(events)
+	mustSave(t, r, disk)
+	busy, now := r.MemoryBytes(), testStart
+	var checkpoint []Piece
+	for ; now < testStart+3600; now += 15 {
+		r.Advance(now, now)
+		checkpoint = mustSave(t, r, disk)
+	}
+	if idle := r.MemoryBytes(); r.live.cells.count() != 0 || idle > busy/4 {
+		t.Errorf("after an idle hour %d cells and %d of %d bytes remain", r.live.cells.count(), idle, busy)
+	}
+	if len(checkpoint) > 2 {
+		t.Errorf("after an idle hour the checkpoint has %d pieces", len(checkpoint))
+	}
+	checkCells(t, r, events, 20, now)
+
+	const unknown = 10_000
+	disk.opened = 0
+	for n := range unknown {
+		mustRead(t, r, testCell(1000+n), now)
+	}
+	if disk.opened > unknown/100 {
+		t.Errorf("%d of %d reads of unknown cells went to the disk", disk.opened, unknown)
+	}
+}
+
+func TestRangesWriteTheirBasesAtDifferentTimes(t *testing.T) {
+	const ranges = 128
+	basesAt := map[event.Second]int{}
+	for n := range ranges {
+		disk := newMemoryDisk()
+		r := mustLoad(t, nil, disk)
+		now := testStart
+		for ; r.base.stored == nil && now <= testStart+basePeriod+15; now += 15 {
+			r.Advance(now, now)
+			r.Apply([]event.Event{{Time: now.Millis(), Cell: testCell(n)}})
+			mustSave(t, r, disk)
+		}
+		if basesAt[now]++; r.base.stored == nil || basesAt[now] > ranges/10 {
+			t.Fatalf("range %d: base %v, one of %d in its round", n, r.base.stored, basesAt[now])
+		}
+	}
+}
+
+func TestSameCallsGiveSameBytes(t *testing.T) {
+	first := runModel(t, 7, map[string]int{})
+	defer func(old uint64) { scatter = old }(scatter)
+	scatter = rand.Uint64() | 1
+	if second := runModel(t, 7, map[string]int{}); len(first) == 0 || !reflect.DeepEqual(first, second) {
+		t.Errorf("two runs gave\n%v\n%v", first, second)
+	}
+}
+
+// The race detector checks that what runs without the lock shares nothing with
+// what runs under it.
+func TestDiskWorkRunsBesideTheRange(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(5, 6)), newMemoryDisk()
+	r := mustLoad(t, nil, disk)
+	var events []event.Event
+	apply := func(now event.Second) {
+		r.Advance(now, now)
+		batch := crowdAt(random, now, 1000, int(now-testStart+1), 100)
+		r.Apply(batch)
+		events = append(events, batch...)
+		r.Changed(func([]Change) {})
+	}
+	for now := testStart; now < testStart+3000; now += 200 {
+		apply(now)
+		var got Reading
+		want, finish, cut := bruteForce(events, testCell(0), now-5), r.Read(testCell(0), now-5, &got), r.Cut()
+		var readErr, encodeErr error
+		var background sync.WaitGroup
+		background.Go(func() {
+			readErr = finish()
+			_, encodeErr = cut.Encode(disk.put)
+		})
+		apply(now + 100)
+		if background.Wait(); readErr != nil || encodeErr != nil || got != want {
+			t.Fatalf("errors %v, %v\n got %+v\nwant %+v", readErr, encodeErr, got, want)
+		}
+		r.Saved(cut)
+	}
+}
+
+func TestMissingPieceIsAnError(t *testing.T) {
+	disk := newMemoryDisk()
+	r := mustLoad(t, nil, disk)
+	r.Advance(testStart, testStart)
+	r.Apply([]event.Event{{Time: testStart.Millis(), Cell: testCell(1)}})
+	checkpoint := mustSave(t, r, disk)
+	disk.keepOnly(nil)
+	if err := r.Read(testCell(1), testStart+30, new(Reading))(); err == nil {
+		t.Error("a read did without its piece")
+	}
+	if _, err := Load(checkpoint, disk, testHistory); err == nil {
+		t.Error("a load did without its piece")
+	}
+}
+
+// FuzzLoad takes any bytes for a checkpoint of one piece, and uses the result.
+func FuzzLoad(f *testing.F) {
+	disk := newMemoryDisk()
+	r := mustLoad(f, nil, disk)
+	for now := testStart; now < testStart+2*basePeriod; now += basePeriod {
+		r.Advance(now, now)
+		r.Apply(crowdAt(rand.New(rand.NewPCG(7, 8)), now+3, 12, 3, 3))
+		for _, p := range mustSave(f, r, disk) {
+			f.Add(disk.pieces[p.ID], p.Meta)
+		}
+	}
+	f.Fuzz(func(t *testing.T, data, meta []byte) {
+		disk := newMemoryDisk()
+		id, _ := disk.put(data)
+		r, err := Load([]Piece{{ID: id, Size: int64(len(data)), Meta: meta}}, disk, testHistory)
+		if err != nil {
+			return
+		}
+		defer r.Close()
+		for _, end := range []event.Second{r.due, r.due - 100} {
+			if finish := r.Read(testCell(0), end, new(Reading)); finish != nil {
+				_ = finish()
+			}
+		}
+		_, _ = r.Scan(0, 10)()
+		r.Advance(r.due+basePeriod, r.due+basePeriod)
+		_, _ = r.Cut().Encode(disk.put)
+	})
+}
