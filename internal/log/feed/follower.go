@@ -217,7 +217,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 		}
 		return nil
 	}
-	frame := Frame{Shard: s, Through: answer.through}
+	frame := Frame{Shard: s, Through: answer.through, Head: answer.head}
 	var ahead []Frame // see Server.read
 	for _, part := range answer.parts {
 		r := waiting(part.Range)
@@ -227,7 +227,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 		through := answer.through
 		if r.at[s].Incarnation == through.Incarnation && r.at[s].TwinClosed > through.TwinClosed {
 			through.TwinClosed = r.at[s].TwinClosed
-			ahead = append(ahead, Frame{s, through, []Part{part}})
+			ahead = append(ahead, Frame{s, through, answer.head, []Part{part}})
 		} else {
 			frame.Parts = append(frame.Parts, part)
 		}

@@ -21,7 +21,8 @@ type Position struct {
 // Frame is the next stretch of one shard's log, for some of a node's ranges.
 type Frame struct {
 	Shard   event.Shard
-	Through Position // where each Part's range stands once the Part is applied
+	Through Position     // where each Part's range stands once the Part is applied
+	Head    event.Millis // the latest commit time that the replica which sent it knew
 	Parts   []Part
 }
 

@@ -27,10 +27,18 @@ const publisherTermBits = 32
 
 // Candidacy tells the lease actor which ranges this node could publish: those
 // that are loaded and level with the log. The state actor sends it on every
-// change and at least once a second. Each names a load of the range by a
-// number that is new whenever its prices were started afresh, so that one
-// epoch never spans two runs of version numbers.
-type Candidacy map[event.Range]uint64
+// change and at least once a second.
+type Candidacy map[event.Range]Candidate
+
+// Candidate is one range of a Candidacy.
+type Candidate struct {
+	// Load is new whenever the range's prices were started afresh, so that one
+	// epoch never spans two runs of version numbers.
+	Load uint64
+	// Lagging ranks it after every replica that is level. It still bids, because
+	// under overload all of them lag, and an old price is better than none.
+	Lagging bool
+}
 
 // Right is this node's standing for one cell at one moment.
 type Right struct {
@@ -130,7 +138,7 @@ func (h *Holder) check() {
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease]
 		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
-			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].load != h.candidacy[r] })
+			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].load != h.candidacy[r].Load })
 		if overdue {
 			t.leader = ""
 		}
@@ -151,8 +159,8 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 			continue
 		}
 		b, ok := t.bids[r]
-		if !ok || b.load != h.candidacy[r] {
-			b = bid{h.candidacy[r], t.seq}
+		if !ok || b.load != h.candidacy[r].Load {
+			b = bid{h.candidacy[r].Load, t.seq}
 		}
 		bids[r] = b
 		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.load, Rank: h.rank(r)})
@@ -171,11 +179,15 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 }
 
 func (h *Holder) rank(r event.Range) uint32 {
-	replicas := h.view.Local.Ranges[r].Replicas
-	if i := slices.Index(replicas, h.env.Self().Node); i >= 0 {
-		return uint32(i)
+	const unplanned = plan.Copies + 1
+	rank := slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
+	if rank < 0 {
+		rank = unplanned
 	}
-	return plan.Copies + 1
+	if h.candidacy[r].Lagging {
+		rank += unplanned + 1
+	}
+	return uint32(rank)
 }
 
 func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {

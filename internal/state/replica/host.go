@@ -71,6 +71,7 @@ type Host struct {
 
 	slots   []atomic.Pointer[running] // by range
 	running []*running                // the same, without the gaps
+	heads   []event.Millis            // the latest commit time heard of, by shard
 	queued  []checkpoint.Load
 	wanted  map[event.Range]uint64 // the attempt being loaded, if it is still wanted
 	loading int
@@ -88,7 +89,7 @@ type Host struct {
 func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
-		slots:  make([]atomic.Pointer[running], cfg.Cluster.Ranges),
+		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
 	return h
@@ -220,6 +221,7 @@ type sink Host
 
 func (s *sink) Apply(frame feed.Frame) {
 	h, now, events := (*Host)(s), s.env.Now(), 0
+	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
 	for _, part := range frame.Parts {
 		events += count(part.Events)
 	}

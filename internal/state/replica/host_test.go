@@ -44,6 +44,21 @@ func TestNothingIsServedUntilLevel(t *testing.T) {
 	g.ready(10 * time.Second)
 }
 
+func TestALaggingRangeAnswersButGivesWay(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	g.speed = 0
+	g.Run(10 * time.Second)
+	g.speed = 2
+	g.Run(time.Second)
+	if got, err := g.read(); err != nil || g.Now()-got.Watermarks.Least() < 8000 || !g.candidacy[0].Lagging {
+		t.Fatalf("%v, %v, %v", got.Watermarks, err, g.candidacy)
+	}
+	g.Run(10 * time.Second)
+	if g.checkLevel(); g.candidacy[0].Lagging {
+		t.Error("it has caught up, but still gives way")
+	}
+}
+
 func TestNothingIsServedOrSavedUntilEveryShardHasSpoken(t *testing.T) {
 	g := newRig(t)
 	g.stalled[1] = true
@@ -98,7 +113,7 @@ func TestADemotedRangeLingersAndKeepsItsCheckpoint(t *testing.T) {
 	}
 	g.place(plan.Range{Replicas: []string{"a", "b"}})
 	g.Run(time.Second)
-	if g.checkLevel(); len(g.candidacy) != cluster.Ranges || g.candidacy[0] == loads[0] {
+	if g.checkLevel(); len(g.candidacy) != cluster.Ranges || g.candidacy[0].Load == loads[0].Load {
 		t.Errorf("prices were started afresh under loads %v, after %v", g.candidacy, loads)
 	}
 }

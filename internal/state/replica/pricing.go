@@ -37,14 +37,13 @@ type candidacy struct {
 	sentAt time.Duration
 }
 
-// keepTicking wakes the actor at the start of each slot, while it runs any range.
+// keepTicking wakes the actor once in each slot, while it runs any range.
 func (h *Host) keepTicking() {
 	if h.ticking || len(h.running) == 0 {
 		return
 	}
 	h.ticking = true
-	wait := slotMillis - h.env.Now()%slotMillis
-	h.env.After(time.Duration(wait)*time.Millisecond, func() {
+	h.env.After(actor.UntilBeat(h.env, time.Duration(slotMillis)*time.Millisecond), func() {
 		h.ticking = false
 		h.tick()
 		h.keepTicking()
@@ -56,12 +55,12 @@ func (h *Host) tick() {
 	var due []*running
 	var work uint64
 	for _, r := range h.running {
-		if r.takeTurn(now, uptime) {
+		if r.measure(h.heads, uptime); r.takeTurn(now, uptime) {
 			due, work = append(due, r), work+r.applied
 		}
 	}
 	h.each(len(due), int(work), func(i int) { due[i].step(h.cfg.Policy, now, uptime, listening) })
-	h.stand(now, uptime)
+	h.stand(uptime)
 	h.publish()
 	h.boundUnsaved()
 }
@@ -69,7 +68,7 @@ func (h *Host) tick() {
 // takeTurn reports whether r is to be priced now. A late tick takes the turn
 // that it missed, under that turn's time, so steps are whole seconds apart.
 func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
-	if r.board == nil && (r.unheard != nil || r.retired || !r.progress.level(r.at.Least(), now, uptime)) {
+	if r.board == nil && !r.mayStart(now, uptime) {
 		return false
 	}
 	offset := event.Millis(r.id) % slots * slotMillis
@@ -102,12 +101,12 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 }
 
 // stand tells the lease actor which ranges this node is fit to publish.
-func (h *Host) stand(now event.Millis, uptime time.Duration) {
+func (h *Host) stand(uptime time.Duration) {
 	c := &h.candidacy
 	next := make(lease.Candidacy, len(h.running))
 	for _, r := range h.running {
-		if r.board != nil && !r.retired && !r.progress.lagging(r.newest(), now, uptime) {
-			next[r.id] = r.load
+		if r.board != nil && !r.retired {
+			next[r.id] = lease.Candidate{Load: r.load, Lagging: !r.progress.level}
 		}
 	}
 	if uptime-c.sentAt >= candidacyEvery || !maps.Equal(next, c.sent) {

@@ -7,44 +7,39 @@ import (
 )
 
 const (
-	// levelWithin is how close to the clock every shard must be for a range to start serving.
+	// levelWithin is how near a range must be to the head of every log to be level.
 	levelWithin event.Millis = 1000
-	// settleTime is how long a range that isn't level by the clock must have
-	// stopped gaining on the logs before it serves anyway.
-	settleTime = 5 * time.Second
-	// laggingBy is how far behind a range must be to let the other replica price it.
+	// freshWithin is how near the clock it must be to serve at once, so that a move shows no reader an older answer.
+	freshWithin event.Millis = 300
+	// laggingBy is how far behind it must fall to stop being so.
 	laggingBy event.Millis = 3000
+	// settleTime is how long a range must be level before it serves against the clock's word.
+	settleTime = 3 * time.Second
 )
 
-// progress judges how near a range is to the head of the logs. The clock is
-// the quick way to tell, but it may be wrong, or a shard may have stalled. So
-// progress also watches the lead: closed time less uptime, which grows while
-// the range is catching up and holds steady at the head, whatever the clock says.
+// progress is how a range stands against the logs' heads. Those are known only
+// by hearsay, and the log replica that named one may itself be catching up. So
+// a range starts serving at once only if the clock agrees; if the clock is wrong,
+// a shard has stalled or the node is busy, it starts once no newer head has turned up for a while.
 type progress struct {
-	started   bool
-	leastLead event.Millis // when it last grew by much
-	gainedAt  time.Duration
-	bestLead  event.Millis // of the newest shard, ever
+	level bool
+	since time.Duration
 }
 
-func lead(closed event.Millis, uptime time.Duration) event.Millis {
-	return closed - event.Millis(uptime.Milliseconds())
-}
-
-// level reports whether a range that is least this far through every shard should start serving.
-func (p *progress) level(least, now event.Millis, uptime time.Duration) bool {
-	if l := lead(least, uptime); !p.started || l > p.leastLead+levelWithin/2 {
-		p.started, p.leastLead, p.gainedAt, p.bestLead = true, l, uptime, l
-	} else {
-		p.leastLead = min(p.leastLead, l)
+func (r *running) measure(heads []event.Millis, uptime time.Duration) {
+	var behind event.Millis
+	for s, at := range r.at {
+		behind = max(behind, heads[s]-at.Closed)
 	}
-	return max(now-least, least-now) <= levelWithin || uptime-p.gainedAt >= settleTime
+	switch p := &r.progress; {
+	case r.unheard != nil || r.paused || behind > laggingBy:
+		p.level = false
+	case !p.level && behind <= levelWithin:
+		p.level, p.since = true, uptime
+	}
 }
 
-// lagging reports whether a serving range has fallen behind. It goes by the
-// newest shard, because one stalled shard holds back both replicas alike.
-func (p *progress) lagging(newest, now event.Millis, uptime time.Duration) bool {
-	l := lead(newest, uptime)
-	p.bestLead = max(p.bestLead, l)
-	return now-newest > laggingBy && p.bestLead-l > laggingBy
+func (r *running) mayStart(now event.Millis, uptime time.Duration) bool {
+	age := now - r.at.Least()
+	return r.progress.level && !r.retired && (max(age, -age) <= freshWithin || uptime-r.progress.since >= settleTime)
 }

@@ -135,7 +135,7 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 			part.Events, g.replayed = append(part.Events, e.events), g.replayed+len(e.events)
 		}
 	}
-	(*sink)(g.host).Apply(feed.Frame{Shard: s, Through: *at, Parts: []feed.Part{part}})
+	(*sink)(g.host).Apply(feed.Frame{Shard: s, Through: *at, Head: g.TrueTime(), Parts: []feed.Part{part}})
 }
 
 func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
