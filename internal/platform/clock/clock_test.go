@@ -1,0 +1,59 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// bench is a clock whose machine, and whose five peers, can each be wrong.
+type bench struct {
+	*Steady
+	uptime time.Duration
+	wrong  [6]time.Duration // its own first
+}
+
+func newBench(wrong [6]time.Duration) *bench {
+	b := &bench{wrong: wrong}
+	b.Steady = New(func() time.Time { return b.machine(0) }, func() time.Duration { return b.uptime })
+	return b
+}
+
+func (b *bench) machine(i int) time.Time { return time.Unix(1_800_000_000, 0).Add(b.uptime + b.wrong[i]) }
+
+func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
+	t.Helper()
+	for end := b.uptime + after; b.uptime < end; b.Adjust() {
+		b.uptime += AdjustEvery
+		for i := 1; i < len(b.wrong); i++ {
+			b.Observe(fmt.Sprint(i), b.machine(i))
+		}
+	}
+	if got := time.UnixMilli(int64(b.Now())).Sub(b.machine(0)) + b.wrong[0]; got != wantError {
+		t.Fatalf("the clock is off by %v, not %v", got, wantError)
+	}
+}
+
+func TestSmallCorrectionsAreFollowedAndJumpsAreNot(t *testing.T) {
+	b := newBench([6]time.Duration{})
+	b.wrong[0] = 100 * time.Millisecond
+	b.expect(t, time.Second, 100*time.Millisecond)
+	b.wrong[0] = time.Hour
+	b.expect(t, time.Hour, 100*time.Millisecond)
+	b.wrong = [6]time.Duration{-time.Hour, -time.Hour, -time.Hour} // a whole region
+	b.expect(t, time.Hour, 100*time.Millisecond)
+}
+
+func TestANodeThatStartsWrongTakesItsPeersTime(t *testing.T) {
+	newBench([6]time.Duration{time.Hour}).expect(t, time.Second, 0)
+}
+
+func TestAJumpOfEveryClockIsFollowedInTheEnd(t *testing.T) {
+	b := newBench([6]time.Duration{})
+	b.expect(t, time.Second, 0)
+	for i := range b.wrong {
+		b.wrong[i] = time.Hour
+	}
+	b.expect(t, patience-time.Minute, 0)
+	b.expect(t, 2*time.Minute, time.Hour)
+}

@@ -1,0 +1,84 @@
+package mesh
+
+import (
+	"bytes"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/clock"
+)
+
+func newMesh(t *testing.T, name string, deliver func(from, to actor.Addr, msg any, size int)) *Mesh {
+	m := New(Config{Node: name, Dial: new(net.Dialer).DialContext, Deliver: deliver, Logger: slog.New(slog.DiscardHandler),
+		Clock: clock.New(time.Now, func() time.Duration { return 0 })})
+	t.Cleanup(m.Close)
+	return m
+}
+
+func viewOf(addr string) *plan.View {
+	return &plan.View{Local: &plan.Plan{Members: []plan.Member{{Name: "b", PeerAddr: addr}}}}
+}
+
+var (
+	sender   = actor.Addr{Node: "a", Service: actor.State}
+	receiver = actor.Addr{Node: "b", Service: actor.Feed, Shard: 3}
+)
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	got := make(chan int64, 1000)
+	server := httptest.NewServer(newMesh(t, "b", func(from, to actor.Addr, msg any, _ int) {
+		if from == sender && to == receiver {
+			got <- msg.(*wrapperspb.Int64Value).Value
+		}
+	}))
+	defer server.Close()
+	a := newMesh(t, "a", nil)
+	a.SetView(viewOf(server.Listener.Addr().String()))
+	for i := range int64(cap(got)) {
+		a.Send(sender, receiver, wrapperspb.Int64(i))
+	}
+	for i := range int64(cap(got)) {
+		if v := <-got; v != i {
+			t.Fatalf("got %d in place of %d", v, i)
+		}
+	}
+}
+
+func TestASilentPeerCostsBoundedMemory(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	a, msg := newMesh(t, "a", nil), wrapperspb.Bytes(make([]byte, 1<<20))
+	a.SetView(viewOf(silent.Addr().String()))
+	for range 1000 {
+		a.Send(sender, receiver, msg)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, l := range a.links {
+		if len(l.queue) > maxQueuedBytes>>20 {
+			t.Fatalf("%d MiB are queued", len(l.queue))
+		}
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	good, _ := frame{sender, receiver, time.Now(), wrapperspb.Int64(7)}.appendTo(nil)
+	f.Add(good)
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		for r := newFrameReader(bytes.NewReader(data)); ; {
+			if _, _, err := r.next(); err != nil {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package lease
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const someZone = event.Cell(0x832a10fffffffff)
+
+// registrar stands in for a shard whose every entry commits at once.
+type registrar struct {
+	env   actor.Env
+	table *Table
+}
+
+func (r *registrar) Receive(_ actor.Addr, msg any) {
+	r.commit(&leasepb.Change{Renewals: []*leasepb.Renewal{msg.(*leasepb.Renewal)}})
+}
+
+func (r *registrar) commit(c *leasepb.Change) {
+	c.Expiries = r.table.Expired(r.env.Uptime(), 0)
+	for _, session := range r.table.Apply(c, r.env.Uptime()) {
+		node, grant := r.table.Grant(session)
+		grant.Stamp = int64(r.env.Uptime())
+		r.env.Send(r.env.Self().Sibling(actor.Lease, 0).At(node), grant)
+	}
+}
+
+// stage has two nodes that both want range 0; a is preferred.
+type stage struct {
+	*actortest.World
+	*registrar
+	t       *testing.T
+	holders map[string]*Holder
+	cutOff  string
+	highest Epoch
+}
+
+func newStage(t *testing.T, seed uint64) *stage {
+	cluster := settings.Default()
+	cluster.Shards, cluster.ZoneHomes = 1, map[event.Cell]event.Region{someZone: event.East}
+	s := &stage{World: actortest.NewWorld(seed), t: t, holders: map[string]*Holder{}}
+	s.Lose = func(from, to actor.Addr, _ proto.Message) bool { return from.Node == s.cutOff || to.Node == s.cutOff }
+	s.Start(actor.Addr{Node: "log", Service: actor.Log}, func(env actor.Env) actor.Actor {
+		s.registrar = &registrar{env, NewTable(event.East, &cluster, nil)}
+		actor.Every(env, 50*time.Millisecond, func() { s.commit(new(leasepb.Change)) })
+		return s.registrar
+	})
+	view := &plan.View{Local: &plan.Plan{Shards: []plan.Shard{{Nodes: []string{"log"}}}, Ranges: []plan.Range{{Replicas: []string{"a", "b"}}}}}
+	for _, node := range []string{"a", "b"} {
+		s.Start(actor.Addr{Node: node, Service: actor.Lease}, func(env actor.Env) actor.Actor {
+			s.holders[node] = NewHolder(env, &cluster)
+			env.Send(env.Self(), view)
+			actor.Every(env, 100*time.Millisecond, func() { env.Send(env.Self(), Candidacy{0: {Load: 1}}) })
+			return s.holders[node]
+		})
+	}
+	return s
+}
+
+// publishers returns who may publish now, and checks that nobody goes back.
+func (s *stage) publishers() (nodes []string) {
+	for node, h := range s.holders {
+		if epoch := h.Right(0, 1, someZone).Epoch; epoch != 0 {
+			if epoch < s.highest || len(nodes) > 0 || s.table.Owner(someZone) != event.East {
+				s.t.Fatalf("%s publishes under %x, after %x, beside %v", node, epoch, s.highest, nodes)
+			}
+			nodes, s.highest = append(nodes, node), epoch
+		}
+	}
+	return nodes
+}
+
+func (s *stage) await(limit time.Duration, nodes ...string) {
+	s.t.Helper()
+	if !s.RunUntil(limit, func() bool { return slices.Equal(s.publishers(), nodes) }) {
+		s.t.Fatalf("%v publish after %v, not %v", s.publishers(), limit, nodes)
+	}
+}
+
+func TestTheLeaseMovesOnSilenceAndComesBack(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newStage(t, seed)
+		s.await(2*time.Second, "a")
+		first := s.highest
+		if s.RunUntil(10*time.Second, func() bool { return len(s.publishers()) == 0 || s.highest != first }) {
+			t.Fatal("the lease lapsed with nothing wrong")
+		}
+		s.cutOff = "a"
+		s.await(2200*time.Millisecond, "b")
+		s.cutOff = ""
+		s.await(2*time.Second, "a")
+	}
+}
+
+func TestAZoneLeavesOnlyOnceItsPublisherHasStopped(t *testing.T) {
+	for _, cutOff := range []string{"", "a"} {
+		s := newStage(t, 1)
+		s.await(2*time.Second, "a")
+		s.cutOff = cutOff
+		s.commit(&leasepb.Change{HandOver: []uint64{uint64(someZone)}})
+		if !s.RunUntil(3*time.Second, func() bool { return len(s.publishers()) == 0 && s.table.Owner(someZone) == event.West }) {
+			t.Fatalf("with %q cut off, the zone never left", cutOff)
+		}
+		s.commit(&leasepb.Change{TakeOver: true})
+		s.cutOff = ""
+		s.await(3*time.Second, "a")
+	}
+}
+
+func TestALaterRenewalDefeatsAnExpiry(t *testing.T) {
+	table := NewTable(event.East, new(settings.Default()), nil)
+	renew := func(seq uint64) *leasepb.Change {
+		return &leasepb.Change{Renewals: []*leasepb.Renewal{{Session: 1, Seq: seq, Bids: []*leasepb.Bid{{Load: 1}}}}}
+	}
+	table.Apply(renew(1), 0)
+	expiry := &leasepb.Change{Expiries: table.Expired(time.Minute, 0)}
+	table.Apply(renew(2), time.Minute)
+	table.Apply(expiry, time.Minute)
+	if len(expiry.Expiries) != 1 || len(table.Snapshot().Holdings) != 1 {
+		t.Fatal("the session was expired on a renewal that had been replaced")
+	}
+}
+
+func TestARebuildKeepsOwnersAndRaisesTerms(t *testing.T) {
+	home := func(z event.Cell) event.Region { return event.Region(z & 1) }
+	before := zone.Table{10: 2, 11: 7, 12: 3, zone.AllOf(event.West): 4}
+	after := before.Renew(home, 0)
+	for z := event.Cell(10); z < 16; z++ {
+		if was, is := before.Term(z, home(z)), after.Term(z, home(z)); is.Owner() != was.Owner() || is <= 7 {
+			t.Errorf("zone %d went from term %d to %d", z, was, is)
+		}
+	}
+}
