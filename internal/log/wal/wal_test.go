@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const dir = "node/log/0"
+const dir = "log/0" // Open syncs two directories up; above that is the node's job
 
 var small = Limits{SegmentBytes: 300, CacheBytes: 100}
 
