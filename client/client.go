@@ -92,7 +92,7 @@ func (cfg Config) check() error {
 	}
 	for _, raw := range cfg.URLs {
 		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return fmt.Errorf("client: %q is not a node's URL, such as http://127.0.0.1:7400", raw)
+			return fmt.Errorf("client: %q is not a node's URL, such as http://127.0.0.1:7600", raw)
 		}
 	}
 	if cfg.Patience < 0 || cfg.Gather < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {

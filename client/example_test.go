@@ -66,7 +66,7 @@ func ExampleClient_Send() {
 
 func ExampleClient_Watch() {
 	ctx := context.Background()
-	c, err := client.Dial(ctx, client.Config{URLs: []string{"https://east-1.example:7400"}, Token: "secret"})
+	c, err := client.Dial(ctx, client.Config{URLs: []string{"https://east-1.example:7600"}, Token: "secret"})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -10,4 +10,4 @@ scrape_configs:
     tls_config: {ca_file: ca.pem}
     authorization: {credentials_file: read.token} # twinsurge token --scope read prometheus
     static_configs:
-      - targets: [east-1.example.com:7400, west-1.example.com:7400]
+      - targets: [east-1.example.com:7600, west-1.example.com:7600]

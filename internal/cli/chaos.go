@@ -29,7 +29,7 @@ With --east and --west it causes no faults, and checks a cluster that you break 
 The kinds of fault: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 		Example: `  twinsurge chaos --duration 1h
   twinsurge chaos --seed 7 --faults freeze,cut
-  twinsurge chaos --east http://e1:7400,http://e2:7400 --west http://w1:7400 --dir run1
+  twinsurge chaos --east http://e1:7600,http://e2:7600 --west http://w1:7600 --dir run1
   twinsurge chaos --recheck run1/record.jsonl.zst`,
 		Args: cobra.NoArgs,
 	}

@@ -27,7 +27,7 @@ traffic stopped nothing is left open.
 
 It reads one replica of each range in each region. It can't find an error that
 both regions made, and it can't run during a cut.`,
-		Example: `  twinsurge compare --addr https://east-1.example.com:7400
+		Example: `  twinsurge compare --addr https://east-1.example.com:7600
   twinsurge compare --dir /tmp/surge --json | jq -r '.differences[].cell'`,
 		Args: cobra.NoArgs,
 	}

@@ -75,6 +75,10 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.StringSliceVar(&cfg.Twin, "twin", nil, "peer `addresses` in the other region")
 	f.IntVar(&cfg.Expect, "expect", cfg.Expect, "nodes to wait for before a new region starts")
 	f.StringSliceVar(&cfg.EtcdEndpoints, "etcd", nil, "`endpoints` of your own etcd, in place of the embedded one")
+	f.StringVar(&cfg.EtcdTLS.CA, "etcd-ca", "", "`file` with the certificate that signed your etcd's")
+	f.StringVar(&cfg.EtcdTLS.Cert, "etcd-cert", "", "`file` with the certificate to show your etcd")
+	f.StringVar(&cfg.EtcdTLS.Key, "etcd-key", "", "`file` with its key")
+	f.StringVar(&cfg.Certs, "certs", "", "this node's `directory` from 'twinsurge certs': turns on TLS and tokens")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback with no TLS and no tokens")
 
 	c := cfg.Cluster

@@ -18,7 +18,7 @@ first and switching after. The node may be dead already. A removal that would
 leave too few replicas is refused.
 
 To add a node, start it with --join and the address of any node of its region.`,
-		Example: "  twinsurge node remove east-4 --addr https://east-1.example.com:7400",
+		Example: "  twinsurge node remove east-4 --addr https://east-1.example.com:7600",
 		Args:    cobra.ExactArgs(1),
 	}
 	in := regionFlag(cmd, "region", "the node's region, if its name doesn't settle it")

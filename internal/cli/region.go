@@ -34,7 +34,7 @@ func newTakeoverCommand() *cobra.Command {
 		Short: "Price a dead region's zones from the survivor",
 		Long: fmt.Sprintf(takeoverRisk, "the survivor", "its twin") + `
 When the twin is back, 'twinsurge zone move' gives it its zones again.`,
-		Example: "  twinsurge region takeover --by east --addr https://east-1.example.com:7400",
+		Example: "  twinsurge region takeover --by east --addr https://east-1.example.com:7600",
 		Args:    cobra.NoArgs,
 	}
 	by := regionFlag(cmd, "by", "the region that survives")
@@ -66,7 +66,7 @@ func newResumeCommand() *cobra.Command {
 		Use:       "resume REGION",
 		Short:     "Let a restarted region price its zones though it can't reach its twin",
 		Long:      resumeRisk,
-		Example:   "  twinsurge region resume east --addr https://east-1.example.com:7400",
+		Example:   "  twinsurge region resume east --addr https://east-1.example.com:7600",
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: regionNames,
 	}
@@ -93,8 +93,8 @@ still paired with its twin is left as it is.
 
 Events that the lost region acknowledged but had not passed on are gone with its
 disks, unless their senders send them again. Its old disks are refused from now on.`,
-		Example: `  twinsurge region rebuild west --addr https://east-1.example.com:7400,https://west-1.example.com:7400
-  twinsurge compare --addr https://east-1.example.com:7400`,
+		Example: `  twinsurge region rebuild west --addr https://east-1.example.com:7600,https://west-1.example.com:7600
+  twinsurge compare --addr https://east-1.example.com:7600`,
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: regionNames,
 	}
@@ -129,7 +129,7 @@ func newAbandonCommand() *cobra.Command {
 		Use:     "abandon NODE...",
 		Short:   "Let logs that wait for a lost node go on without it; this can lose events",
 		Long:    abandonRisk,
-		Example: "  twinsurge region abandon east-1 --addr https://east-2.example.com:7400",
+		Example: "  twinsurge region abandon east-1 --addr https://east-2.example.com:7600",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")

@@ -30,7 +30,7 @@ func newSendCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "send FILE", Short: "Send events from an NDJSON or CSV file", Long: sendHelp,
 		Example: `  twinsurge send events.ndjson --dir /tmp/surge
-  twinsurge send last-friday.csv --replay --speed 10 --addr https://east-1.example.com:7400`,
+  twinsurge send last-friday.csv --replay --speed 10 --addr https://east-1.example.com:7600`,
 		Args: cobra.ExactArgs(1),
 	}
 	connection, asJSON, flags := connectionFlags(cmd), jsonFlag(cmd), cmd.Flags()

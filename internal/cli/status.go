@@ -24,7 +24,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Gives a verdict on each region (healthy, degraded or unavailable), the reasons
 for it and the next step, then its nodes and log shards.
 It fails if no node answers, or if --wait runs out of time.`,
-		Example: `  twinsurge status --addr https://east-1.example.com:7400
+		Example: `  twinsurge status --addr https://east-1.example.com:7600
   twinsurge status --dir /tmp/surge --wait --timeout 2m
   twinsurge status --dir /tmp/surge --json | jq -r .verdict`,
 		Args: cobra.NoArgs,

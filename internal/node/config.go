@@ -13,9 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -33,7 +35,9 @@ type Config struct {
 	Expect        int
 	ReplaceAfter  time.Duration
 	EtcdEndpoints []string
+	EtcdTLS       coordinator.TLSFiles // for EtcdEndpoints
 
+	Certs    string // the node's directory of credentials, if it has any
 	Insecure bool
 	Faults   string
 }
@@ -79,9 +83,31 @@ func (c *Config) advertised(listen string) string {
 	return listen
 }
 
-func (c *Config) member() plan.Member {
+// loadCredentials returns nil for a node that has none, and may do without.
+func (c *Config) loadCredentials() (*security.Credentials, error) {
+	credentials, err := security.Load(c.Certs)
+	if err != nil || c.Insecure {
+		return credentials, err
+	}
+	listeners := []string{c.Listen, c.PeerListen}
+	if len(c.EtcdEndpoints) == 0 {
+		listeners = append(listeners, c.EtcdListen)
+	}
+	return credentials, credentials.CheckExposure(listeners...)
+}
+
+// etcdTLS secures the embedded etcd as the node is. The user's own has its own authority.
+func (c *Config) etcdTLS(credentials *security.Credentials) (files coordinator.TLSFiles) {
+	if len(c.EtcdEndpoints) > 0 {
+		return c.EtcdTLS
+	}
+	files.Cert, files.Key, files.CA = credentials.Files()
+	return files
+}
+
+func (c *Config) member(scheme string) plan.Member {
 	peer := c.advertised(c.PeerListen)
-	return plan.Member{Name: c.Name, URL: "http://" + c.advertised(c.Listen), PeerAddr: peer,
+	return plan.Member{Name: c.Name, URL: scheme + "://" + c.advertised(c.Listen), PeerAddr: peer,
 		WANAddr: cmp.Or(c.AdvertiseWAN, peer), Domain: c.Domain}
 }
 

@@ -21,10 +21,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/metrics"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
+	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // How long a stopping node gives its leaders and leases to move, and then its requests to end.
@@ -36,12 +38,13 @@ const (
 // node is one running process.
 type node struct {
 	*Config
-	logger *slog.Logger
-	faults *faults.Injector // nil outside tests
-	clock  *clock.Steady
-	view   atomic.Pointer[plan.View]
-	wan    wanMeter
-	disk   diskMeter
+	logger      *slog.Logger
+	credentials *security.Credentials // nil without --certs
+	faults      *faults.Injector      // nil outside tests
+	clock       *clock.Steady
+	view        atomic.Pointer[plan.View]
+	wan         wanMeter
+	disk        diskMeter
 
 	runtime     *actor.Runtime
 	actors      *Actors
@@ -55,12 +58,16 @@ func Run(ctx context.Context, cfg *Config, logger *slog.Logger) error {
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
+	credentials, err := cfg.loadCredentials()
+	if err != nil {
+		return err
+	}
 	lock, err := claimDir(cfg)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	n := &node{Config: cfg, logger: logger}
+	n := &node{Config: cfg, logger: logger, credentials: credentials}
 	if cfg.Faults != "" {
 		if n.faults, err = faults.Open(cfg.Faults); err != nil {
 			return err
@@ -80,15 +87,17 @@ func (n *node) build() (err error) {
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
 	n.actors = Assemble(&n.Core, n.runtime.Spawn)
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
-		Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
+		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
-		Resolution: n.Resolution, Logger: n.logger})
+		Credentials: n.credentials, Resolution: n.Resolution, Logger: n.logger,
+		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report})})
 	n.coordinator, err = coordinator.New(coordinator.Config{
-		Region: n.Region, Self: n.member(), Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, "coordinator"),
+		Region: n.Region, Self: n.member(n.credentials.Scheme()), Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, "coordinator"),
 		Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter,
 		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
-		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, IdleConnTimeout: time.Minute}},
+		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),
+		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: time.Minute}},
 		Logger:     n.logger, Report: n.report, OnView: n.setView,
 	})
 	return err
@@ -108,13 +117,16 @@ func (n *node) serve(ctx context.Context) error {
 	mux.Handle(mesh.Path, n.mesh)
 	n.gateway.MountPeer(mux)
 	n.coordinator.Mount(mux)
-	clientServer, peerServer := n.gateway.Server(), &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	clientServer := n.gateway.Server()
+	peerServer := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, TLSConfig: n.credentials.ForPeers(),
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)}
 
 	n.runtime.Start()
-	n.logger.Info("started", "url", n.member().URL, "data", n.Dir)
+	n.logger.Info("started", "url", n.member(n.credentials.Scheme()).URL, "data", n.Dir)
 	tasks, running := errgroup.WithContext(context.Background())
-	tasks.Go(func() error { return clientServer.Serve(clients) })
-	tasks.Go(func() error { return peerServer.Serve(peers) })
+	tasks.Go(func() error { return serveOn(clientServer, clients) })
+	tasks.Go(func() error { return serveOn(peerServer, peers) })
+	go n.credentials.Refresh(running, n.logger)
 	tasks.Go(func() error { return n.coordinator.Run(running) })
 	tasks.Go(func() error { return n.keepTime(ctx, running) })
 
@@ -132,6 +144,13 @@ func (n *node) serve(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func serveOn(server *http.Server, listener net.Listener) error {
+	if server.TLSConfig != nil {
+		return server.ServeTLS(listener, "", "")
+	}
+	return server.Serve(listener)
 }
 
 var errStopped = errors.New("asked to stop")

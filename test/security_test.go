@@ -1,0 +1,249 @@
+package test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/twinsurge/twinsurge/internal/harness/local"
+)
+
+// securedCluster is a cluster whose nodes were given certificates.
+type securedCluster struct {
+	*cluster
+	certs string
+	trust *tls.Config
+}
+
+func newSecuredCluster(t *testing.T) *securedCluster {
+	t.Parallel()
+	c := &securedCluster{cluster: &cluster{t: t, dir: clusterDir(t)}, certs: t.TempDir(), trust: &tls.Config{RootCAs: x509.NewCertPool()}}
+	run(t, "certs", "--out", c.certs, "nodes") // all are on loopback, so they can share
+	ca, err := os.ReadFile(filepath.Join(c.certs, "ca.pem"))
+	must(t, err)
+	c.trust.RootCAs.AppendCertsFromPEM(ca)
+	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary,
+		NodeFlags: []string{"--zone-home", zone + "=east", "--certs", filepath.Join(c.certs, "nodes")}})
+	must(t, err)
+	t.Cleanup(func() { c.Down() })
+	for _, n := range c.Nodes() {
+		eventually(t, n.Name+" is ready", func() error {
+			status, body, _ := c.ask(n.Name, "", "/readyz", "")
+			return unless(status == http.StatusOK, "%d %s", status, body)
+		})
+	}
+	return c
+}
+
+func (c *securedCluster) url(node string) string {
+	return strings.Replace(c.Node(node).URL, "http:", "https:", 1)
+}
+
+func (c *securedCluster) token(args ...string) string {
+	return strings.TrimSpace(run(c.t, append([]string{"token", "--certs", c.certs, "test"}, args...)...))
+}
+
+// as returns the flags with which a command reaches a node.
+func (c *securedCluster) as(token, node string, args ...string) []string {
+	return append(args, "--addr", c.url(node), "--ca", filepath.Join(c.certs, "ca.pem"), "--token", token)
+}
+
+func (c *securedCluster) ask(node, token, path, body string) (status int, answer string, err error) {
+	return knock(c.trust, c.url(node)+path, token, body)
+}
+
+func knock(config *tls.Config, url, token, body string) (status int, answer string, err error) {
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	request, _ := http.NewRequest(method, url, strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	client := http.Client{Timeout: 30 * time.Second, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(text), err
+}
+
+// listeningPorts asks the kernel, so that a port that nobody thought of is tried too.
+func listeningPorts(t *testing.T, pid int) (ports []int) {
+	const listening = 0x0a
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		t.Skip("needs /proc")
+	}
+	process, err := fs.Proc(pid)
+	must(t, err)
+	files, err := process.FileDescriptorTargets()
+	must(t, err)
+	sockets, err := fs.NetTCP()
+	must(t, err)
+	sockets6, _ := fs.NetTCP6()
+	for _, s := range append(sockets, sockets6...) {
+		if s.St == listening && strings.Contains(strings.Join(files, ""), fmt.Sprintf("socket:[%d]", s.Inode)) {
+			ports = append(ports, int(s.LocalPort))
+		}
+	}
+	return ports
+}
+
+func oneEventFrom(source string) string {
+	return fmt.Sprintf(`{"batches":[{"source":%q,"events":[{"time_ms":%d,"cell":%q,"kind":"RIDE_REQUEST"}]}]}`, source, time.Now().UnixMilli(), cells[0])
+}
+
+func TestSecuredCluster(t *testing.T) {
+	c := newSecuredCluster(t)
+	writer, reader, admin := c.token("--scope", "write", "--source-prefix", "app/"), c.token("--scope", "read"), c.token("--scope", "admin")
+	elsewhere := t.TempDir()
+	run(t, "certs", "--out", elsewhere, "stranger")
+	expect := func(t *testing.T, want int, node, token, path, body string) string {
+		t.Helper()
+		status, answer, err := c.ask(node, token, path, body)
+		if status != want {
+			t.Errorf("%s at %s: got %d %s %v, want %d", path, node, status, answer, err, want)
+		}
+		return answer
+	}
+
+	t.Run("works end to end", func(t *testing.T) {
+		for i, n := range c.Nodes() {
+			expect(t, 200, n.Name, writer, "/v1/events", oneEventFrom(fmt.Sprint("app/", i)))
+		}
+		line := fmt.Sprintf(`{"time_ms":%d,"cell":%q,"kind":"RIDE_REQUEST","actor":1}`, time.Now().UnixMilli(), cells[0])
+		if o := execute(line, c.as(writer, "west-1", "send", "--source", "app/command", "-")...); o.err != nil {
+			t.Fatal(o)
+		}
+		for _, n := range c.Nodes() {
+			eventually(t, n.Name+" counts every event", func() error {
+				_, answer, _ := c.ask(n.Name, reader, "/v1/cells/"+cells[0], "")
+				return unless(strings.Contains(answer, `"totals":{"driver_available":"0","driver_busy":"0","ride_request":"7"`), "%s", answer)
+			})
+			contains(t, expect(t, 200, n.Name, reader, "/v1/cells/"+cells[0]+"/multiplier", ""), `"owner_region":"east"`)
+		}
+		run(t, c.as(reader, "west-2", "get", cells[0])...)
+		run(t, c.as(admin, "east-1", "status", "--wait", "--timeout", patience.String())...)
+	})
+
+	t.Run("every port refuses a stranger", func(t *testing.T) {
+		certificate := func(dir, node string) *tls.Config {
+			pair, err := tls.LoadX509KeyPair(filepath.Join(dir, node, "node.pem"), filepath.Join(dir, node, "node.key"))
+			must(t, err)
+			return &tls.Config{RootCAs: c.trust.RootCAs, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }}
+		}
+		tried := 0
+		for _, n := range c.Nodes() {
+			for _, port := range listeningPorts(t, n.PID) {
+				address := "127.0.0.1:" + strconv.Itoa(port)
+				if status, answer, _ := knock(nil, "http://"+address+"/version", admin, ""); status != 0 && !strings.Contains(answer, "HTTPS server") {
+					t.Errorf("%s answers in plain text: %d %s", address, status, answer)
+				}
+				if strings.HasSuffix(n.URL, address) {
+					continue
+				}
+				for _, stranger := range []*tls.Config{c.trust, certificate(elsewhere, "stranger")} {
+					if status, answer, _ := knock(stranger, "https://"+address+"/version", admin, ""); status != 0 {
+						t.Errorf("%s answers a stranger: %d %s", address, status, answer)
+					}
+				}
+				if _, _, err := knock(certificate(c.certs, "nodes"), "https://"+address+"/version", "", ""); err != nil {
+					t.Errorf("%s refuses a member too, which proves nothing: %v", address, err)
+				}
+				tried++
+			}
+		}
+		if tried <= len(c.Nodes()) {
+			t.Errorf("found only %d ports beside the clients': etcd's are missing", tried)
+		}
+	})
+
+	t.Run("every call needs its scope", func(t *testing.T) {
+		foreign := strings.TrimSpace(run(t, "token", "--certs", elsewhere, "--scope", "write,read,admin", "stranger"))
+		for _, call := range []struct{ path, body, wrongToken string }{
+			{"/v1/events", oneEventFrom("app/x"), admin},
+			{"/v1/events", oneEventFrom("other/x"), writer},
+			{"/twinsurge.v1.Surge/Send", oneEventFrom("other/x"), writer},
+			{"/v1/cells/" + cells[0], "", writer},
+			{"/v1/cells/" + cells[0] + "/multiplier", "", writer},
+			{"/v1/cells:read", "{}", writer},
+			{"/v1/multipliers:read", "{}", writer},
+			{"/v1/multipliers:watch", "", writer},
+			{"/v1/ranges/0/cells", "", writer},
+			{"/v1/status", "", writer},
+			{"/metrics", "", writer},
+			{"/v1/nodes/east-1:remove", "{}", reader},
+			{"/v1/zones:move", "{}", reader},
+			{"/v1/region:takeover", "{}", reader},
+			{"/twinsurge.v1.Admin/TakeOver", "{}", reader},
+			{"/v1/region:resume", "{}", reader},
+			{"/v1/region:rebuild-twin", "{}", reader},
+			{"/v1/region:abandon", "{}", reader},
+			{"/debug/pprof/heap", "", reader},
+			{"/debug/pprof/profile", "", reader},
+			{"/v1/routes", "", ""},
+			{"/openapi.yaml", "", ""},
+			{"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "{}", ""},
+		} {
+			expect(t, 401, "east-1", "", call.path, call.body)
+			expect(t, 401, "east-1", foreign, call.path, call.body)
+			if call.wrongToken != "" {
+				expect(t, 403, "east-1", call.wrongToken, call.path, call.body)
+			}
+		}
+		expect(t, 200, "east-1", admin, "/debug/pprof/heap", "")
+		expect(t, 404, "east-1", admin, "/east/twinsurge.relay.Relay/Ping", "{}")
+	})
+
+	t.Run("a revoked token stops working, also in mid-stream", func(t *testing.T) {
+		made := execute("", "token", "--certs", c.certs, "--scope", "read", "leaver")
+		token, id := strings.TrimSpace(made.stdout), regexp.MustCompile(`ID (\w+)`).FindStringSubmatch(made.stderr)[1]
+		time.AfterFunc(time.Second, func() { os.WriteFile(filepath.Join(c.certs, "nodes", "revoked"), []byte(id), 0o600) })
+		if status, _, err := c.ask("west-1", token, "/v1/multipliers:watch", ""); err != nil || status != 200 {
+			t.Errorf("the stream didn't start and end: %d, %v", status, err)
+		}
+		expect(t, 401, "west-1", token, "/v1/status", "")
+	})
+
+	t.Run("the dashboard and alerts use metrics that exist", func(t *testing.T) {
+		var exported string
+		eventually(t, "there is a checkpoint", func() error {
+			exported = expect(t, 200, "east-1", reader, "/metrics", "")
+			return unless(strings.Contains(exported, "twinsurge_checkpoint_age_seconds"), "there isn't")
+		})
+		for _, file := range []string{"../deploy/grafana/dashboard.json", "../deploy/prometheus/alerts.yml"} {
+			text, err := os.ReadFile(file)
+			must(t, err)
+			names := regexp.MustCompile(`\b(twinsurge|process)_\w+`).FindAllString(string(text), -1)
+			must(t, unless(len(names) > 10, "%s names only %v", file, names))
+			for _, name := range names {
+				if !strings.Contains(exported, "\n"+name+"{") {
+					t.Errorf("%s uses %s, which a node doesn't export", file, name)
+				}
+			}
+		}
+	})
+}
+
+func TestANodeWithoutCertificatesStaysOnLoopback(t *testing.T) {
+	for _, flag := range []string{"--listen", "--peer-listen", "--etcd-listen"} {
+		fails(t, "--insecure", "node", "--name", "a", "--region", east, "--data-dir", t.TempDir(), "--join", "127.0.0.1:1",
+			"--advertise", "localhost", flag, "0.0.0.0:1")
+	}
+}
