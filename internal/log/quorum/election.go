@@ -15,7 +15,9 @@ import (
 // needs every voter's node, not most, so one surviving copy of a committed
 // entry is enough to stop a candidate that lacks it. And a node pledges by
 // becoming a stranger, so nothing of the old group can go on beside the new.
-// It is safe at any time; a survey first keeps it from being a nuisance.
+// A survey comes first. It keeps the election from being a nuisance, and a node
+// pledges only under the ID that it gave the survey, so that none of the pledges
+// comes from a disk that went back after another was given. See models/restart.pml.
 
 const (
 	leaderlessAfter = 1500 * time.Millisecond
@@ -47,7 +49,7 @@ type campaign struct {
 	electors []string // the other nodes
 	answers  map[string]*quorumpb.Pledge
 	term     uint64 // zero during the survey
-	lineage  uint64
+	override bool   // some electors have been abandoned
 	last     wal.ID
 	synced   bool
 }
@@ -79,7 +81,7 @@ func (g *Group) electorate() []string {
 	}
 	nodes := slices.Concat(rosters...).nodes(true)
 	if len(rosters[0]) == 0 {
-		if state.Lineage > 0 && last.Index == 0 || !slices.Contains(g.wish.Founders, g.env.Self().Node) {
+		if state.Lineage.Number > 0 && last.Index == 0 || !slices.Contains(g.wish.Founders, g.env.Self().Node) {
 			return nil
 		}
 		nodes = append(nodes, g.wish.Founders...)
@@ -103,21 +105,20 @@ func (g *Group) seekElection() {
 	if nodes == nil {
 		return
 	}
-	c := &campaign{electors: g.others(nodes), lineage: g.log.State().Lineage}
+	c := &campaign{electors: g.others(nodes)}
 	if all := len(c.electors); now < g.abandonEnd {
 		c.electors = slices.DeleteFunc(c.electors, func(n string) bool { return slices.Contains(g.abandoned, n) })
-		if len(c.electors) < all {
-			c.lineage++
-		}
+		c.override = len(c.electors) < all
 	}
 	g.canvass(c)
 }
 
 func (g *Group) canvass(c *campaign) {
+	surveyed := c.answers
 	g.campaign, c.round, c.last, c.answers = c, g.env.Rand().Uint64(), g.log.Last(), map[string]*quorumpb.Pledge{}
-	request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
-		CandidateId: g.id, NextLineage: c.lineage}
 	for _, node := range c.electors {
+		request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
+			CandidateId: g.id, ElectorId: surveyed[node].GetId()}
 		g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Canvass{Canvass: request}})
 	}
 	g.tally()
@@ -133,17 +134,17 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	}
 	if c.GetTerm() == 0 {
 		answer.Granted = answer.Granted && g.leaderless()
-	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term; answer.Granted {
-		g.pledge(c.GetTerm(), c.GetNextLineage(), c.GetCandidateId())
+	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term && c.GetElectorId() == g.id; answer.Granted {
+		g.pledge(c.GetTerm(), c.GetCandidateId())
 		g.afterSync(reply)
 		return
 	}
 	reply()
 }
 
-func (g *Group) pledge(term, lineage, candidate uint64) {
+func (g *Group) pledge(term, candidate uint64) {
 	state := g.log.State()
-	state.Term, state.Lineage = term, max(state.Lineage, lineage)
+	state.Term = term
 	g.log.SetState(state)
 	g.becomeStranger(candidate)
 	g.heard = g.env.Uptime()
@@ -167,7 +168,11 @@ func (g *Group) tally() {
 		term = max(term, c.answers[node].GetTerm())
 	}
 	if c.term != 0 {
-		if c.synced && g.log.State().Term == c.term && g.log.Last() == c.last {
+		switch {
+		case !c.synced || g.log.State().Term != c.term || g.log.Last() != c.last:
+		case c.override:
+			g.fork(c)
+		default:
 			g.win(c)
 		}
 		return
@@ -175,18 +180,33 @@ func (g *Group) tally() {
 	if !g.leaderless() || g.log.Last() != c.last {
 		return
 	}
-	if c.term = (term/eraTerms + 1) * eraTerms; c.lineage > g.log.State().Lineage {
+	if c.term = (term/eraTerms + 1) * eraTerms; c.override {
 		c.term += overrideEras * eraTerms
 	}
-	// The lineage changes only on winning: electors would take it as the news that they were left behind.
-	g.pledge(c.term, 0, nobody)
+	g.pledge(c.term, nobody)
 	g.nextSurvey = g.env.Uptime() + pledgeTimeout
+	g.tallyAfterSync(c)
+	g.canvass(c)
+}
+
+func (g *Group) tallyAfterSync(c *campaign) {
+	c.synced = false
 	g.afterSync(func() {
 		if c.synced = true; g.campaign == c {
 			g.tally()
 		}
 	})
-	g.canvass(c)
+}
+
+// fork starts a new lineage. That comes only once the election is won, since
+// replicas delete their logs at the news, and before any entry of the new term,
+// which would outrank the abandoned replica's log without its being told.
+func (g *Group) fork(c *campaign) {
+	state := g.log.State()
+	state.Lineage = wal.Lineage{Number: state.Lineage.Number + 1, Term: c.term, Fork: c.last}
+	g.log.SetState(state)
+	c.override = false
+	g.tallyAfterSync(c)
 }
 
 // win makes this replica Raft's leader, by showing Raft the pledges as votes.
@@ -198,9 +218,6 @@ func (g *Group) win(c *campaign) {
 		g.witnessed = g.witnessed || c.answers[node].GetWitness()
 	}
 	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
-	state := g.log.State()
-	state.Lineage = c.lineage
-	g.log.SetState(state)
 	g.newRaft(c.term-1, 0)
 	g.configure(voters)
 	g.raft.Campaign()

@@ -318,7 +318,7 @@ type Status struct {
 func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
-		WaitingFor: g.waitingFor, Lineage: g.log.State().Lineage,
+		WaitingFor: g.waitingFor, Lineage: g.log.State().Lineage.Number,
 		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
@@ -336,6 +336,9 @@ func (g *Group) nodeOf(id uint64) string {
 }
 
 func (g *Group) send(node string, e *quorumpb.Envelope) {
-	e.Lineage, e.ClockMs, e.DiskLow = g.log.State().Lineage, int64(g.env.Now()), g.diskLow
+	if l := g.log.State().Lineage; l.Number > 0 {
+		e.Lineage = &quorumpb.Lineage{Number: l.Number, Term: l.Term, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index}
+	}
+	e.ClockMs, e.DiskLow = int64(g.env.Now()), g.diskLow
 	g.env.Send(g.env.Self().At(node), e)
 }

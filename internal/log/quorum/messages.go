@@ -35,21 +35,29 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 }
 
 // sameLineage keeps apart the replicas on either side of an operator's
-// override. One that was left behind may hold entries that the log has since
-// done without, so it starts again from nothing.
+// override. One whose log goes past the winner's may have applied entries that
+// the log has since done without, so it starts again from nothing. That is never
+// an elector, whose log may be one of only two copies.
 func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
-	state := g.log.State()
+	state, last, in := g.log.State(), g.log.Last(), e.Lineage
+	ours := state.Lineage
+	theirs := wal.Lineage{Number: in.GetNumber(), Term: in.GetTerm(), Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}
 	switch {
-	case e.Lineage < state.Lineage:
-		if e.GetCanvass().GetNextLineage() == state.Lineage || e.GetPledge() != nil {
-			return true
-		}
+	case theirs.Number < ours.Number:
 		g.send(from, &quorumpb.Envelope{})
 		return false
-	case e.Lineage > state.Lineage && (g.campaign == nil || g.campaign.lineage != e.Lineage):
+	case theirs.Number == ours.Number:
+		return true
+	}
+	state.Lineage = theirs
+	if state.Floor.Term < theirs.Term && theirs.Fork.Before(state.Floor) {
+		state.Floor = theirs.Fork
+	}
+	if missedOne := theirs.Number > ours.Number+1; last.Term < theirs.Term && (theirs.Fork.Before(last) || missedOne) {
 		g.env.Logger().Warn("the log went on without this replica; starting it again from nothing")
-		state.Lineage, state.Floor = e.Lineage, wal.ID{}
 		g.wipe(state)
+	} else {
+		g.log.SetState(state)
 	}
 	return !g.stopped()
 }

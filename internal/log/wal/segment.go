@@ -138,7 +138,7 @@ func (l *Log) sync(s State) error {
 		return err
 	}
 	t := l.tail
-	t.record(kindState, []uint64{s.Term, s.Commit, s.Lineage, s.Floor.Term, s.Floor.Index}, nil)
+	t.record(kindState, s, nil)
 	full := t.size.Load() >= l.limits.SegmentBytes
 	if full {
 		t.record(kindEnd, []uint64{}, nil)

@@ -36,8 +36,15 @@ type Entry struct {
 type State struct {
 	Term    uint64
 	Commit  uint64 // a hint: it may be behind
-	Lineage uint64
+	Lineage Lineage
 	Floor   ID // a committed entry that a retired replica knew of
+}
+
+// Lineage describes the latest election that an operator let do without a replica.
+type Lineage struct {
+	Number uint64 // of such elections so far
+	Term   uint64
+	Fork   ID // where the winner's log ended
 }
 
 // Limits sizes a Log.

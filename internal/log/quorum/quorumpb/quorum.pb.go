@@ -24,10 +24,10 @@ const (
 // Envelope is every message between the replicas of one log.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many times an operator has let this log go on without a replica.
-	Lineage uint64 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	ClockMs int64  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	DiskLow bool   `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	// Left out until there has been an override.
+	Lineage *Lineage `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	ClockMs int64    `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	DiskLow bool     `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -70,11 +70,11 @@ func (*Envelope) Descriptor() ([]byte, []int) {
 	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Envelope) GetLineage() uint64 {
+func (x *Envelope) GetLineage() *Lineage {
 	if x != nil {
 		return x.Lineage
 	}
-	return 0
+	return nil
 }
 
 func (x *Envelope) GetClockMs() int64 {
@@ -177,6 +177,76 @@ func (*Envelope_Canvass) isEnvelope_Body() {}
 
 func (*Envelope_Pledge) isEnvelope_Body() {}
 
+// How many times an operator has let this log go on without a replica, and the
+// last time: the term of that election, and where the winner's log ended.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	ForkTerm      uint64                 `protobuf:"varint,3,opt,name=fork_term,json=forkTerm,proto3" json:"fork_term,omitempty"`
+	ForkIndex     uint64                 `protobuf:"varint,4,opt,name=fork_index,json=forkIndex,proto3" json:"fork_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Lineage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Lineage) GetForkTerm() uint64 {
+	if x != nil {
+		return x.ForkTerm
+	}
+	return 0
+}
+
+func (x *Lineage) GetForkIndex() uint64 {
+	if x != nil {
+		return x.ForkIndex
+	}
+	return 0
+}
+
 // A replica outside the roster tells the leader its Raft ID.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +257,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +269,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +282,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetId() uint64 {
@@ -235,7 +305,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +317,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +330,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Dismissal) GetId() uint64 {
@@ -286,20 +356,21 @@ func (x *Dismissal) GetIndex() uint64 {
 
 // A request for a pledge in a unanimous election. With term 0, only a survey.
 type Canvass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	CandidateId   uint64                 `protobuf:"varint,5,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
-	NextLineage   uint64                 `protobuf:"varint,6,opt,name=next_lineage,json=nextLineage,proto3" json:"next_lineage,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Round       uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Term        uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm    uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CandidateId uint64                 `protobuf:"varint,5,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
+	// The ID under which the receiver answered the survey.
+	ElectorId     uint64 `protobuf:"varint,6,opt,name=elector_id,json=electorId,proto3" json:"elector_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +382,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +395,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Canvass) GetRound() uint64 {
@@ -362,9 +433,9 @@ func (x *Canvass) GetCandidateId() uint64 {
 	return 0
 }
 
-func (x *Canvass) GetNextLineage() uint64 {
+func (x *Canvass) GetElectorId() uint64 {
 	if x != nil {
-		return x.NextLineage
+		return x.ElectorId
 	}
 	return 0
 }
@@ -383,7 +454,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +466,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +479,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pledge) GetRound() uint64 {
@@ -455,7 +526,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +538,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +551,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Roster) GetMembers() []*Member {
@@ -501,7 +572,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +584,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +597,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetId() uint64 {
@@ -554,9 +625,9 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xd1\x02\n" +
-	"\bEnvelope\x12\x18\n" +
-	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x19\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xec\x02\n" +
+	"\bEnvelope\x123\n" +
+	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\bdisk_low\x18\x03 \x01(\bR\adiskLow\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
@@ -564,21 +635,28 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
 	"\acanvass\x18\a \x01(\v2\x19.twinsurge.quorum.CanvassH\x00R\acanvass\x122\n" +
 	"\x06pledge\x18\b \x01(\v2\x18.twinsurge.quorum.PledgeH\x00R\x06pledgeB\x06\n" +
-	"\x04body\"\x17\n" +
+	"\x04body\"q\n" +
+	"\aLineage\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
+	"\n" +
+	"fork_index\x18\x04 \x01(\x04R\tforkIndex\"\x17\n" +
 	"\x05Hello\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"E\n" +
 	"\tDismissal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb5\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb1\x01\n" +
 	"\aCanvass\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
-	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12!\n" +
-	"\fnext_lineage\x18\x06 \x01(\x04R\vnextLineage\"v\n" +
+	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
+	"\n" +
+	"elector_id\x18\x06 \x01(\x04R\telectorId\"v\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -604,27 +682,29 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 	return file_twinsurge_quorum_quorum_proto_rawDescData
 }
 
-var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(*Envelope)(nil),  // 0: twinsurge.quorum.Envelope
-	(*Hello)(nil),     // 1: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 2: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 3: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 4: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 5: twinsurge.quorum.Roster
-	(*Member)(nil),    // 6: twinsurge.quorum.Member
+	(*Lineage)(nil),   // 1: twinsurge.quorum.Lineage
+	(*Hello)(nil),     // 2: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 3: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 4: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 5: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 6: twinsurge.quorum.Roster
+	(*Member)(nil),    // 7: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	1, // 0: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	2, // 1: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	3, // 2: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	4, // 3: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	6, // 4: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	2, // 1: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	3, // 2: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	4, // 3: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	5, // 4: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	7, // 5: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -645,7 +725,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
