@@ -27,18 +27,30 @@ const publisherTermBits = 32
 
 // Candidacy tells the lease actor which ranges this node could publish: those
 // that are loaded and level with the log. The state actor sends it on every
-// change and at least once a second.
+// change, and at least twice in a lease's length.
 type Candidacy map[event.Range]Candidate
 
 // Candidate is one range of a Candidacy.
 type Candidate struct {
 	// Load is new whenever the range's prices were started afresh, so that one
 	// epoch never spans two runs of version numbers.
-	Load uint64
-	// Lagging ranks it after every replica that is level. It still bids, because
-	// under overload all of them lag, and an old price is better than none.
-	Lagging bool
+	Load    uint64
+	Fitness Fitness
 }
+
+// Fitness ranks a bid before the plan does. Even the least fit range bids,
+// because under overload all of them lag, and an old price is better than none.
+type Fitness uint32
+
+// From best to worst.
+const (
+	// InStep has priced every recent second, so it has the holder's prices.
+	InStep Fitness = iota
+	// OutOfStep is level with the log, but taking over might make prices jump.
+	OutOfStep
+	// Lagging is behind the log.
+	Lagging
+)
 
 // Right is this node's standing for one cell at one moment.
 type Right struct {
@@ -180,14 +192,14 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 
 func (h *Holder) rank(r event.Range) uint32 {
 	const unplanned = plan.Copies + 1
-	rank := slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
-	if rank < 0 {
-		rank = unplanned
+	fitness, place := h.candidacy[r].Fitness, slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
+	if h.env.Uptime()-h.candidacyAt > h.cluster.Lease*3/4 { // we may have just woken from a freeze
+		fitness = Lagging
 	}
-	if h.candidacy[r].Lagging {
-		rank += unplanned + 1
+	if place < 0 || fitness == Lagging { // nothing is gained by moving between laggards
+		place = unplanned
 	}
-	return uint32(rank)
+	return uint32(fitness)*(unplanned+1) + uint32(place)
 }
 
 func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {

@@ -62,7 +62,7 @@ func newStage(t *testing.T, seed uint64) *stage {
 		s.Start(actor.Addr{Node: node, Service: actor.Lease}, func(env actor.Env) actor.Actor {
 			s.holders[node] = NewHolder(env, &cluster)
 			env.Send(env.Self(), view)
-			actor.Every(env, 100*time.Millisecond, func() { env.Send(env.Self(), Candidacy{0: 1}) })
+			actor.Every(env, 100*time.Millisecond, func() { env.Send(env.Self(), Candidacy{0: {Load: 1}}) })
 			return s.holders[node]
 		})
 	}

@@ -108,6 +108,20 @@ func (b *Board) Quote(cell event.Cell) Quote {
 	return Quote{Cell: cell, Value: par, Previous: par, Version: b.forgotten}
 }
 
+// AtRest reports whether a Step now would leave a cell's price as it is.
+func (b *Board) AtRest(cell event.Cell) bool {
+	slot, value := b.cells.Slot(cell), par
+	if slot == 0 {
+		return true
+	}
+	if int(slot) < len(b.values) {
+		value = b.values[slot]
+	}
+	d := b.cells.Distinct(slot)
+	next, _ := b.policy.Next(value, b.policy.Weigh(&d.Riders), b.policy.Weigh(&d.Drivers))
+	return next == value
+}
+
 // Recent passes fn each quote that is not 1.0 or changed in the last minute:
 // what a subscriber must be told when a new owner starts.
 func (b *Board) Recent(fn func(Quote)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -50,12 +51,43 @@ func TestALaggingRangeAnswersButGivesWay(t *testing.T) {
 	g.Run(10 * time.Second)
 	g.speed = 2
 	g.Run(time.Second)
-	if got, err := g.read(); err != nil || g.Now()-got.Watermarks.Least() < 8000 || !g.candidacy[0].Lagging {
+	if got, err := g.read(); err != nil || g.Now()-got.Watermarks.Least() < 8000 || g.candidacy[0].Fitness != lease.Lagging {
 		t.Fatalf("%v, %v, %v", got.Watermarks, err, g.candidacy)
 	}
 	g.Run(10 * time.Second)
-	if g.checkLevel(); g.candidacy[0].Lagging {
+	if g.checkLevel(); g.candidacy[0].Fitness == lease.Lagging {
 		t.Error("it has caught up, but still gives way")
+	}
+}
+
+func TestAStandbyThatMissedSecondsWaitsToBidFirst(t *testing.T) {
+	g := newRig(t)
+	g.leases.term.Store(0)
+	g.start().ready(2 * time.Second)
+	for range 2 { // after the load, and after a gap
+		if g.Run(8 * time.Second); g.candidacy[0].Fitness != lease.OutOfStep {
+			t.Fatalf("fitness %d before it could have crossed the scale", g.candidacy[0].Fitness)
+		}
+		if g.Run(4 * time.Second); g.candidacy[0].Fitness != lease.InStep {
+			t.Fatalf("fitness %d after it had", g.candidacy[0].Fitness)
+		}
+		g.Skew += 3 * time.Second
+	}
+}
+
+func TestOnlyAPriceAtRestHasTheLatestWatermark(t *testing.T) {
+	g := newRig(t).quiet().start().ready(2 * time.Second)
+	g.perEntry = 10
+	oldest := func(d time.Duration) (age event.Millis) {
+		for range d / (100 * time.Millisecond) {
+			g.Run(100 * time.Millisecond)
+			p, _ := g.host.Multiplier(stadium)
+			age = max(age, g.Now()-p.Watermark)
+		}
+		return age
+	}
+	if rising, _, resting := oldest(3*time.Second), oldest(10*time.Second), oldest(3*time.Second); rising < 900 || resting > 200 {
+		t.Errorf("watermarks up to %d ms old while rising, and %d at rest", rising, resting)
 	}
 }
 
@@ -167,9 +199,7 @@ func (g *rig) subscribe() (seen *[]Publication, cancel func()) {
 }
 
 func TestSubscribersSeeEachStepOnceASecond(t *testing.T) {
-	g := newRig(t)
-	g.perEntry, g.log = 0, [shards][]entry{}
-	g.start().ready(2 * time.Second)
+	g := newRig(t).quiet().start().ready(2 * time.Second)
 	seen, _ := g.subscribe()
 	g.Run(time.Second)
 	g.perEntry = 10

@@ -20,13 +20,13 @@ const (
 	// instead of waiting for it.
 	clockJump event.Millis = 2000
 
-	candidacyEvery = 900 * time.Millisecond
-	rateSmoothing  = 0.3
+	rateSmoothing = 0.3
 )
 
 // pricing is the actor's record of a range's publishing.
 type pricing struct {
 	turn      event.Millis // the nominal time of the last step
+	inStep    int          // steps in a row taken on time and level with the log
 	steppedAt time.Duration
 	fresh     []price.Quote // from that step, until subscribers have been told
 	announced announced
@@ -76,6 +76,9 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	if turn <= r.pricing.turn && now > r.pricing.turn-clockJump {
 		return false
 	}
+	if r.pricing.inStep++; turn != r.pricing.turn+1000 || !r.progress.level {
+		r.pricing.inStep = 0
+	}
 	r.pricing.turn = turn
 	return true
 }
@@ -106,11 +109,28 @@ func (h *Host) stand(uptime time.Duration) {
 	next := make(lease.Candidacy, len(h.running))
 	for _, r := range h.running {
 		if r.board != nil && !r.retired {
-			next[r.id] = lease.Candidate{Load: r.load, Lagging: !r.progress.level}
+			next[r.id] = lease.Candidate{Load: r.load, Fitness: h.fitness(r)}
 		}
 	}
-	if uptime-c.sentAt >= candidacyEvery || !maps.Equal(next, c.sent) {
+	if uptime-c.sentAt >= h.cfg.Cluster.Lease/3 || !maps.Equal(next, c.sent) {
 		c.sent, c.sentAt = next, uptime
 		h.env.Send(h.env.Self().Sibling(actor.Lease, 0), maps.Clone(c.sent))
 	}
+}
+
+// fitness keeps a change of owner from resetting prices. Each price steps from
+// the one before, so a range that was just loaded, or missed seconds, may differ
+// from the holder until it has taken enough steps to cross the whole scale.
+func (h *Host) fitness(r *running) lease.Fitness {
+	policy := &h.cfg.Policy
+	steps := int((policy.Max-policy.Min)/policy.MaxStep) + 2
+	switch {
+	case !r.progress.level:
+		return lease.Lagging
+	case h.cfg.Leases.Term(r.id, r.load) != 0: // its prices are the ones that count
+		r.pricing.inStep = steps
+	case r.pricing.inStep < steps:
+		return lease.OutOfStep
+	}
+	return lease.InStep
 }

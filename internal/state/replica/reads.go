@@ -129,6 +129,9 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	zone := cell.Zone()
 	before := h.cfg.Leases.Right(r.id, r.load, zone)
 	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt}
+	if before.Epoch != 0 && r.board.AtRest(cell) { // which spares most answers the age of the last step
+		p.Watermark = r.leastMark()
+	}
 	r.mu.Unlock()
 	switch after := h.cfg.Leases.Right(r.id, r.load, zone); {
 	case after.Owner != h.region:

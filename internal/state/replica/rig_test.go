@@ -28,7 +28,7 @@ const (
 	interval = 15 * time.Second
 )
 
-var cluster = &settings.Cluster{Shards: shards, Ranges: 3, History: time.Minute}
+var cluster = &settings.Cluster{Shards: shards, Ranges: 3, History: time.Minute, Lease: 2 * time.Second}
 
 // rig is one node's Host and Custodian, with a made-up log and made-up leases.
 // Every 100 ms each shard commits an entry of ride requests in the stadium.
@@ -67,6 +67,12 @@ func newRig(t *testing.T) *rig {
 	g.leases.term.Store(1)
 	g.commit()
 	t.Cleanup(func() { g.host.Close() })
+	return g
+}
+
+// quiet takes the riders out of the log, until perEntry is set.
+func (g *rig) quiet() *rig {
+	g.perEntry, g.log = 0, [shards][]entry{}
 	return g
 }
 

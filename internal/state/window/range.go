@@ -93,12 +93,23 @@ func (t *cellTable) describe(changes []Change) []Change {
 	}
 	arena.Prefetch(lines[:2*len(changes)])
 	for i := range changes {
-		c, state := &changes[i], (*cellState)(lines[2*i])
-		for w := range state.windows {
-			c.Drivers[w], c.Riders[w] = state.windows[w].distinct[drivers], state.windows[w].distinct[riders]
-		}
+		changes[i].Distinct = (*cellState)(lines[2*i]).distinct()
 	}
 	return changes
+}
+
+func (s *cellState) distinct() (d Distinct) {
+	for w := range s.windows {
+		d.Drivers[w], d.Riders[w] = s.windows[w].distinct[drivers], s.windows[w].distinct[riders]
+	}
+	return d
+}
+
+// Distinct returns a slot's counts in the windows that end with the present second.
+func (r *Range) Distinct(slot Slot) Distinct {
+	defer runtime.KeepAlive(r)
+	r.catchUp()
+	return r.live.cells.state(slot).distinct()
 }
 
 // Repeat has the next call to Changed report a cell that the last one did.
