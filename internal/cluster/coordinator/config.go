@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -71,6 +72,16 @@ func (cfg *Config) fillDefaults() error {
 	cfg.Expect = max(cfg.Expect, plan.Copies)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, planner.DefaultReplaceAfter)
 	cfg.EtcdAdvertise = cmp.Or(cfg.EtcdAdvertise, cfg.EtcdListen)
+	if cfg.EtcdListen != "" { // etcd binds only to an address in figures
+		addr, err := net.ResolveTCPAddr("tcp", cfg.EtcdListen)
+		if err != nil {
+			return fmt.Errorf("the embedded etcd's address: %w", err)
+		}
+		if addr.IP == nil {
+			addr.IP = net.IPv4zero
+		}
+		cfg.EtcdListen = addr.String()
+	}
 	cfg.PeerClient = cmp.Or(cfg.PeerClient, http.DefaultClient)
 	cfg.PeerScheme = cmp.Or(cfg.PeerScheme, "http")
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
