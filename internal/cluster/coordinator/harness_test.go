@@ -24,13 +24,12 @@ import (
 // testRegion runs real coordinators and real etcd members on loopback, over a
 // data plane that does at once whatever the plan says.
 type testRegion struct {
-	t        testing.TB
-	patience time.Duration
-	region   event.Region
-	cluster  settings.Cluster
-	nodes    []*testNode
-	tweak    func(*Config)
-	sides    sync.Map // by peer address; nodes on different sides can't call each other
+	t       testing.TB
+	region  event.Region
+	cluster settings.Cluster
+	nodes   []*testNode
+	tweak   func(*Config)
+	sides   sync.Map // by peer address; nodes on different sides can't call each other
 }
 
 type testNode struct {
@@ -66,7 +65,7 @@ func freeAddr(t testing.TB) string {
 
 // newTestRegion prepares nodes that all have the first three as seeds.
 func newTestRegion(t testing.TB, region event.Region, count int) *testRegion {
-	r := &testRegion{t: t, patience: time.Minute, region: region, cluster: settings.Default(), tweak: func(*Config) {}}
+	r := &testRegion{t: t, region: region, cluster: settings.Default(), tweak: func(*Config) {}}
 	r.cluster.Ranges = 16
 	for range count {
 		r.prepare()
@@ -212,7 +211,7 @@ func (r *testRegion) await(what string, done func() bool) {
 	r.t.Helper()
 	began := time.Now()
 	for !done() {
-		if time.Since(began) > r.patience {
+		if time.Since(began) > time.Minute {
 			r.t.Fatalf("gave up waiting for %s", what)
 		}
 		time.Sleep(20 * time.Millisecond)

@@ -79,6 +79,8 @@ func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner,
 	return answers
 }
 
+func (a answer) fromPlanner() bool { return a.GetPlanner() != nil && a.Planner.Name == a.Name }
+
 // refusedByRegion means that a node with a plan found this one's settings wrong.
 func (a answer) refusedByRegion() bool { return connect.CodeOf(a.err) == connect.CodePermissionDenied }
 

@@ -8,22 +8,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// BenchmarkRegionOf500 counts the calls that the control plane makes while 497
-// nodes join at once, at rest, and while it replaces its planner and its etcd.
-// Run it with -benchtime 1x -v; it takes a few minutes.
+// BenchmarkRegionOf500 counts the calls that the control plane makes while 500
+// nodes start at once, at rest, and while it replaces its planner and its etcd.
+// Run it with -benchtime 1x -v.
 func BenchmarkRegionOf500(b *testing.B) {
 	r := newTestRegion(b, event.East, 500)
-	r.cluster.Shards, r.cluster.Ranges, r.patience = 32, 1024, 10*time.Minute
-	r.tweak = func(cfg *Config) { cfg.FS, cfg.Logger = vfs.NewMem(), slog.New(slog.DiscardHandler) }
-	start(r.nodes[:3]...)
-	r.awaitWhole(r.nodes[:3]...)
-
-	r.countCalls("joining", func() {
-		start(r.nodes[3:]...)
-		r.await("all to be members", func() bool { return len(r.nodes[499].plan().Members) == 500 })
+	r.cluster.Shards, r.cluster.Ranges = 32, 1024
+	r.tweak = func(cfg *Config) {
+		cfg.Expect, cfg.FS, cfg.Logger = len(r.nodes), vfs.NewMem(), slog.New(slog.DiscardHandler)
+	}
+	r.countCalls("founding", func() {
+		start(r.nodes...)
 		r.awaitWhole(r.nodes...)
 	})
 	r.countCalls("at rest", func() { time.Sleep(10 * time.Second) })
@@ -38,7 +37,13 @@ func BenchmarkRegionOf500(b *testing.B) {
 		members := slices.DeleteFunc(slices.Clone(alive), func(n *testNode) bool { return !coordinates(n) })
 		alive = slices.DeleteFunc(alive, coordinates)
 		stop(members...)
-		r.await("another planner", func() bool { return alive[400].status().Settled })
+		r.await("another planner", func() bool {
+			p, inTouch := alive[400].knownPlanner()
+			return inTouch && slices.ContainsFunc(alive, func(n *testNode) bool { return n.name == p.Name })
+		})
+		r.await("the dead to be marked down", func() bool {
+			return countMembers(alive[400].plan(), func(m plan.Member) bool { return m.Down }) == len(r.nodes)-len(alive)
+		})
 	})
 }
 

@@ -21,14 +21,17 @@ const (
 	electionGrace = 5 * time.Second
 	// callerMemory is how long a node that asked after the planner counts as alive.
 	callerMemory = 10 * time.Second
-	// sampleSize is how many nodes, beside the coordinators, are asked at first.
+	// firstBatch has room for five coordinators, and a few seeds.
+	firstBatch = 8
 	sampleSize = 3
 )
 
 // A seeker looks for the planner, on the goroutine that reports to it.
 //
-// It asks only a few nodes, and leaves the rest to any of them that outranks
-// this one. So one node or so asks everybody, and only it founds a generation.
+// It asks nodes in growing batches, and leaves the rest to the first that outranks
+// this one. All seekers ask in the same order, so only one asks everybody and
+// founds a generation, and the others open a few connections each. Asking at
+// random instead ends with every node connected to every other.
 type seeker struct {
 	*Coordinator
 	since  time.Time // when a planner last answered, or a generation was founded
@@ -36,7 +39,7 @@ type seeker struct {
 }
 
 func (s *seeker) backoff(size int) time.Duration {
-	return max(planner.Pace(size)/2, min(time.Since(s.since)/8, planner.Interval(size)))
+	return max(planner.Pace(size), min(time.Since(s.since)/8, planner.Interval(size)))
 }
 
 // seek returns an error only if the region has refused this node for good.
@@ -47,8 +50,8 @@ func (s *seeker) seek(ctx context.Context) error {
 	}
 	local := s.local.latest()
 	var answers []answer
-	for _, addrs := range [][]string{s.few(local), s.everyone(local)} {
-		answers = s.hello(ctx, addrs, nil, func(a answer) bool { return a.GetName() != "" && a.GetPlanner().GetName() == a.GetName() })
+	for addrs, batch := s.whomToAsk(local), firstBatch; len(answers) < len(addrs); batch *= 4 {
+		answers = append(answers, s.hello(ctx, addrs[len(answers):min(len(addrs), batch)], nil, answer.fromPlanner)...)
 		if i := slices.IndexFunc(answers, answer.refusedByRegion); i >= 0 && local.plan == nil {
 			return fmt.Errorf("could not join through %s: %w", answers[i].addr, answers[i].err)
 		}
@@ -64,32 +67,33 @@ func (s *seeker) seek(ctx context.Context) error {
 	return nil
 }
 
-func (s *seeker) few(local edition) []string {
-	addrs := sample(s.everyone(local), sampleSize)
+// whomToAsk lists every address known, those likeliest to rank highest first.
+func (s *seeker) whomToAsk(local edition) []string {
+	var coordinators, up, down []string
 	for _, m := range local.members() {
-		if m.Coordinator && m.Name != s.self.Name {
-			addrs = append(addrs, m.PeerAddr)
+		switch {
+		case m.Coordinator:
+			coordinators = append(coordinators, m.PeerAddr)
+		case m.Down:
+			down = append(down, m.PeerAddr)
+		default:
+			up = append(up, m.PeerAddr)
 		}
 	}
-	if s.senior != "" {
-		addrs = append(addrs, s.senior)
-	}
-	return distinct(addrs)
-}
-
-func (s *seeker) everyone(local edition) []string {
-	addrs := slices.Clone(s.cfg.Join)
-	for _, m := range local.members() {
-		addrs = append(addrs, m.PeerAddr)
-	}
-	return distinct(addrs)
+	seeds := s.cfg.Join
+	seen := map[string]bool{"": true}
+	return slices.DeleteFunc(slices.Concat([]string{s.senior}, coordinators, seeds[:min(len(seeds), sampleSize)], up, seeds, down), func(addr string) bool {
+		repeat := seen[addr]
+		seen[addr] = true
+		return repeat
+	})
 }
 
 // followLeads takes a planner's own word over hearsay, which may be a report old.
 func (s *seeker) followLeads(answers []answer) bool {
 	for _, firstHand := range []bool{true, false} {
 		for _, a := range answers {
-			if p := a.GetPlanner(); p != nil && p.Name != s.self.Name && (p.Name == a.Name) == firstHand {
+			if p := a.GetPlanner(); p != nil && a.fromPlanner() == firstHand && (firstHand || p.Name != s.self.Name) {
 				s.consider(p)
 			}
 		}
