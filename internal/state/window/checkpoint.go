@@ -2,7 +2,6 @@ package window
 
 import (
 	"io"
-	"math/bits"
 	"runtime"
 	"slices"
 
@@ -253,12 +252,3 @@ func (r *Range) evictIdle() {
 // Abandon says that the Cut could not be stored. The next one covers it, as
 // the Range lets go of nothing before Saved.
 func (r *Range) Abandon(*Cut) {}
-
-// commonLowBits returns the number of low bits in which all cells agree.
-func commonLowBits(keys []cellKey) uint {
-	var differ event.Cell
-	for _, key := range keys {
-		differ |= key.cell ^ keys[0].cell
-	}
-	return uint(bits.TrailingZeros64(uint64(differ))) % 64
-}

@@ -65,7 +65,7 @@ func (e *encoder) survey(log [][]logEntry, ids []event.Cell) (packing piece.Pack
 		}
 	}
 	sortCells(e.cells)
-	packing.CellShift = commonLowBits(e.cells)
+	packing.CellShift = uint(bits.TrailingZeros64(differingBits(e.cells))) % 64
 	for role, kind := range sightedKinds {
 		least := min(^leastInverted[kind], greatest[kind])
 		packing.LeastActor[role], packing.ActorBits[role] = least, uint(bits.Len64(greatest[kind]-least))
@@ -84,6 +84,7 @@ func (e *encoder) group(log [][]logEntry) {
 	}
 	e.grouped = resized(e.grouped, int(total))
 	for _, chunk := range log {
+		arena.PrefetchAll(chunk)
 		for _, entry := range chunk {
 			next := &e.ends[entry.slot()]
 			e.grouped[*next] = entry

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 
@@ -40,6 +42,7 @@ func (r *Range) restore(checkpoint []Piece) (err error) {
 			}
 		}
 	}
+	r.live.tidy() // only now, so that each sheet is combined once
 	if uncovered == 0 {
 		return nil
 	}
@@ -64,35 +67,62 @@ func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
 	return pieces, nil
 }
 
+// loadRecords is how many records are put back together, so that their cache
+// misses overlap.
+const loadRecords = 32
+
 // loader puts pieces back into memory.
 type loader struct {
 	live      *live
-	record    piece.Record
+	records   [loadRecords]piece.Record
+	slots     [loadRecords]Slot
 	sightings [piece.Roles][]sighting
 }
 
 // load counts a piece in the windows, and if the base lacks it, in the totals.
 func (l *loader) load(reader *piece.Reader, withTotals bool) error {
-	cells := &l.live.cells
-	for reader.Next() && reader.Decode(&l.record) {
-		slot := cells.find(l.record.Cell)
-		if slot == 0 {
-			slot = l.live.admit(l.record.Cell)
+	for n := loadRecords; n == loadRecords; {
+		for n = 0; n < loadRecords && reader.Next() && reader.Decode(&l.records[n]); {
+			n++
 		}
-		if withTotals {
-			cells.wide.At(uint32(slot)).Add(&l.record.Totals)
-			cells.state(slot).cut = 1
-		}
-		for i := range l.record.Seconds {
-			l.count(slot, &l.record.Seconds[i])
-		}
-		for role, runs := range l.record.Runs {
-			l.sight(slot, role, runs)
+		for i, slot := range l.findSlots(l.records[:n], withTotals) {
+			l.put(slot, &l.records[i], withTotals)
 		}
 	}
 	l.flush(drivers)
 	l.flush(riders)
 	return reader.Err()
+}
+
+func (l *loader) findSlots(records []piece.Record, withTotals bool) []Slot {
+	cells, slots := &l.live.cells, l.slots[:len(records)]
+	cells.index.Grow(1)
+	for i := range records {
+		arena.PrefetchLines(unsafe.Pointer(cells.index.At(cells.home(records[i].Cell))), 1)
+	}
+	for i := range records {
+		if slots[i] = cells.find(records[i].Cell); slots[i] == 0 {
+			slots[i] = l.live.admit(records[i].Cell)
+		}
+		arena.PrefetchLines(unsafe.Pointer(cells.state(slots[i])), 2)
+		if withTotals {
+			arena.PrefetchLines(unsafe.Pointer(cells.wide.At(uint32(slots[i]))), 2)
+		}
+	}
+	return slots
+}
+
+func (l *loader) put(slot Slot, record *piece.Record, withTotals bool) {
+	if withTotals {
+		l.live.cells.wide.At(uint32(slot)).Add(&record.Totals)
+		l.live.cells.state(slot).cut = 1
+	}
+	for i := range record.Seconds {
+		l.count(slot, &record.Seconds[i])
+	}
+	for role, runs := range record.Runs {
+		l.sight(slot, role, runs)
+	}
 }
 
 func (l *loader) count(slot Slot, second *piece.Second) {
@@ -124,10 +154,13 @@ func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
 
 func (l *loader) flush(role int) {
 	for _, s := range l.sightings[role] {
-		l.live.count(event.Second(s.at), emptyTally(s.slot)|actorField(role, 1))
+		if at, t := event.Second(s.at), emptyTally(s.slot)|actorField(role, 1); l.live.onWheel(at) {
+			l.live.record(at, t)
+		} else {
+			l.live.count(at, t)
+		}
 	}
 	l.live.sight(role, l.sightings[role])
-	l.live.tidy()
 	l.sightings[role] = l.sightings[role][:0]
 }
 

@@ -1,10 +1,9 @@
 package window
 
 import (
-	"cmp"
 	"math"
+	"math/bits"
 	"runtime"
-	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
@@ -104,8 +103,34 @@ type cellKey struct {
 	index uint32
 }
 
+// sortCells is a radix sort that skips the bits in which all cells agree,
+// which in nearby cells is most of them.
 func sortCells(keys []cellKey) {
-	slices.SortFunc(keys, func(a, b cellKey) int { return cmp.Compare(a.cell, b.cell) })
+	from, to := keys, make([]cellKey, len(keys))
+	for differ := differingBits(keys); differ != 0; from, to = to, from {
+		shift := uint(bits.TrailingZeros64(differ)) % 64
+		differ &^= math.MaxUint8 << shift
+		var next [256]uint32
+		for _, key := range from {
+			next[uint8(key.cell>>shift)]++
+		}
+		total := uint32(0)
+		for digit, n := range &next {
+			next[digit], total = total, total+n
+		}
+		for _, key := range from {
+			to[next[uint8(key.cell>>shift)]] = key
+			next[uint8(key.cell>>shift)]++
+		}
+	}
+	copy(keys, from)
+}
+
+func differingBits(keys []cellKey) (differ uint64) {
+	for _, key := range keys {
+		differ |= uint64(key.cell ^ keys[0].cell)
+	}
+	return differ
 }
 
 // Scan returns, through a function that reads the disk, the totals as of now
@@ -135,7 +160,7 @@ func (t *cellTable) firstAfter(after event.Cell, limit int) []heldTotals {
 	greatest := event.Cell(math.MaxUint64)
 	t.used.each(func(s Slot) {
 		if cell := t.ids[s]; cell > after && cell <= greatest {
-			if keys = append(keys, cellKey{cell, uint32(s)}); len(keys)/2 >= limit {
+			if keys = append(keys, cellKey{cell, uint32(s)}); len(keys)/2 >= max(limit, 128) {
 				sortCells(keys)
 				keys, greatest = keys[:limit], keys[limit-1].cell
 			}

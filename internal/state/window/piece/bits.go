@@ -91,13 +91,13 @@ func (r *bitReader) peek() uint64 {
 }
 
 func (r *bitReader) take(width uint) uint64 {
+	v := r.peek()
 	if width > maxField {
-		low := r.take(32)
-		return low | r.take(width-32)<<32
+		high := bitReader{bytes: r.bytes, at: r.at + 32}
+		v = v&(1<<32-1) | high.peek()<<32
 	}
-	v := r.peek() & (1<<width - 1)
 	r.at += width
-	return v
+	return v & (1<<width - 1)
 }
 
 func (r *bitReader) number() uint64 {
@@ -112,7 +112,18 @@ func (r *bitReader) number() uint64 {
 	return (word>>(n+1)&(1<<n-1) | 1<<n) - 1
 }
 
+// counts reads five numbers; from one word if they fit, as they mostly do.
 func (r *bitReader) counts(c *Counts) {
+	word, used := r.peek(), uint(0)
+	for i := range c {
+		n := uint(bits.TrailingZeros64(word|1<<31)) % 32
+		c[i] = (word>>(n+1)&(1<<n-1) | 1<<n) - 1
+		word, used = word>>((2*n+1)%64), used+2*n+1
+	}
+	if used <= maxField {
+		r.at += used
+		return
+	}
 	for i := range c {
 		c[i] = r.number()
 	}
