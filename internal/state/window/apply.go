@@ -16,12 +16,15 @@ import (
 // that their cache misses overlap.
 const batchEvents = 128
 
-// batch is Apply's scratch space.
+// batch is the scratch space of the stages.
 type batch struct {
-	slots     [batchEvents]Slot
-	addresses [2 * batchEvents]unsafe.Pointer
+	places  [batchEvents]unsafe.Pointer // in the index
+	indexed int                         // the index's rebuilds when they were worked out
+	slots   [batchEvents]Slot
+	lines   [2 * batchEvents]unsafe.Pointer // of each slot's state
+	fares   int                             // events that have one
 	// sightings is by kind. All kinds are collected, which saves a branch.
-	sightings [event.Kinds][batchEvents]sighting
+	sightings [event.Kinds]sightBatch
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -57,54 +60,78 @@ func (r *Range) catchUp() {
 	}
 }
 
+// count takes events through the stages a batch at a time. Each stage starts
+// loading what the next will need, and three batches are under way at once, so
+// that there is other work to do while the memory answers.
 func (r *Range) count(events []event.Event) {
-	b := batches.Get().(*batch)
+	b, l := batches.Get().(*batch), r.live
 	defer batches.Put(b)
-	for len(events) > 0 {
-		n := min(len(events), batchEvents)
-		arena.PrefetchAll(events[:n])
-		fares := r.findSlots(b, events[:n])
-		seen := r.countEvents(b, events[:n], fares)
-		r.live.sight(drivers, b.sightings[event.DriverAvailable][:seen[event.DriverAvailable]])
-		r.live.sight(riders, b.sightings[event.RideRequest][:seen[event.RideRequest]])
-		if events = events[n:]; len(events) == 0 || len(r.live.late) >= batchEvents || len(r.live.loose) > 0 {
-			r.live.tidy()
+	part := func(i int) []event.Event {
+		return events[max(0, min(i*batchEvents, len(events))):min((i+1)*batchEvents, len(events))]
+	}
+	pings, requests := &b.sightings[event.DriverAvailable], &b.sightings[event.RideRequest]
+	l.cells.index.Grow(1)
+	arena.PrefetchAll(events[:min(2*batchEvents, len(events))])
+	r.aimAtIndex(b, part(0))
+	for i := -1; i*batchEvents < len(events); i++ {
+		r.countEvents(b, part(i))
+		l.aim(drivers, pings)
+		l.aim(riders, requests)
+		r.findSlots(b, part(i+1))
+		l.sightRegulars(drivers, pings)
+		l.sightRegulars(riders, requests)
+		r.aimAtIndex(b, part(i+2))
+		arena.PrefetchAll(part(i + 3))
+		l.sightOthers(drivers, pings)
+		l.sightOthers(riders, requests)
+		if len(l.late) >= batchEvents || len(l.loose) > 0 {
+			l.tidy()
 		}
 	}
+	l.tidy()
 }
 
-// findSlots fills in the batch's slots, and starts loading their cells. It
-// returns the number of events with a fare.
-func (r *Range) findSlots(b *batch, events []event.Event) (fares int) {
+func (r *Range) aimAtIndex(b *batch, events []event.Event) {
 	cells := &r.live.cells
-	cells.index.Grow(1)
 	for i := range events {
-		e := &events[i]
-		b.addresses[i] = unsafe.Pointer(cells.index.At(cells.home(e.Cell)))
+		b.places[i] = unsafe.Pointer(cells.index.At(cells.home(events[i].Cell)))
 	}
-	arena.Prefetch(b.addresses[:len(events)])
+	arena.Prefetch(b.places[:len(events)])
+	b.indexed = cells.rebuilds
+}
+
+// findSlots fills in the batch's slots, and starts loading their cells.
+func (r *Range) findSlots(b *batch, events []event.Event) {
+	cells := &r.live.cells
+	b.fares = 0
 	for i := range events {
 		e := &events[i]
-		slot := cells.probe(e.Cell).slot
+		var slot Slot
+		if first := (*indexEntry)(b.places[i]); b.indexed == cells.rebuilds && first.cell == e.Cell {
+			slot = first.slot
+		}
 		if slot == 0 {
-			slot = r.admit(e.Cell)
+			slot = r.slotFor(e.Cell)
 		}
 		state := cells.state(slot)
 		b.slots[i] = slot
-		b.addresses[2*i], b.addresses[2*i+1] = unsafe.Pointer(state), unsafe.Pointer(&state.windows[1])
+		b.lines[2*i], b.lines[2*i+1] = unsafe.Pointer(state), unsafe.Pointer(&state.windows[1])
 		if e.FareCents != 0 || e.Origin.Echo() {
 			arena.PrefetchLines(unsafe.Pointer(cells.wide.At(uint32(slot))), 2)
-			fares += oneIf[int](e.FareCents != 0)
+			b.fares += oneIf[int](e.FareCents != 0)
 		}
 	}
-	arena.Prefetch(b.addresses[:2*len(events)])
-	return fares
+	arena.Prefetch(b.lines[:2*len(events)])
 }
 
-// admit brings a cell into memory. Its earlier totals, if it may have any,
-// stay on disk until the next Cut fetches them.
-func (r *Range) admit(cell event.Cell) Slot {
-	slot := r.live.admit(cell)
+// slotFor brings a cell into memory if need be. Its earlier totals, if it may
+// have any, stay on disk until the next Cut fetches them.
+func (r *Range) slotFor(cell event.Cell) Slot {
+	slot := r.live.cells.probe(cell).slot
+	if slot != 0 {
+		return slot
+	}
+	slot = r.live.admit(cell)
 	if r.base.cells.mayHold(cell) {
 		r.live.cells.state(slot).partial = true
 		r.partial = append(r.partial, slot)
@@ -120,15 +147,17 @@ var oneEvent = [event.Kinds]tally{
 	event.TripCompleted:   countField(event.TripCompleted, 1),
 }
 
-// countEvents does all but the distinct counts, for which it collects the
-// sightings, and returns how many there are.
-func (r *Range) countEvents(b *batch, events []event.Event, fares int) (seen [event.Kinds]int) {
+// countEvents does all but the distinct counts, for which it collects the sightings.
+func (r *Range) countEvents(b *batch, events []event.Event) {
+	if len(events) == 0 {
+		return
+	}
 	l := r.live
-	log := r.unsaved.reserve(len(events) + fares)
+	log := r.unsaved.reserve(len(events) + b.fares)
 	for i := range events {
 		e := &events[i]
 		slot, kind, at := b.slots[i], e.Kind%event.Kinds, storedSecond(e.Time.Second())
-		state := (*cellState)(b.addresses[2*i])
+		state := (*cellState)(b.lines[2*i])
 		state.cut = r.cuts
 		log = append(log, logEntry{value: e.Actor, at: at, tag: makeTag(slot, e.Origin, int(kind))})
 		if e.FareCents != 0 {
@@ -142,8 +171,7 @@ func (r *Range) countEvents(b *batch, events []event.Event, fares int) (seen [ev
 			}
 		}
 		state.latest = max(state.latest, at)
-		b.sightings[kind][seen[kind]%batchEvents] = sighting{actor: e.Actor, slot: slot, at: at}
-		seen[kind]++
+		b.sightings[kind].add(sighting{actor: e.Actor, slot: slot, at: at})
 		t := emptyTally(slot) | oneEvent[kind]
 		if uint64(l.present-event.Second(at)) >= shortest {
 			l.count(event.Second(at), t)
@@ -155,7 +183,7 @@ func (r *Range) countEvents(b *batch, events []event.Event, fares int) (seen [ev
 		state.windows[2].counts[kind]++
 	}
 	r.unsaved.commit(log)
-	return seen
+	b.sightings[event.DriverBusy].n, b.sightings[event.TripCompleted].n = 0, 0
 }
 
 // countRare does what few events need: a carry out of the low part of the

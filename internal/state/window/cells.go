@@ -54,9 +54,10 @@ type indexEntry struct {
 
 // cellTable holds the cells that are in memory.
 type cellTable struct {
-	index  arena.Array[indexEntry] // open addressing, at most half full
-	states arena.Array[cellState]
-	wide   arena.Array[wideTotals]
+	index    arena.Array[indexEntry] // open addressing, at most half full
+	rebuilds int                     // of the index
+	states   arena.Array[cellState]
+	wide     arena.Array[wideTotals]
 	// ids is on the heap because a Cut reads it without the lock. That is safe,
 	// as a slot is not freed while an unsaved event names it.
 	ids     []event.Cell
@@ -138,6 +139,7 @@ func (t *cellTable) extend() {
 }
 
 func (t *cellTable) reindex() {
+	t.rebuilds++
 	t.index.Free()
 	t.index.Grow(4*t.count() + 1)
 	t.used.each(func(s Slot) { *t.probe(t.ids[s]) = indexEntry{cell: t.ids[s], slot: s} })

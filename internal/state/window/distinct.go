@@ -75,36 +75,61 @@ func (l *live) note(at event.Second, e edge) {
 	}
 }
 
-// sight takes in up to batchEvents sightings, of any age. Each has been tallied
-// as its actor's latest, and a tally is taken back where that isn't so.
-//
-// Drivers who keep pinging are at the start of their search, and cost one cache
-// miss. Other actors are put off until their further misses can overlap.
-func (l *live) sight(role int, sightings []sighting) {
-	if len(sightings) == 0 {
+// sightBatch is sightings on their way through aim, sightRegulars and
+// sightOthers. Each has been tallied as its actor's latest, and a tally is taken
+// back where that isn't so. Nothing else may use the role's table meanwhile.
+type sightBatch struct {
+	n         int
+	sightings [batchEvents]sighting
+	homes     [batchEvents]unsafe.Pointer
+}
+
+func (b *sightBatch) add(s sighting) {
+	b.sightings[uint(b.n)%batchEvents] = s
+	b.n++
+}
+
+// sight takes in a batch of sightings, of any age, and empties it.
+func (l *live) sight(role int, b *sightBatch) {
+	l.aim(role, b)
+	l.sightRegulars(role, b)
+	l.sightOthers(role, b)
+}
+
+// aim starts loading the place where the search for each actor begins.
+func (l *live) aim(role int, b *sightBatch) {
+	if b.n == 0 {
 		return
 	}
 	table := &l.actors[role]
 	table.prepare(l.present)
-	var homes [batchEvents]unsafe.Pointer
-	for i, s := range sightings {
-		homes[i] = unsafe.Pointer(table.home(actorHash(s.slot, s.actor)))
+	for i, s := range b.sightings[:b.n] {
+		b.homes[i] = unsafe.Pointer(table.home(actorHash(s.slot, s.actor)))
 	}
-	arena.Prefetch(homes[:len(sightings)])
-	others := 0
-	for i, s := range sightings {
-		p, at := (*presence)(homes[i]), event.Second(s.at)
+	arena.Prefetch(b.homes[:b.n])
+}
+
+// sightRegulars takes in the actors who are found right there, as drivers who
+// keep pinging are. For the others it starts loading the rest of the search.
+func (l *live) sightRegulars(role int, b *sightBatch) {
+	all := b.sightings[:b.n]
+	b.n = 0
+	for i, s := range all {
+		p, at := (*presence)(b.homes[i]), event.Second(s.at)
 		if p.actor == s.actor && p.slot == s.slot && l.onWheel(at) {
 			l.sightAgain(role, p, at)
-			continue
+		} else {
+			arena.PrefetchLines(b.homes[i], searchLines)
+			b.add(s)
 		}
-		arena.PrefetchLines(homes[i], searchLines)
-		sightings[others] = s
-		others++
 	}
-	for _, s := range sightings[:others] {
+}
+
+func (l *live) sightOthers(role int, b *sightBatch) {
+	for _, s := range b.sightings[:b.n] {
 		l.sightOther(role, s)
 	}
+	b.n = 0
 }
 
 func (l *live) onWheel(at event.Second) bool { return uint64(l.present+near-at) < kept+near }

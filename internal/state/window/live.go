@@ -194,9 +194,11 @@ func (l *live) release(at event.Second) {
 	for _, t := range w.tallies {
 		l.count(at, t)
 	}
+	var batch sightBatch
 	for role, sightings := range w.sightings {
-		for batch := range slices.Chunk(sightings, batchEvents) {
-			l.sight(role, batch)
+		for part := range slices.Chunk(sightings, batchEvents) {
+			batch.n = copy(batch.sightings[:], part)
+			l.sight(role, &batch)
 		}
 	}
 }
@@ -213,9 +215,7 @@ func (l *live) step() {
 		l.cross(e)
 	}
 	for w, length := range Lengths {
-		for tallies := range l.sheet(l.present - length).tallies.From(0) {
-			l.expire(w, tallies)
-		}
+		l.expire(w, l.sheet(l.present-length))
 	}
 	l.sheet(l.present - kept).free()
 	*l.edgesAt(l.present + near) = (*l.edgesAt(l.present + near))[:0]
@@ -229,13 +229,24 @@ func enter(windows *[len(Lengths)]sums, t tally, sign int32) {
 	}
 }
 
-// expire takes up to a block of tallies off one window.
-func (l *live) expire(w int, tallies []tally) {
-	var targets [arena.BlockWords]unsafe.Pointer
-	for i, t := range tallies {
-		targets[i] = unsafe.Pointer(&l.cells.state(t.slot()).windows[w])
+// expire takes a sheet off one window. While one block of tallies is taken off,
+// the cells of the next are loading.
+func (l *live) expire(w int, s *sheet) {
+	var targets [2][arena.BlockWords]unsafe.Pointer
+	var aimed []tally
+	now, next := &targets[0], &targets[1]
+	for tallies := range s.tallies.From(0) {
+		for i, t := range tallies {
+			next[i] = unsafe.Pointer(&l.cells.state(t.slot()).windows[w])
+		}
+		arena.Prefetch(next[:len(tallies)])
+		l.takeOff(aimed, now)
+		aimed, now, next = tallies, next, now
 	}
-	arena.Prefetch(targets[:len(tallies)])
+	l.takeOff(aimed, now)
+}
+
+func (l *live) takeOff(tallies []tally, targets *[arena.BlockWords]unsafe.Pointer) {
 	changed := l.cells.changed
 	for i, t := range tallies {
 		(*sums)(targets[i]).add(t, -1)

@@ -76,7 +76,7 @@ type loader struct {
 	live      *live
 	records   [loadRecords]piece.Record
 	slots     [loadRecords]Slot
-	sightings [piece.Roles][]sighting
+	sightings [piece.Roles]sightBatch
 }
 
 // load counts a piece in the windows, and if the base lacks it, in the totals.
@@ -141,27 +141,28 @@ func (l *loader) count(slot Slot, second *piece.Second) {
 }
 
 func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
+	batch := &l.sightings[role]
 	for _, run := range runs {
-		l.sightings[role] = append(l.sightings[role], sighting{run.Actor, slot, uint32(run.Last)})
+		batch.add(sighting{run.Actor, slot, uint32(run.Last)})
 		if run.Last > l.live.present-near {
-			l.sightings[role] = append(l.sightings[role], sighting{run.Actor, slot, uint32(run.First)})
+			batch.add(sighting{run.Actor, slot, uint32(run.First)})
 		}
-		if len(l.sightings[role]) >= batchEvents-1 {
+		if batch.n >= batchEvents-1 {
 			l.flush(role)
 		}
 	}
 }
 
 func (l *loader) flush(role int) {
-	for _, s := range l.sightings[role] {
+	batch := &l.sightings[role]
+	for _, s := range batch.sightings[:batch.n] {
 		if at, t := event.Second(s.at), emptyTally(s.slot)|actorField(role, 1); l.live.onWheel(at) {
 			l.live.record(at, t)
 		} else {
 			l.live.count(at, t)
 		}
 	}
-	l.live.sight(role, l.sightings[role])
-	l.sightings[role] = l.sightings[role][:0]
+	l.live.sight(role, batch)
 }
 
 // loadBase adds the base's totals to the cells that are in memory.

@@ -56,6 +56,9 @@ func (a *Array[T]) Free() {
 // BlockWords is the number of words by which a List grows.
 const BlockWords = blockBytes / 8
 
+// readAhead is how many blocks of a List are asked for before they are needed.
+const readAhead = 3
+
 // List is a sequence of words that grows in small steps. The zero List is empty.
 type List[T ~uint64] struct {
 	tail   unsafe.Pointer // to the last block; a typed pointer's nil check would be a cache miss
@@ -98,12 +101,9 @@ func (l *List[T]) At(i int) T {
 // From yields the words from i on, a stretch of at most BlockWords at a time.
 func (l *List[T]) From(i int) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
-		if i < l.Len() {
-			l.blocks[i/BlockWords].prefetch()
-		}
-		for i < l.Len() {
-			if next := i/BlockWords + 1; next < len(l.blocks) {
-				l.blocks[next].prefetch()
+		for fetched := i / BlockWords; i < l.Len(); {
+			for ; fetched < min(i/BlockWords+readAhead, len(l.blocks)); fetched++ {
+				l.blocks[fetched].prefetch()
 			}
 			block := (*[BlockWords]T)(l.blocks[i/BlockWords].pointer())
 			words := block[i%BlockWords : min(BlockWords, i%BlockWords+l.Len()-i)]
