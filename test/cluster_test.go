@@ -41,10 +41,10 @@ func newCluster(t *testing.T) *cluster {
 	return startCluster(t)
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T, nodeFlags ...string) *cluster {
 	c := &cluster{t: t, dir: clusterDir(t)}
 	var err error
-	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: []string{"--zone-home", zone + "=east"}})
+	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: append(nodeFlags, "--zone-home", zone+"=east")})
 	must(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -181,9 +181,16 @@ func (c *cluster) waitForStatus(region, what string, wanted func(status) bool) {
 type status struct {
 	Verdict         string
 	IdentityClashes uint64 `json:"identity_clashes,string"`
-	Nodes           []struct{ Name string }
+	Nodes           []nodeStatus
+	PlanVersion     uint64 `json:"plan_version,string"`
+	Settled         bool
 	Shards          []shardStatus
 	Ranges          []rangeStatus
+}
+
+type nodeStatus struct {
+	Name  string
+	Roles []string
 }
 
 type shardStatus struct {

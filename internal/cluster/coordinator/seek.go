@@ -18,7 +18,7 @@ import (
 const (
 	helloTimeout = time.Second
 	// electionGrace is how long a running etcd has to elect a leader.
-	electionGrace = 5 * time.Second
+	electionGrace = 4 * time.Second
 	// callerMemory is how long a node that asked after the planner counts as alive.
 	callerMemory = 10 * time.Second
 	// firstBatch has room for five coordinators, and a few seeds.

@@ -1,0 +1,122 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+// withRole returns the nodes that have a role, such as "planner".
+func (s status) withRole(role string) (names []string) {
+	for _, n := range s.Nodes {
+		if slices.Contains(n.Roles, role) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// awaitPlanner asks one node of east until it has a planner other than the given one.
+func (c *cluster) awaitPlanner(ask, other string) (s status) {
+	c.t.Helper()
+	eventually(c.t, "east has a planner", func() error {
+		s = status{}
+		if err := get(c.Node(ask).URL+"/v1/status", &s); err != nil {
+			return err
+		}
+		planners := s.withRole("planner")
+		return unless(len(planners) == 1 && planners[0] != other, "its planners are %v", planners)
+	})
+	return s
+}
+
+func TestThePlannerCanBeLostInEveryWay(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	h := c.startReaders()
+	load := c.startLoad(l, everyday, east, west)
+	restore := map[string]func(){}
+	for _, name := range c.names(east) {
+		restore[name] = c.backUp(name)
+	}
+	for _, fault := range []struct {
+		name     string
+		do, undo func(string) error
+	}{
+		{"killed", c.Kill, c.Start},
+		{"frozen", c.Stop, c.Continue},
+		{"stopped", c.Terminate, c.Start},
+		{"wiped", c.Kill, func(name string) error { c.wipe(name); return c.Start(name) }},
+		{"rolled back", c.Kill, func(name string) error { restore[name](); return c.Start(name) }},
+	} {
+		c.waitUntilHealthy()
+		before := c.awaitPlanner("east-1", "")
+		planner := before.withRole("planner")[0]
+		witness := slices.DeleteFunc(c.names(east), func(name string) bool { return name == planner })[0]
+		began := time.Now()
+		must(t, fault.do(planner))
+		after := c.awaitPlanner(witness, planner)
+		t.Logf("%s: another planner after %v", fault.name, time.Since(began).Round(10*time.Millisecond))
+		if after.PlanVersion < before.PlanVersion {
+			t.Fatalf("plan %d became %d", before.PlanVersion, after.PlanVersion)
+		}
+		load.flows()
+		must(t, fault.undo(planner))
+	}
+	c.waitUntilHealthy()
+	load.stop()
+	h.check()
+	c.verify(l)
+}
+
+func TestAllOfEtcdIsLostDuringAMove(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	load := c.startLoad(l, everyday, east, west)
+	c.run("cluster", "add", "--region", east, "--count", "2")
+	must(t, post(c.any(east)+"/v1/nodes/east-5:remove", struct{}{}, &struct{}{}))
+	var before status
+	eventually(t, "east-4 knows of the removal", func() error {
+		before = c.awaitPlanner("east-4", "")
+		return unless(!before.Settled, "nothing is moving")
+	})
+
+	members := before.withRole("coordinator")
+	c.kill(members...)
+	for _, name := range members {
+		must(t, os.RemoveAll(filepath.Join(c.Node(name).DataDir, "coordinator")))
+	}
+	began := time.Now()
+	c.start(members...)
+	if after := c.awaitPlanner("east-1", ""); after.PlanVersion != 0 && after.PlanVersion < before.PlanVersion {
+		t.Fatalf("plan %d became %d", before.PlanVersion, after.PlanVersion)
+	}
+	t.Logf("another planner after %v", time.Since(began).Round(10*time.Millisecond))
+	c.run("cluster", "remove", "east-5")
+	c.waitUntilHealthy()
+	load.stop()
+	c.verify(l)
+}
+
+func TestADeadNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	c, l := startCluster(t, "--replace-after", "10s"), new(ledger)
+	load := c.startLoad(l, everyday, east, west)
+	c.run("cluster", "add", "--region", east)
+	c.kill("east-1")
+	began := time.Now()
+	c.waitForStatus(east, "east-1 has no duties", func(s status) bool {
+		return s.Settled && len(s.Nodes) == 4 && len(s.Nodes[0].Roles) == 0
+	})
+	t.Logf("replaced after %v", time.Since(began).Round(10*time.Millisecond))
+
+	// So the region can now lose another, disk and all.
+	c.kill("east-2")
+	c.wipe("east-2")
+	load.flows()
+	c.start("east-1", "east-2")
+	c.waitForStatus(east, "east-1 has a share again", func(s status) bool { return s.Settled && s.serves("east-1") > 0 })
+	c.waitUntilHealthy()
+	load.stop()
+	c.verify(l)
+}
