@@ -54,6 +54,9 @@ func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 		if restart {
 			l.sendReceipt(from, true)
 		}
+		if msg.Probe && l.linked() && from.Node != l.target { // a new leader there, so ask it at once where to go on from
+			l.env.Send(from, &shardpb.Shipment{Greeting: l.greeting(), Probe: true})
+		}
 	case *shardpb.Receipt:
 		if l.greeted(msg.Greeting) {
 			l.onReceipt(from.Node, msg)
