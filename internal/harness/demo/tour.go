@@ -36,7 +36,7 @@ func (d *Demo) acts(length time.Duration) []act {
 		share: 0.15, begin: func() {}, shown: whole,
 	}, {
 		words: "A concert ends in New York. East prices the stadium, and west answers by asking east.",
-		share: 0.25, begin: func() { d.Concert(length/2 + actPatience/4) },
+		share: 0.2, begin: func() { d.Concert(length/2 + actPatience/4) },
 		shown: func(s Scene) bool { return s.Regions[event.West].Price.GetMultiplier() >= 2 },
 	}, {
 		words: "The link is cut. Both regions go on counting, and say that it is partial.\n" +

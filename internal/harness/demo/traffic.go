@@ -18,8 +18,8 @@ import (
 const (
 	tick          = 100 * time.Millisecond
 	eventsPerTick = 500 // in each city
-	crowdPerTick  = 2
-	resendOneIn   = 10 // batches that go to the other region as well
+	crowdOneIn    = 2   // ticks in which someone leaves a concert: few, so that the price is still rising in the cut
+	resendOneIn   = 10  // batches that go to the other region as well
 )
 
 // traffic sends the cities' events, and keeps its own count of them.
@@ -47,10 +47,8 @@ func (t *traffic) run(ctx context.Context) {
 		now := event.Millis(time.Now().UnixMilli())
 		for _, c := range t.cities {
 			events := c.everyday(now, eventsPerTick)
-			if c.home == event.East && int64(now) < t.concertEnds.Load() {
-				for range crowdPerTick {
-					events = append(events, c.request(now, c.stadium()))
-				}
+			if c.home == event.East && int64(now) < t.concertEnds.Load() && rand.IntN(crowdOneIn) == 0 {
+				events = append(events, c.request(now, c.stadium()))
 			}
 			t.send(ctx, c.home, events)
 		}
