@@ -30,7 +30,9 @@ func (c *cluster) startLoad(l *ledger, next func() batch, regions ...string) *lo
 				b := next()
 				a, err := c.deliver(regions[i%len(regions)], b)
 				if err != nil {
-					c.t.Errorf("a sender gave up: %v", err)
+					if c.t.Context().Err() == nil { // else the test is over, and nothing will be recounted
+						c.t.Errorf("a sender gave up: %v", err)
+					}
 					return
 				}
 				l.record(a, b)

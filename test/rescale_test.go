@@ -28,7 +28,7 @@ func TestRescalingChangesNoResult(t *testing.T) {
 	defer dying.Stop()
 	c.run("cluster", "remove", "east-2")
 	run(t, "node", "remove", "west-1", "--addr", c.Node("east-3").URL)
-	c.kill("west-1")
+	eventually(t, "the drained node stops by itself", func() error { return unless(!c.Node("west-1").Running, "it runs") })
 	if got := fmt.Sprint(c.names(east)); got != "[east-3 east-4 east-5]" {
 		t.Fatalf("east has %s", got)
 	}

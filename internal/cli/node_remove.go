@@ -28,6 +28,6 @@ To add a node, start it with --join and the address of any node of its region.`,
 			return err
 		}
 		return confirmed(cmd, cluster[region].RemoveNode(ctx, args[0], progressTo(cmd)),
-			"%s is drained. Its process can be stopped and its data deleted.", args[0])
+			"%s is drained. Its process exits by itself, and its data can then be deleted.", args[0])
 	})
 }

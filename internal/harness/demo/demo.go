@@ -106,9 +106,9 @@ type Sight struct {
 	Refusal  client.Reason
 }
 
-// Look asks both regions, and takes at most about a second.
+// Look asks both regions, and gives up on one that stays silent.
 func (d *Demo) Look(ctx context.Context) Scene {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	scene := Scene{Cut: len(d.Status().CutFrom) > 0}
 	var reads sync.WaitGroup
