@@ -28,7 +28,11 @@ var binary string
 
 func TestMain(m *testing.M) {
 	// Each test is a whole cluster, so the usual one for each core is too many.
-	flag.Set("test.parallel", fmt.Sprint(min(max(runtime.GOMAXPROCS(0)/4, 2), 8)))
+	clusters := min(max(runtime.GOMAXPROCS(0)/4, 2), 8)
+	if racing() {
+		clusters /= 2
+	}
+	flag.Set("test.parallel", fmt.Sprint(clusters))
 	flag.Parse()
 	dir, err := os.MkdirTemp("", "twinsurge-binary-")
 	if err != nil {

@@ -37,12 +37,16 @@ func TestRescalingChangesNoResult(t *testing.T) {
 	load.stop()
 	h.check()
 	c.verify(l)
-	c.matches(startCluster(t), l)
+	c.matchesUntouchedCluster(l)
 }
 
-// matches gives an untouched cluster the same events, and requires the same answers.
-func (c *cluster) matches(untouched *cluster, l *ledger) {
-	copied := new(ledger)
+// matchesUntouchedCluster gives a new cluster the same events, and requires the same answers.
+func (c *cluster) matchesUntouchedCluster(l *ledger) {
+	endMs := time.Now().Unix() * 1000
+	ours := c.readAll(c.any(east), l.commit, endMs)
+	c.Down()
+
+	untouched, copied := startCluster(c.t), new(ledger)
 	var batches []batch
 	for id, e := range l.events {
 		batches = append(batches, batch{id.source, id.seq, []event{e}})
@@ -50,8 +54,7 @@ func (c *cluster) matches(untouched *cluster, l *ledger) {
 	for part := range slices.Chunk(batches, 2000) {
 		untouched.send(copied, east, part...)
 	}
-	endMs := time.Now().Unix() * 1000
-	ours, theirs := c.readAll(c.any(east), l.commit, endMs), untouched.readAll(untouched.any(west), copied.commit, endMs)
+	theirs := untouched.readAll(untouched.any(west), copied.commit, endMs)
 	for i, cell := range cells {
 		if ours[i].Windows != theirs[i].Windows || ours[i].Totals != theirs[i].Totals {
 			c.t.Fatalf("cell %s:\nrescaled  %+v\nuntouched %+v", cell, ours[i], theirs[i])
