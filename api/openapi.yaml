@@ -575,6 +575,12 @@ components:
                     type: array
                     items:
                         type: string
+                patience_ms:
+                    type: integer
+                    description: |-
+                        Refuses the cells that aren't had by then, so that one whose owner is
+                         changing doesn't hold up the rest. Left out: about 3 s.
+                    format: uint32
         ReadMultipliersResponse:
             type: object
             properties:

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -10,72 +9,103 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
 )
 
-// A read that crosses to the other region takes a round trip there anyway, so
-// it can wait this many times longer for company.
-const foreignGathers = 4
+const (
+	// A read that crosses to the other region takes a round trip there anyway, so
+	// it can wait this many times longer for company.
+	foreignGathers = 4
+	// How long a node may hold a shared request for one multiplier. The second is
+	// enough for it to find out that it is cut off.
+	ownPatienceMs, foreignPatienceMs = 100, 750
+)
 
 // sharedReads turns single reads that overlap, and go to the same node, into
 // many-cell reads. A request costs a node a hundred times what a cell does.
 type sharedReads struct {
-	cells gather.Queue[string, *apiv1.Cell]
+	cells gather.Queue[string, portion[apiv1.Cell]]
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
-	ownPrices, foreignPrices gather.Queue[string, *apiv1.Multiplier]
+	ownPrices, foreignPrices gather.Queue[string, portion[apiv1.Multiplier]]
+}
+
+// portion is one cell's part of a shared answer. If it is empty, the cell must be asked for alone.
+type portion[T any] struct {
+	value *T
+	err   error
 }
 
 func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
 	s.cells.Gap, s.ownPrices.Gap, s.foreignPrices.Gap = c.cfg.Gather, c.cfg.Gather, foreignGathers*c.cfg.Gather
 	s.cells.Max, s.ownPrices.Max, s.foreignPrices.Max = maxRequestCells, maxRequestCells, maxRequestCells
-	s.cells.Call = func(cells []string) ([]*apiv1.Cell, error) {
-		ctx, cancel := context.WithTimeout(c.life, slowHedge)
-		defer cancel()
-		resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(&apiv1.ReadCellsRequest{Cells: cells})))
-		return inOrder(cells, resp.GetCells()), err
+	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
+	s.ownPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
+		return c.readSharedPrices(n, cells, ownPatienceMs)
 	}
-	s.ownPrices.Call = func(cells []string) ([]*apiv1.Multiplier, error) {
-		ctx, cancel := context.WithTimeout(c.life, slowHedge)
-		defer cancel()
-		resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: cells})))
-		return inOrder(cells, resp.GetMultipliers()), err
+	s.foreignPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
+		return c.readSharedPrices(n, cells, foreignPatienceMs)
 	}
-	s.foreignPrices.Call = s.ownPrices.Call
 }
 
-// inOrder returns each cell's answer, or nil where a response has left it out.
-func inOrder[A interface{ GetCell() string }](cells []string, given []A) []A {
-	answers := make([]A, len(cells))
-	for i, cell := range cells {
-		if len(given) > 0 && given[0].GetCell() == cell {
-			answers[i], given = given[0], given[1:]
+func (c *Client) readSharedCells(n *node, cells []string) ([]portion[apiv1.Cell], error) {
+	ctx, cancel := context.WithTimeout(c.life, slowHedge) // a range without replicas would hold it for longer
+	defer cancel()
+	resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(&apiv1.ReadCellsRequest{Cells: cells})))
+	portions := make([]portion[apiv1.Cell], len(cells))
+	if len(resp.GetCells()) == len(cells) {
+		for i, cell := range resp.Cells {
+			portions[i].value = cell
 		}
 	}
-	return answers
+	return portions, err
 }
 
-// share gets a cell's answer in company if there is any. One sick range can hold
-// up or spoil a shared request, so whatever goes wrong, short of overload, the
-// cell is then asked for alone, and gets an outcome of its own.
-func share[A any](ctx context.Context, c *Client, n *node, q *gather.Queue[string, *A], cell string, alone func() (*A, error)) (*A, error) {
+func (c *Client) readSharedPrices(n *node, cells []string, patienceMs uint32) ([]portion[apiv1.Multiplier], error) {
+	ctx, cancel := context.WithTimeout(c.life, raceLimit)
+	defer cancel()
+	resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: patienceMs})))
+	portions, given, refused := make([]portion[apiv1.Multiplier], len(cells)), resp.GetMultipliers(), resp.GetRefused()
+	for i, cell := range cells {
+		switch {
+		case len(given) > 0 && given[0].Cell == cell:
+			portions[i].value, given = given[0], given[1:]
+		case len(refused) > 0 && refused[0].Cell == cell:
+			if Reason(refused[0].Reason) == NotOwner {
+				portions[i].err = &Error{Reason: NotOwner, Node: n.url, Message: refused[0].OwnerRegion + " owns the cell, and can't be reached"}
+			}
+			refused = refused[1:]
+		}
+	}
+	return portions, err
+}
+
+// share gets a cell's answer in company if there is any. One sick range can
+// spoil a shared request, so if that fails, short of overload, the cell is
+// asked for alone, and gets an outcome of its own.
+func share[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[T]], cell string, alone func() (*T, error)) (*T, error) {
 	if q.Alone() {
 		defer q.Back()
 		return alone()
 	}
-	shared := make(chan outcome[[]*A], 1)
-	q.Ask([]string{cell}, func(answers []*A, err error) { shared <- outcome[[]*A]{value: answers, err: err} })
+	shared := make(chan portion[T], 1)
+	q.Ask([]string{cell}, func(portions []portion[T], err error) {
+		switch {
+		case err == nil:
+			shared <- portions[0]
+		case errorFrom(n, err).Reason == Overloaded:
+			shared <- portion[T]{err: err}
+		default:
+			shared <- portion[T]{}
+		}
+	})
 	select {
-	case o := <-shared:
-		if o.err == nil && o.value[0] != nil {
-			return o.value[0], nil
+	case p := <-shared:
+		if p.value == nil && p.err == nil {
+			return alone()
 		}
-		if o.err != nil && errorFrom(n, o.err).Reason == Overloaded {
-			return nil, o.err
-		}
-	case <-time.After(q.Gap + c.cfg.Patience):
+		return p.value, p.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return alone()
 }
 
 func (c *Client) getCell(ctx context.Context, n *node, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
@@ -83,7 +113,7 @@ func (c *Client) getCell(ctx context.Context, n *node, req *apiv1.GetCellRequest
 	if req.WindowEndMs != 0 || req.MinWatermarkMs != 0 {
 		return alone()
 	}
-	return share(ctx, c, n, &n.shared.cells, req.Cell, alone)
+	return share(ctx, n, &n.shared.cells, req.Cell, alone)
 }
 
 // getMultiplier shares a request once it has learned who owns the cell's zone.
@@ -96,9 +126,9 @@ func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell) (m *apiv
 	case !known:
 		m, err = alone()
 	case owner == c.Region():
-		m, err = share(ctx, c, n, &n.shared.ownPrices, req.Cell, alone)
+		m, err = share(ctx, n, &n.shared.ownPrices, req.Cell, alone)
 	default:
-		m, err = share(ctx, c, n, &n.shared.foreignPrices, req.Cell, alone)
+		m, err = share(ctx, n, &n.shared.foreignPrices, req.Cell, alone)
 	}
 	if err == nil && owner != m.OwnerRegion {
 		c.zoneOwners.Store(cell.Zone(), m.OwnerRegion)

@@ -916,8 +916,11 @@ func (x *GetMultiplierRequest) GetCell() string {
 }
 
 type ReadMultipliersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cells         []string               `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cells []string               `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Refuses the cells that aren't had by then, so that one whose owner is
+	// changing doesn't hold up the rest. Left out: about 3 s.
+	PatienceMs    uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +960,13 @@ func (x *ReadMultipliersRequest) GetCells() []string {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *ReadMultipliersRequest) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
 }
 
 type ReadMultipliersResponse struct {
@@ -1584,9 +1594,11 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06totals\x18\a \x01(\v2\x14.twinsurge.v1.CountsR\x06totals\x12,\n" +
 	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\"*\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\".\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"O\n" +
 	"\x16ReadMultipliersRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\tR\x05cells\"\x86\x01\n" +
+	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\x1f\n" +
+	"\vpatience_ms\x18\x02 \x01(\rR\n" +
+	"patienceMs\"\x86\x01\n" +
 	"\x17ReadMultipliersResponse\x12:\n" +
 	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\x12/\n" +
 	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"X\n" +

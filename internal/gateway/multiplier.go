@@ -70,6 +70,11 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	if err := g.placed(); err != nil {
 		return nil, err
 	}
+	if req.PatienceMs > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(req.PatienceMs)*time.Millisecond)
+		defer cancel()
+	}
 	quotes := g.quote(ctx, cells)
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
 	for i := range quotes {

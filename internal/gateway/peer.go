@@ -26,6 +26,7 @@ const (
 	idleLimit      = 30 * time.Second // after which a connection closes
 
 	probeInterval = 100 * time.Millisecond
+	probeOverdue  = 50 * time.Millisecond
 	probeLimit    = 600 * time.Millisecond
 	probeInterest = 10 * time.Second // probing stops when no request has wanted the peer for this long
 )
@@ -35,7 +36,7 @@ type standing = int32
 
 const (
 	trusted     standing = iota
-	doubted              // a call failed or was slow, and a probe is on its way
+	doubted              // a probe is overdue
 	unreachable          // the last probe failed
 )
 
@@ -58,6 +59,7 @@ type peer struct {
 	quotes    gather.Queue[event.Cell, quote]
 
 	standing atomic.Int32
+	probing  atomic.Bool
 	wanted   atomic.Bool // by a request, since the prober last looked
 }
 
@@ -111,15 +113,20 @@ func call[Req, Res any](p *peer, limit time.Duration, req *Req,
 
 var errBadAnswer = errors.New("a peer's answer doesn't match the question")
 
-// doubt sends the peer to the back of every queue until it answers a probe.
+// doubt has the peer probed, which tells a frozen node from a busy one. Unless
+// it answers promptly, it goes to the back of every queue until it does.
 func (p *peer) doubt() {
-	if p.relay != nil && p.standing.CompareAndSwap(trusted, doubted) {
+	if p.relay != nil && p.probing.CompareAndSwap(false, true) {
 		go p.probe()
 	}
 }
 
 func (p *peer) probe() {
-	defer p.standing.Store(trusted)
+	defer func() {
+		p.standing.Store(trusted)
+		sleep(p.life, probeInterval)
+		p.probing.Store(false)
+	}()
 	for lastWanted := time.Now(); time.Since(lastWanted) < probeInterest; {
 		if p.ping() == nil {
 			return
@@ -138,8 +145,18 @@ func (p *peer) probe() {
 func (p *peer) ping() error {
 	ctx, cancel := context.WithTimeout(p.life, probeLimit)
 	defer cancel()
-	_, err := p.oneOff.Ping(ctx, connect.NewRequest(&relaypb.PingRequest{}))
-	return err
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := p.oneOff.Ping(ctx, connect.NewRequest(&relaypb.PingRequest{}))
+		outcome <- err
+	}()
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(probeOverdue):
+		p.standing.CompareAndSwap(trusted, doubted)
+		return <-outcome
+	}
 }
 
 // suspect reports whether the peer is less than trusted, and keeps that opinion up to date.

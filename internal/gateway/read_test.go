@@ -116,9 +116,7 @@ func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
 	if got := asker.cell(t, 0); got.WatermarkMs != int64(testNow-100) {
 		t.Errorf("got %v", got)
 	}
-	if !asker.placement(event.East).peers[sleeper.Node].suspect() {
-		t.Error("the next read would wait for the frozen node too")
-	}
+	eventually(t, "later reads go around it", asker.placement(event.East).peers[sleeper.Node].suspect)
 	sleeper.frozen.Store(false)
 	eventually(t, "it is asked again", func() bool { return asker.cell(t, 0).WatermarkMs == int64(testNow-7) })
 }
@@ -138,6 +136,17 @@ func TestAMultiplierReadWaitsWhileItsLeaseMoves(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+func TestAManyCellReadNeedNotWaitForItsSlowestCell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.set(func() { w.publisher[0] = -1 })
+	time.AfterFunc(ownerPatience-time.Second, func() { w.set(func() { w.publisher[0] = 1 }) })
+	if _, got := w.nodes[0][1].curl(t, "/v1/multipliers:read", `{"cells":["892a100d2c3ffff"],"patience_ms":20}`); got !=
+		`{"multipliers":[],"refused":[{"cell":"892a100d2c3ffff","reason":"unavailable","owner_region":"east"}]}` {
+		t.Errorf("got %s", got)
+	}
 }
 
 func TestAHandoverIsWaitedForAndOneThatSticksIsUnavailable(t *testing.T) {

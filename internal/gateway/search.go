@@ -22,6 +22,9 @@ type search[Q, A any] struct {
 	questions []Q
 	hedge     time.Duration
 	patience  time.Duration
+	// restraint spaces the hedges of a question that is out at a node which still
+	// answers probes. Costly questions need it, or they would feed an overload.
+	restraint time.Duration
 
 	// nodes returns whom to ask, best first. It is consulted anew for each lap.
 	nodes func(Q) []*peer
@@ -59,9 +62,14 @@ func (s *search[Q, A]) run(ctx context.Context) {
 	defer s.timer.Stop()
 	start := time.Now()
 	routes := make([][]*peer, len(s.questions))
+	hedged := start
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		restrained := time.Since(hedged) < s.restraint
+		if !restrained {
+			hedged = time.Now()
+		}
 		s.route(routes, pause == firstPause)
-		for ctx.Err() == nil && s.launch(routes) {
+		for ctx.Err() == nil && s.launch(routes, restrained) {
 			s.awaitWave(ctx)
 		}
 		s.dropEnough()
@@ -89,7 +97,15 @@ func (s *search[Q, A]) route(routes [][]*peer, first bool) {
 }
 
 // launch starts a wave, and reports false if the lap is over.
-func (s *search[Q, A]) launch(routes [][]*peer) bool {
+func (s *search[Q, A]) launch(routes [][]*peer, restrained bool) bool {
+	for _, e := range s.busy {
+		e.to.doubt() // it has outlived its wave
+		if restrained && !e.to.suspect() {
+			for _, i := range e.indexes {
+				routes[i] = nil
+			}
+		}
+	}
 	earlier := len(s.busy)
 	for i, route := range routes {
 		for ; !s.settled[i] && len(route) > 0; route = route[1:] {
@@ -121,14 +137,8 @@ func (s *search[Q, A]) launch(routes [][]*peer) bool {
 func (s *search[Q, A]) awaitWave(ctx context.Context) {
 	current := func(e *errand[Q, A]) bool { return !e.overdue }
 	s.await(ctx, s.hedge, func() bool { return !slices.ContainsFunc(s.busy, current) })
-	if s.open == 0 || ctx.Err() != nil {
-		return
-	}
 	for _, e := range s.busy {
-		if current(e) {
-			e.overdue = true
-			e.to.doubt()
-		}
+		e.overdue = true
 	}
 }
 

@@ -16,8 +16,9 @@ import (
 const (
 	// A hedged append reaches a follower, which does nothing. So it changes the
 	// count of duplicates only if a leader committed and was lost before it could say so.
-	appendHedge    = 200 * time.Millisecond
-	appendPatience = 5 * time.Second
+	appendHedge     = 200 * time.Millisecond
+	appendRestraint = 500 * time.Millisecond
+	appendPatience  = 5 * time.Second
 
 	// What a request is charged beyond its body, which may be packed very small.
 	bytesPerEvent, bytesPerBatch = 16, 512
@@ -82,7 +83,7 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 		receipts[i].refused = errNoLeader
 	}
 	var tried attempts
-	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience,
+	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience, restraint: appendRestraint,
 		ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
 		nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
 		settle: func(i int, from *peer, r *receipt) bool {

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -106,6 +107,33 @@ func TestSendOutlastsTheLossOfALeader(t *testing.T) {
 		if ack, err := w.nodes[0][0].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
 			t.Errorf("%s: got %v, %v", fault, ack, err)
 		}
+	}
+}
+
+// slowLog holds up the leader's answers.
+type slowLog struct {
+	Log
+	delay time.Duration
+}
+
+func (l slowLog) Append(s event.Shard, spans []event.Span, done func(shard.Ack, error)) {
+	time.AfterFunc(l.delay, func() { l.Log.Append(s, spans, done) })
+}
+
+func TestASlowLeaderDoesNotMultiplyTheLoad(t *testing.T) {
+	t.Parallel()
+	const delay = 2 * time.Second
+	w := newWorld(t, func(c *Config) {
+		if c.Node == "east-1" {
+			c.Log = slowLog{c.Log, delay}
+		}
+	})
+	start := time.Now()
+	if ack, err := w.nodes[0][1].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
+		t.Fatalf("got %v, %v", ack, err)
+	}
+	if hedges, most := w.nodes[0][2].peerCalls.Load(), int64(time.Since(start)/appendRestraint); hedges == 0 || hedges > most+1 {
+		t.Errorf("a follower was called %d times in %v", hedges, time.Since(start))
 	}
 }
 
