@@ -88,7 +88,7 @@ func (r *run) takeClaims(ctx context.Context) error {
 // awaitParts returns a watermark that covers every ack of every part.
 func (r *run) awaitParts(ctx context.Context) (level event.Millis, err error) {
 	err = operator.Poll(ctx, r.waiting, func() (string, error) {
-		answer, err := r.pinned[event.East].Cell(ctx, r.traffic.MeetingCell(), client.ReadOptions{})
+		answer, err := r.pinned[event.East].Cell(ctx, r.traffic.MeetingCell(), client.ReadOptions{MinWatermark: traffic.Millis(time.Now())})
 		if done := answer.GetTotals().GetTripCompleted(); err != nil || done < uint64(r.Parts) {
 			return fmt.Sprintf("%d of %d parts are done", done, r.Parts), err
 		}

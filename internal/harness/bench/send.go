@@ -58,11 +58,12 @@ func (r *run) startSources(ctx context.Context) {
 	}
 }
 
-// fill sends the ticks that are past, as fast as they are taken.
+// fill sends the ticks that are well past, as fast as they are taken. It leaves
+// the last ones to the open loop, since waiting for acks could never catch up.
 func (s *sender) fill(ctx context.Context) {
 	behind := func() bool {
 		due := s.source.Due(s.tick)
-		return time.Since(due) > traffic.Tick && due.Before(s.start()) && ctx.Err() == nil
+		return time.Since(due) > fillSpan/2 && due.Before(s.start()) && ctx.Err() == nil
 	}
 	for behind() {
 		s.events = s.events[:0]
