@@ -134,6 +134,10 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	}
 	if c.GetTerm() == 0 {
 		answer.Granted = answer.Granted && g.leaderless()
+		// Of two that survey at once, only one may go on to stand, or each would refuse the other.
+		if own := g.campaign; answer.Granted && own != nil && own.term == 0 && from < g.env.Self().Node {
+			g.campaign = nil
+		}
 	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term && c.GetElectorId() == g.id; answer.Granted {
 		g.pledge(c.GetTerm(), c.GetCandidateId())
 		g.afterSync(reply)
@@ -152,7 +156,9 @@ func (g *Group) pledge(term, candidate uint64) {
 
 func (g *Group) receivePledge(from string, p *quorumpb.Pledge) {
 	if c := g.campaign; c != nil && p.GetRound() == c.round && slices.Contains(c.electors, from) && c.answers[from] == nil {
-		c.answers[from] = p
+		if c.answers[from] = p; !p.GetGranted() && c.term != 0 {
+			g.nextSurvey = 0 // no use waiting for the others
+		}
 		g.tally()
 	}
 }
@@ -184,7 +190,7 @@ func (g *Group) tally() {
 		c.term += overrideEras * eraTerms
 	}
 	g.pledge(c.term, nobody)
-	g.nextSurvey = g.env.Uptime() + pledgeTimeout
+	g.nextSurvey += pledgeTimeout
 	g.tallyAfterSync(c)
 	g.canvass(c)
 }
