@@ -42,7 +42,10 @@ type batch struct {
 	event.Span
 	facts []*audit.Fact
 	to    *region
-	try   int
+	try   int // the latest attempt; negative once the client is finished with it
+
+	rival    *batch  // the same identities with other content
+	storedBy [2]bool // the regions that took it as new, in their first life
 }
 
 func (r *run) startClients() {
@@ -62,6 +65,9 @@ func (r *run) sendSomething() {
 	if r.clients.closing || r.clients.pending >= maxPending {
 		return
 	}
+	if r.Chance(0.03) {
+		r.reuseIdentity()
+	}
 	s := world.Pick(r.World, r.clients.sources...)
 	from, region := len(s.facts), s.home
 	for range 1 + r.Rand.IntN(6) {
@@ -71,6 +77,30 @@ func (r *run) sendSomething() {
 	if r.Chance(r.shape.resend) { // with other bounds, and soon enough to race the first or long after
 		to := len(s.facts) - r.Rand.IntN(min(world.Pick(r.World, 1, 10, len(s.facts)), len(s.facts)))
 		r.send(s, max(0, to-1-r.Rand.IntN(12)), to, event.Region(r.Rand.IntN(2)))
+	}
+}
+
+// reuseIdentity sends two events under one identity. A region may take only one
+// of them, but where each takes its own, both count.
+func (r *run) reuseIdentity() {
+	var versions [2]*batch
+	seq := r.Rand.Uint64()
+	for i := range versions {
+		e := r.newEvent()
+		e.Time = r.Now()
+		versions[i] = &batch{Span: event.NewSpan("careless", seq, []event.Event{e}), facts: []*audit.Fact{r.ledger.Add(e)}}
+	}
+	for i, b := range versions {
+		b.rival, b.to = versions[1-i], world.Pick(r.World, r.regions[:]...)
+		r.clients.pending++
+		r.attempt(b, nil)
+	}
+}
+
+func (r *run) finish(b *batch) {
+	if b.try > 0 {
+		b.try = -1
+		r.clients.pending--
 	}
 }
 
@@ -118,6 +148,10 @@ func (r *run) attempt(b *batch, n *server) {
 		case !life.Alive():
 		case err == nil:
 			r.acknowledged(b, send, ack, n)
+		case refused.Reason == refusal.IdentityReused && b.rival != nil:
+			r.Reached["reuse refused"]++
+			send.Refuse()
+			r.finish(b)
 		case refused.Reason == refusal.IdentityReused:
 			r.fail(fmt.Errorf("false alarm: %s refused a faithful resend: %w", n.Name, err))
 		case refused.Reason == refusal.Elsewhere && refused.TryNode != "" && refused.TryNode != n.Name:
@@ -133,8 +167,7 @@ func (r *run) attempt(b *batch, n *server) {
 func (r *run) retry(b *batch, n *server) {
 	age := time.Duration(r.Now()-b.Earliest) * ms
 	if age > r.shape.cluster.MaxAge+insistFor || r.clients.closing && age > r.shape.cluster.MaxAge {
-		b.try = -1
-		r.clients.pending--
+		r.finish(b)
 		return
 	}
 	if n == nil && r.Chance(0.3) {
@@ -151,10 +184,12 @@ func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server
 	if ack.Accepted+ack.Duplicates != b.Count {
 		r.fail(fmt.Errorf("miscounted: %s answered %d events with %+v", by.Name, b.Count, ack))
 	}
-	if b.try > 0 {
-		b.try = -1
-		r.clients.pending--
+	if b.rival != nil && ack.Accepted > 0 && by.region.incarnation == 0 {
+		if b.storedBy[by.Region] = true; b.rival.storedBy[by.Region] {
+			r.fail(fmt.Errorf("reuse unnoticed: the %v took two events as seq %d", by.Region, b.FirstSeq))
+		}
 	}
+	r.finish(b)
 }
 
 func (r *run) unanswered() error {

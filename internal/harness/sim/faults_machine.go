@@ -99,11 +99,6 @@ func jumpClock(g *region, _ time.Duration) func() {
 	return func() { n.ClockError = right }
 }
 
-func stopCoordinator(g *region, _ time.Duration) func() {
-	g.outages++
-	return func() { g.outages, g.seat = g.outages-1, nil }
-}
-
 func slowDisk(g *region, _ time.Duration) func() {
 	disk := g.victim().Disk
 	disk.Latency = world.Pick(g.run.World, 200*ms, 2*time.Second)

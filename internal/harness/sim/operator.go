@@ -29,6 +29,9 @@ func (r *run) attend() {
 		var missing []string
 		for _, s := range g.shards() {
 			refused = refused || s.Pairing == "refused"
+			if s.TrimmedMs > 0 {
+				r.Reached["log trimmed"] = 1
+			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
 				if n := g.find(name); n.gone || n.givenUp {
@@ -210,7 +213,7 @@ func loseRegion(g *region, d time.Duration) func() {
 		n.restore(diskCopy{})
 		n.copies = nil
 	}
-	g.plan, g.seat, g.established, g.diskBudget = nil, nil, false, diskBudget{}
+	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
 	g.incarnation++
 	if r.Chance(0.5) {
 		return takeOver(g, d)

@@ -24,6 +24,7 @@ type region struct {
 	seat    *server
 	outages int // faults that keep the coordinator from working
 	plan    *plan.Plan
+	plans   []*plan.Plan // all so far
 	settled bool
 
 	incarnation int  // the times that it has been lost for good
@@ -86,7 +87,7 @@ func (g *region) adopt(next *plan.Plan) {
 	if next != g.plan {
 		g.run.Note("%v plan %d: %v %v", g.id, next.Version, next.Shards, next.Ranges)
 		g.run.fail(next.Check(g.run.shape.cluster.Shards, g.run.shape.cluster.Ranges))
-		g.plan, g.settled = next, false
+		g.plan, g.plans, g.settled = next, append(g.plans, next), false
 	}
 }
 
@@ -211,6 +212,9 @@ func (g *region) checkRecovery() {
 	if g.unhealthy() != nil {
 		g.wholeSince = now
 		return
+	}
+	if !g.established && g.incarnation > 0 {
+		g.run.Reached["region rebuilt"]++
 	}
 	g.established = true
 	if g.bad == nil || now < g.badUntil || now-g.wholeSince < 2*g.run.shape.checkpointEvery+2*time.Second {

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // server is a machine, and the process on it if there is one.
@@ -56,6 +57,14 @@ func (n *server) start() {
 	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Policy: price.Default(),
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
 	l.OnExit = l.Close
+	if r.Chance(0.5) {
+		l.State.Subscribe(func(published []replica.Publication) {
+			for _, p := range published {
+				r.Reached["multiplier streamed"]++
+				r.fail(r.prices.Saw(l.id, p))
+			}
+		})
+	}
 	n.tell(n.view)
 }
 

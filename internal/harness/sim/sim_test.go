@@ -15,7 +15,7 @@ import (
 var (
 	first = flag.Uint64("first", 1, "the first seed")
 	seeds = flag.Uint64("seeds", 20, "how many seeds to run")
-	step  = flag.Uint64("step", 1, "from one seed to the next")
+	stop  = flag.Bool("stop", false, "stop at the first seed that fails")
 	tell  = flag.Bool("transcript", false, "print what happens")
 	tally = flag.Bool("tally", false, "print what the seeds reached, for scripts/simulate to add up")
 )
@@ -36,11 +36,14 @@ func runSeed(t *testing.T, seed uint64) Result {
 func TestSeeds(t *testing.T) {
 	total, inSeeds := map[string]int{}, map[string]int{}
 	for i := range *seeds {
-		seed := *first + i**step
+		seed := *first + i
 		result := runSeed(t, seed)
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)
 			result.Reached["FAILED"] = 1
+			if *stop {
+				return
+			}
 		}
 		result.Reached["simulated seconds"] = int(result.Elapsed / time.Second)
 		for what, n := range result.Reached {
@@ -57,7 +60,7 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedReplays(t *testing.T) {
 	for i := range *seeds / 4 {
-		seed := *first + i**step
+		seed := *first + i
 		if a, b := runSeed(t, seed), runSeed(t, seed); a.Trace != b.Trace || a.Elapsed != b.Elapsed {
 			t.Errorf("seed %d ran once as %x and once as %x", seed, a.Trace, b.Trace)
 		}

@@ -23,7 +23,10 @@ var faults = []fault{
 	{"freeze", freeze},
 	{"starved actor", starve},
 	{"clock jump", jumpClock},
+
 	{"coordinator outage", stopCoordinator},
+	{"old plan", restoreOldPlan},
+	{"scrambled plan", scramblePlan},
 
 	{"cut", cutRegions},
 	{"one-way cut", cutOneWay},
