@@ -53,7 +53,7 @@ func (r *run) startClients() {
 	for zone := range event.Cell(3) {
 		r.clients.cells = append(r.clients.cells, newYork+zone*baseCell, newYork+zone*baseCell+lastDigit)
 	}
-	for i := range 4 {
+	for i := range r.shape.sources {
 		r.clients.sources = append(r.clients.sources, &source{name: fmt.Sprint("source-", r.Rand.IntN(1000), "-", i),
 			home: event.Region(i % 2), firstSeq: world.Pick[uint64](r.World, 0, 1<<event.PageBits-40, 1<<63)})
 	}

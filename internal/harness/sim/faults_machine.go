@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -150,30 +151,28 @@ func wipeDisk(g *region, _ time.Duration) func() {
 }
 
 // hardCase takes C down while A and B go on. Then those die, and only C and an
-// old copy of B start. A returns when the fault ends.
-func hardCase(g *region, d time.Duration) func() {
-	r, b, a, c := g.run, g.spoil(), g.anyNode(), g.anyNode()
-	if b == nil || a == b || a == c || b == c {
+// old copy of B start. A returns once they have had time to elect a leader.
+func hardCase(g *region, _ time.Duration) func() {
+	r, b := g.run, g.spoil()
+	if b == nil || g.plan == nil {
 		return nil
 	}
+	others := slices.DeleteFunc(slices.Clone(world.Pick(r.World, g.plan.Shards...).Nodes), func(name string) bool { return name == b.Name })
+	i := r.Rand.IntN(2)
+	a, c := g.find(others[i]), g.find(others[1-i])
 	r.Note("A is %s, B is %s, C is %s", a.Name, b.Name, c.Name)
 	c.Kill()
-	startC, startA, old := c.hold(), done, diskCopy{b.Disk.Copy(), b.view}
-	ended, life := false, g.incarnation
-	g.badUntil = max(g.badUntil, r.Elapsed()+d)
-	r.After(d/3, func() {
-		if !ended && g.incarnation == life {
-			a.Kill()
-			startA = a.hold()
-			b.restore(old)
-			b.start()
-		}
-		startC()
-	})
-	return func() {
-		ended = true
-		startA()
+	startC, old := c.hold(), diskCopy{b.Disk.Copy(), b.view}
+	r.pass(r.Between(200*ms, 2*time.Second))
+	a.Kill()
+	startA := a.hold()
+	if g.bad == b && !b.gone {
+		g.spoil()
+		b.restore(old)
 	}
+	b.start()
+	startC()
+	return func() { r.After(2*time.Second, startA) }
 }
 
 func flipBit(g *region, _ time.Duration) func() {

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -161,14 +160,18 @@ func abandonNode(g *region, d time.Duration) func() {
 	}
 }
 
-func moveZone(g *region, _ time.Duration) func() {
+// moveZone often cuts a node off at that moment, so that a publisher doesn't hear of it.
+func moveZone(g *region, d time.Duration) func() {
 	r := g.run
-	z := world.Pick(r.World, world.Pick(r.World, r.clients.cells...).Zone(), zone.AllOf(event.Region(r.Rand.IntN(2))))
+	z := world.Pick(r.World, world.Pick(r.World, r.clients.cells...).Zone(), zone.AllOf(g.id), zone.AllOf(g.id.Twin()))
 	g.order(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}}, func(err error) {
 		if err == nil {
 			r.Reached["zone moved"]++
 		}
 	})
+	if r.Chance(0.5) {
+		return partition(g, d)
+	}
 	return done
 }
 

@@ -20,12 +20,13 @@ type region struct {
 	id    event.Region
 	nodes []*server // those that are gone too
 
-	planner *planner.Planner
-	seat    *server
-	outages int // faults that keep the coordinator from working
-	plan    *plan.Plan
-	plans   []*plan.Plan // all so far
-	settled bool
+	planner   *planner.Planner
+	seat      *server
+	outages   int // faults that keep the coordinator from working
+	plan      *plan.Plan
+	plans     []*plan.Plan // all so far
+	settled   bool
+	plannedAt time.Duration
 
 	incarnation int  // the times that it has been lost for good
 	established bool // it has been paired since it last started from nothing
@@ -66,14 +67,15 @@ func (g *region) coordinate() {
 	if g.seat == nil || !g.seat.Running() {
 		g.seat = world.Pick(r.World, g.present()...)
 		g.planner = planner.New(planner.Config{Shards: r.shape.cluster.Shards, Ranges: r.shape.cluster.Ranges,
-			ReplaceAfter: r.shape.replaceAfter, Self: g.seat.Name}, r.Elapsed())
+			Expect: min(r.shape.nodes, len(g.present())) * 9 / 10, ReplaceAfter: r.shape.replaceAfter, Self: g.seat.Name}, r.Elapsed())
 	}
 	if !g.seat.Running() || g.outages > 0 {
 		return
 	}
-	if next, settled := g.planner.Next(g.plan, r.Elapsed()); next != nil {
+	if r.Elapsed()-g.plannedAt >= planner.Pace(len(g.nodes)) {
+		next, settled := g.planner.Next(g.plan, r.Elapsed())
 		g.adopt(next)
-		g.settled = settled
+		g.settled, g.plannedAt = settled, r.Elapsed()
 	}
 	for _, n := range g.present() {
 		if r.Network.Reaches(n.Machine, g.seat.Machine) && r.Network.Reaches(g.seat.Machine, n.Machine) && r.Chance(0.8) {

@@ -26,6 +26,7 @@ type shape struct {
 	weather          world.Weather
 	skew             time.Duration // of each clock, either way
 
+	sources    int
 	sendEvery  time.Duration
 	resend     float64       // the share of sends that repeat old events
 	warm       bool          // the storm waits for the cluster to form
@@ -50,7 +51,7 @@ func drawShape(w *world.World) shape {
 			Overtake: world.Pick(w, 0, 0, 0.005, 0.05), Straggle: world.Pick(w, 0, 0, 0.02), StraggleFor: world.Pick(w, time.Second, 8*time.Second)},
 		skew: world.Pick(w, 0, 20*ms, 125*ms),
 
-		sendEvery: world.Pick(w, 40*ms, 150*ms, 600*ms), resend: world.Pick(w, 0.05, 0.5),
+		sources: 4, sendEvery: world.Pick(w, 40*ms, 150*ms, 600*ms), resend: world.Pick(w, 0.05, 0.5),
 		warm:     w.Chance(0.9),
 		stormFor: w.Between(10*time.Second, 30*time.Second), faultEvery: world.Pick(w, 700*ms, 2*time.Second, 4*time.Second),
 	}
@@ -61,7 +62,8 @@ func drawShape(w *world.World) shape {
 	}
 	switch {
 	case w.Chance(0.02): // identities are due to be forgotten, and enough of them to fill a chunk
-		s.longCut, s.cluster.MaxAge, s.cluster.Shards, s.sendEvery = 100*time.Second, 5*time.Second, 1, 40*ms
+		s.longCut, s.sendEvery, s.resend = 130*time.Second, 40*ms, 0.5
+		s.cluster.Shards, s.cluster.MaxAge, s.cluster.MaxAhead = 1, 5*time.Second, time.Second
 	case w.Chance(0.002): // every window slides past
 		s.longCut, s.cluster.Shards, s.sendEvery = 17*time.Minute, 1, 600*ms
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -15,7 +16,7 @@ import (
 var (
 	first = flag.Uint64("first", 1, "the first seed")
 	seeds = flag.Uint64("seeds", 20, "how many seeds to run")
-	stop  = flag.Bool("stop", false, "stop at the first seed that fails")
+	until = flag.String("until", "", "report only the first failure that matches this pattern, and stop there")
 	tell  = flag.Bool("transcript", false, "print what happens")
 	tally = flag.Bool("tally", false, "print what the seeds reached, for scripts/simulate to add up")
 )
@@ -38,10 +39,10 @@ func TestSeeds(t *testing.T) {
 	for i := range *seeds {
 		seed := *first + i
 		result := runSeed(t, seed)
-		if result.Err != nil {
+		if result.Err != nil && regexp.MustCompile(*until).MatchString(result.Err.Error()) {
 			t.Errorf("seed %d: %v", seed, result.Err)
 			result.Reached["FAILED"] = 1
-			if *stop {
+			if *until != "" {
 				return
 			}
 		}

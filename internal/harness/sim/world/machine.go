@@ -18,6 +18,8 @@ type Machine struct {
 	Disk   *Disk
 	// ClockError is how far ahead its time of day is.
 	ClockError time.Duration
+	// Messages counts those that it has sent to other machines, and received from them.
+	Messages int
 
 	world   *World
 	drift   int64 // of its monotonic clock, in parts per thousand

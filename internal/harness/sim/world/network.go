@@ -62,6 +62,8 @@ func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 		panic(err)
 	}
 	w.record(data)
+	source.Messages++
+	target.Messages++
 	arrive := func() {
 		if target.process == nil || target.process.find(to) == nil {
 			return

@@ -31,7 +31,6 @@ type World struct {
 	agenda   agenda
 	machines map[string]*Machine
 	trace    *xxhash.Digest
-	steps    int
 }
 
 // New returns an empty world.
@@ -55,7 +54,6 @@ func (w *World) Run(d time.Duration) {
 	for len(w.agenda.due) > 0 && w.agenda.due[0].at <= end {
 		next := w.agenda.pop()
 		w.now = next.at
-		w.steps++
 		if next.as == nil {
 			next.fn()
 		} else {
@@ -64,9 +62,6 @@ func (w *World) Run(d time.Duration) {
 	}
 	w.now = end
 }
-
-// Steps returns the number of things that have happened.
-func (w *World) Steps() int { return w.steps }
 
 // Trace digests every message and disk write so far, with its time. Two runs of
 // one seed must agree on it.

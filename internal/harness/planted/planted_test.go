@@ -1,0 +1,55 @@
+//go:build planted
+
+package planted
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const maxSeeds = "1000"
+
+func TestSimulatorCatches(t *testing.T) {
+	for _, bug := range Bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
+			symptom := `seed \d+: .*?` + bug.Symptom + `.*`
+			cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
+				"../sim", "-run", "^TestSeeds$", "-seeds", maxSeeds, "-until", bug.Symptom)
+			cmd.Env = append(os.Environ(), "GOGC=800")
+			out, _ := cmd.CombinedOutput()
+			caught := regexp.MustCompile(symptom).Find(out)
+			if caught == nil {
+				t.Fatalf("not caught in %s seeds:\n%.4000s", maxSeeds, out)
+			}
+			t.Logf("%.200s", caught)
+		})
+	}
+}
+
+// overlay returns the file that has the compiler see the bug.
+func overlay(t *testing.T, bug Bug) string {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	original, err := filepath.Abs(filepath.Join("../..", bug.File))
+	must(err)
+	source, err := os.ReadFile(original)
+	must(err)
+	if n := strings.Count(string(source), bug.Right); n != 1 {
+		t.Fatalf("%s has %q %d times: plant this bug afresh", bug.File, bug.Right, n)
+	}
+	edited, index := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
+	must(os.WriteFile(edited, []byte(strings.Replace(string(source), bug.Right, bug.Wrong, 1)), 0o644))
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
+	must(err)
+	must(os.WriteFile(index, replace, 0o644))
+	return index
+}

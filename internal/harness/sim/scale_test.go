@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+var (
+	scaleNodes  = flag.Int("nodes", 12, "in each region, for TestScale")
+	scaleShards = flag.Int("shards", 4, "for TestScale")
+	scaleRanges = flag.Int("ranges", 32, "for TestScale")
+)
+
+// TestScale runs the real periods on many nodes, with hardly any events, and
+// counts the actors' messages. The coordinator's and the gateways' are not among them.
+//
+//	go test ./internal/harness/sim -v -run Scale -nodes 500 -shards 16 -ranges 1024
+func TestScale(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, *first)
+	result := play(*first, transcript(), func(s *shape) {
+		*s = shape{cluster: settings.Default(), tuning: shard.DefaultTuning(), nodes: *scaleNodes,
+			checkpointEvery: 15 * time.Second, replaceAfter: time.Minute, local: ms / 2, far: 40 * ms, disk: ms, skew: 20 * ms,
+			sendEvery: 5 * ms, resend: 0.05, sources: 8 * *scaleShards}
+		s.cluster.Shards, s.cluster.Ranges = *scaleShards, *scaleRanges
+	}, func(r *run) {
+		east := r.regions[event.East]
+		act := func(name string, do func()) {
+			start, before := r.Elapsed(), map[*server]int{}
+			for _, n := range r.nodes() {
+				before[n] = n.Messages
+			}
+			do()
+			r.await(r.unhealthy)
+			var rates []int
+			for _, n := range r.nodes() {
+				rates = append(rates, int(float64(n.Messages-before[n])/(r.Elapsed()-start).Seconds()))
+			}
+			t.Logf("%-22s healthy after %7v; messages a second in and out: median node %d, busiest %d",
+				name, r.Elapsed()-start, slices.Sorted(slices.Values(rates))[len(rates)/2], slices.Max(rates))
+		}
+		act("start", func() {})
+		act("steady for 10 s", func() { r.pass(10 * time.Second) })
+		act("2% die for 5 s", func() {
+			for range max(*scaleNodes/50, 1) {
+				r.strike(fault{"kill", kill}, east, 5*time.Second)
+			}
+			r.pass(5 * time.Second)
+		})
+		act("a tenth are added", func() {
+			for range *scaleNodes / 10 {
+				east.addNode()
+			}
+			r.pass(3 * time.Second)
+		})
+		act("a tenth are removed", func() {
+			for _, n := range east.nodes[:*scaleNodes/10] {
+				east.remove(n)
+			}
+			r.pass(3 * time.Second)
+		})
+		act("cut for 10 s", func() {
+			r.strike(fault{"cut", cutRegions}, east, 10*time.Second)
+			r.pass(10 * time.Second)
+		})
+	})
+	if result.Err != nil {
+		t.Fatalf("%.2000v", result.Err)
+	}
+}

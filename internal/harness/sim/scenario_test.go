@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+)
+
+// scenario plays a script under a few seeds, on three nodes a region and one shard.
+// Afterwards the usual checks apply.
+func scenario(t *testing.T, seeds uint64, bend func(*shape), script func(r *run, east, west *region)) {
+	for seed := range seeds {
+		cryptotest.SetGlobalRandom(t, seed)
+		result := play(seed, transcript(), func(s *shape) {
+			s.nodes, s.cluster.Shards, s.longCut = 3, 1, 0
+			bend(s)
+		}, func(r *run) {
+			r.await(r.unhealthy)
+			r.pass(time.Second)
+			script(r, r.regions[event.East], r.regions[event.West])
+		})
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+	}
+}
+
+func asDrawn(*shape) {}
+
+// expect fails the run unless all is well within d.
+func (r *run) expect(d time.Duration, amiss func() error) {
+	deadline := r.Elapsed() + d
+	if r.await(amiss); r.Elapsed() > deadline {
+		r.fail(fmt.Errorf("that took %v more than the %v allowed", r.Elapsed()-deadline, d))
+	}
+}
+
+func (g *region) leaderless() error {
+	if g.leader() == nil {
+		return errors.New("no leader")
+	}
+	return nil
+}
+
+// C is down, A and B acknowledge, both die, and only C and an old copy of B start.
+func TestLogWaitsForTheOnlyDiskThatHasEverything(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+		a, b, c := east.nodes[0], east.nodes[1], east.nodes[2]
+		c.Kill()
+		old := diskCopy{b.Disk.Copy(), b.view}
+		r.pass(3 * time.Second)
+		a.Kill()
+		b.restore(old)
+		b.start()
+		c.start()
+		for range 40 {
+			if r.pass(stride); east.leader() != nil {
+				r.fail(errors.New("B and C elected a leader"))
+			}
+		}
+		if !slices.Contains(slices.Concat(b.shards()[0].WaitingFor, c.shards()[0].WaitingFor), a.Name) {
+			r.fail(fmt.Errorf("status doesn't name %s: %v", a.Name, east.shards()))
+		}
+		a.start()
+	})
+}
+
+// Two candidates with equal logs used to refuse each other, time out together, and do it again.
+func TestReplicasThatStartTogetherElectPromptly(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.local, s.disk = 5*ms, 30*ms }, func(r *run, east, _ *region) {
+		for range 10 {
+			for _, n := range east.nodes {
+				n.Kill()
+				n.start()
+			}
+			r.expect(2*time.Second, east.leaderless)
+		}
+	})
+}
+
+// Each takeover used to put the terms further ahead of the clock, which is all
+// that can order two regions that never hear of each other's.
+func TestRegionsThatDieInTurnKeepEpochsInOrder(t *testing.T) {
+	scenario(t, 2, func(s *shape) { s.weather.StraggleFor = 0 }, func(r *run, east, west *region) {
+		heal := cutRegions(east, 0)
+		for _, dead := range []*region{east, east, west, east} {
+			takeOver(dead, 0)
+			r.await(func() error {
+				if r.storm.takingOver {
+					return errors.New("the takeover is unfinished")
+				}
+				return r.unpriced()
+			})
+			r.pass(time.Second)
+		}
+		heal()
+	})
+}
+
+// An elector used to take up an override's lineage on pledging. If the candidate
+// then failed to win, it heard of that lineage and deleted the best log there was.
+func TestOverrideWhoseCandidateDiesLosesNothing(t *testing.T) {
+	scenario(t, 6, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+		lost, ahead, behind := east.nodes[0], east.nodes[1], east.nodes[2]
+		behind.Kill()
+		r.pass(2 * time.Second)
+		lost.gone = true
+		lost.Kill()
+		behind.start()
+		ahead.Kill()
+		ahead.start()
+		r.pass(500 * ms)
+		ahead.Disk.Latency, ahead.Disk.FailSyncs = 100*ms, 1 // the sync of its own pledge
+		r.await(east.leaderless)
+		ahead.Disk.Latency = r.shape.disk
+	})
+}
+
+func TestCutOutlastsTheAgeLimitAndEveryWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 17 minutes")
+	}
+	scenario(t, 1, func(s *shape) { s.cluster.MaxAge, s.cluster.Ranges, s.sendEvery = 5*time.Second, 1, 600*ms }, func(r *run, east, _ *region) {
+		heal := cutRegions(east, 0)
+		r.pass(17 * time.Minute)
+		heal()
+	})
+}
+
+func TestLostRegionIsRebuiltUnderLoad(t *testing.T) {
+	scenario(t, 3, asDrawn, func(r *run, east, west *region) {
+		r.pass(10 * time.Second) // so that the logs have been trimmed
+		loseRegion(world.Pick(r.World, east, west), 0)()
+	})
+}
