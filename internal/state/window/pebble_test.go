@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sys/unix"
 
@@ -52,40 +54,40 @@ func check(err error) {
 	}
 }
 
-// fileStore keeps each piece in a file.
+// fileStore keeps each round's pieces in one file, as the checkpoint store does.
 type fileStore struct {
-	dir    string
-	rounds *[trialRounds][benchRanges]trialPiece
-	bytes  int64
+	dir     string
+	rounds  *[trialRounds][benchRanges]trialPiece
+	files   [trialRounds]*os.File
+	offsets [trialRounds][benchRanges]int64
+	bytes   int64
 }
 
-func (s *fileStore) name(round, r int) string { return filepath.Join(s.dir, fmt.Sprint(round, "-", r)) }
-func (s *fileStore) written() int64           { return s.bytes }
+func (s *fileStore) written() int64 { return s.bytes }
 
 func (s *fileStore) write(round int, pieces *[benchRanges]trialPiece) {
+	f, err := os.Create(filepath.Join(s.dir, fmt.Sprint(round)))
+	check(err)
+	start := s.bytes
 	for r, p := range pieces {
-		f, err := os.Create(s.name(round, r))
+		_, err = f.Write(binary.LittleEndian.AppendUint64(bytes.Clone(p.data), xxhash.Sum64(p.data)))
 		check(err)
-		_, err = f.Write(p.data)
-		check(err)
-		check(f.Sync())
-		check(f.Close())
-		s.bytes += int64(len(p.data))
+		s.offsets[round][r] = s.bytes - start
+		s.bytes += int64(len(p.data)) + 8
 	}
+	check(f.Sync())
+	s.files[round] = f
 }
 
 func (s *fileStore) expire(round int, _ *[benchRanges]trialPiece) {
-	for r := range benchRanges {
-		check(os.Remove(s.name(round, r)))
-	}
+	check(s.files[round].Close())
+	check(os.Remove(s.files[round].Name()))
 }
 
 func (s *fileStore) with(round, r int, fn func(*piece.Reader)) {
-	f, err := os.Open(s.name(round, r))
-	check(err)
-	defer f.Close()
 	p := s.rounds[round][r]
-	reader := piece.Open(f, int64(len(p.data)), p.meta)
+	size := int64(len(p.data))
+	reader := piece.Open(io.NewSectionReader(s.files[round], s.offsets[round][r], size), size, p.meta)
 	fn(reader)
 	check(reader.Err())
 }
