@@ -24,12 +24,14 @@ const (
 type progress struct {
 	level bool
 	since time.Duration
+	head  event.Millis // the latest of the heads
 }
 
 func (r *running) measure(heads []event.Millis, uptime time.Duration) {
 	var behind event.Millis
 	for s, at := range r.at {
 		behind = max(behind, heads[s]-at.Closed)
+		r.progress.head = max(r.progress.head, heads[s])
 	}
 	switch p := &r.progress; {
 	case r.unheard != nil || r.paused || behind > laggingBy:

@@ -95,9 +95,11 @@ func count(events [][]event.Event) (n int) {
 }
 
 // advance lets the clock say what is kept ready, but only the logs what is forgotten.
+// A range that lags keeps the present too, as reading far from it is slow.
 func (r *running) advance(now event.Millis) {
 	closed := r.newest().Second()
-	r.windows.Advance(min(max(now.Second(), closed), closed+maxLead), closed)
+	head := max(closed, r.progress.head.Second())
+	r.windows.Advance(min(max(now.Second(), closed), head+maxLead), closed)
 }
 
 func (r *running) wake(mark event.Millis) {

@@ -251,6 +251,7 @@ func BenchmarkCopy(b *testing.B) {
 			c.measure(func() { c.second(0) })
 			c.measureReads("read", 100_000, 0)
 			c.measureReads("read-ahead", 2000, 1)
+			c.measureReads("read-stalled", 2000, 30)
 			c.measureReads("read-behind", 2000, -1)
 			c.measureReads("read-past", 50, -30)
 			c.measureLoad()

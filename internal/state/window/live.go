@@ -15,6 +15,9 @@ const (
 	// near is how far from the present, either way, a window's last second can
 	// be for memory alone to answer. It covers clocks that disagree.
 	near = 2
+	// maxAhead is the same for a cell with no events that far ahead. It keeps
+	// reads off the disk while a stalled log holds the present back.
+	maxAhead = 120
 	// kept is the age at which a second is in none of those windows.
 	kept = longest + near
 
@@ -262,7 +265,15 @@ func oneIf[N ~int | ~uint32 | ~uint64](condition bool) N {
 	return 0
 }
 
-// windows returns a cell's windows whose last second is near the present.
+// reaches reports whether memory alone has a cell's windows with that last second.
+func (l *live) reaches(slot Slot, last event.Second) bool {
+	if last <= l.present+near {
+		return last >= l.present-near
+	}
+	return slot == 0 || last <= l.present+maxAhead && event.Second(l.cells.state(slot).latest) <= l.present+near
+}
+
+// windows returns a cell's windows with a last second that memory reaches.
 func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
 	windows := l.cells.state(slot).windows
 	for at := l.present + 1; at <= last; at++ {
@@ -277,14 +288,19 @@ func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
 // shift does to one cell's windows what the step to a second does, or with a
 // sign of -1 undoes it.
 func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int32) {
-	l.sheet(at).each(slot, len(l.cells.ids), func(t tally) { enter(windows, t, sign) })
-	for _, e := range *l.edgesAt(at) {
-		if e.slot == slot {
-			e.apply(windows, sign)
+	slots := len(l.cells.ids)
+	if at <= l.present+near {
+		l.sheet(at).each(slot, slots, func(t tally) { enter(windows, t, sign) })
+		for _, e := range *l.edgesAt(at) {
+			if e.slot == slot {
+				e.apply(windows, sign)
+			}
 		}
 	}
 	for w, length := range Lengths {
-		l.sheet(at-length).each(slot, len(l.cells.ids), func(t tally) { windows[w].add(t, -sign) })
+		if at-length <= l.present+near {
+			l.sheet(at-length).each(slot, slots, func(t tally) { windows[w].add(t, -sign) })
+		}
 	}
 }
 

@@ -128,6 +128,7 @@ type model struct {
 	events          []event.Event
 	present, closed event.Second
 	cells, actors   int
+	ahead           int // how far in the future events can be
 	reported        map[event.Cell]Distinct
 
 	checkpoint []Piece
@@ -156,7 +157,7 @@ func (m *model) age() event.Second {
 	case 2:
 		return event.Second(m.random.IntN(m.pick(100, 1000, 5000)))
 	case 3:
-		return -event.Second(m.random.IntN(m.pick(5, 200)))
+		return -event.Second(m.random.IntN(m.pick(3, m.ahead)))
 	}
 	return event.Second(m.random.IntN(6) - 2)
 }
@@ -193,6 +194,9 @@ func (m *model) read() {
 	}
 	if m.random.IntN(4) == 0 {
 		end = m.closed - testHistory - grace + event.Second(m.random.IntN(m.pick(2, 1300))-1)
+	}
+	if m.random.IntN(8) == 0 {
+		end = m.present + event.Second(m.random.IntN(2*maxAhead))
 	}
 	got, want := new(Reading), bruteForce(m.events, cell, end)
 	finish, tooOld := m.r.Read(cell, end, got), end < m.closed-testHistory-grace
@@ -324,7 +328,7 @@ func (m *model) checkLoadedFloor() {
 
 func runModel(t *testing.T, seed uint64, reached map[string]int) []Piece {
 	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 1)), disk: newMemoryDisk(), present: testStart, reached: reached}
-	m.cells, m.actors = m.pick(2, 4, 40), m.pick(2, 6, 50, 5000)
+	m.cells, m.actors, m.ahead = m.pick(2, 4, 40), m.pick(2, 6, 50, 5000), m.pick(3, 5, 200)
 	m.r = mustLoad(t, nil, m.disk)
 	defer func() { m.r.Close() }()
 	m.watch()

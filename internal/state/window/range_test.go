@@ -185,10 +185,10 @@ func TestMissingPieceIsAnError(t *testing.T) {
 	disk := newMemoryDisk()
 	r := mustLoad(t, nil, disk)
 	r.Advance(testStart, testStart)
-	r.Apply([]event.Event{{Time: testStart.Millis(), Cell: testCell(1)}})
+	r.Apply([]event.Event{{Time: (testStart - 40).Millis(), Cell: testCell(1)}})
 	checkpoint := mustSave(t, r, disk)
 	disk.keepOnly(nil)
-	if err := r.Read(testCell(1), testStart+30, new(Reading))(); err == nil {
+	if err := r.Read(testCell(1), testStart-30, new(Reading))(); err == nil {
 		t.Error("a read did without its piece")
 	}
 	if _, err := Load(checkpoint, disk, testHistory); err == nil {

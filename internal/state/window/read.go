@@ -31,21 +31,21 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		totals = r.live.cells.totals(slot)
 		into.Shards = shardsOf(&totals)
 	}
-	isNear := end-1 >= r.live.present-near && end-1 <= r.live.present+near
-	if isNear && slot != 0 {
+	inMemory := r.live.reaches(slot, end-1)
+	if inMemory && slot != 0 {
 		for w, s := range r.live.windows(slot, end-1) {
 			into.Windows[w] = s.window()
 		}
 	}
 	needsBase := slot == 0 || r.live.cells.state(slot).partial
-	if isNear && !needsBase {
+	if inMemory && !needsBase {
 		return nil
 	}
 	rest := &diskRead{disk: r.disk, cell: cell, slot: slot, end: end, totals: totals, into: into}
 	if needsBase {
 		rest.base = r.base.stored
 	}
-	if !isNear {
+	if !inMemory {
 		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.snapshot()
 	}
 	return rest.finish
