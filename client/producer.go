@@ -13,6 +13,8 @@ import (
 
 // ProducerConfig describes a Producer. The zero value is ready to use.
 type ProducerConfig struct {
+	// SourcePrefix goes before the name, given or fresh, for a token that is confined to one.
+	SourcePrefix string
 	// Source names the producer. Leave it empty for a fresh random name, which
 	// can never clash. Set it, with FirstSeq, only if a restart will produce
 	// the same events in the same order: they are then counted once.
@@ -66,7 +68,7 @@ func (r *Receipt) Wait(ctx context.Context) (Ack, error) {
 // NewProducer returns a Producer. It holds nothing that needs closing, but
 // events may be lost unless Flush has returned before the program ends.
 func (c *Client) NewProducer(cfg ProducerConfig) *Producer {
-	cfg.Source = cmp.Or(cfg.Source, rand.Text())
+	cfg.Source = cfg.SourcePrefix + cmp.Or(cfg.Source, rand.Text())
 	cfg.Linger = cmp.Or(cfg.Linger, 20*time.Millisecond)
 	cfg.BatchEvents = cmp.Or(cfg.BatchEvents, 8192)
 	return &Producer{c: c, cfg: cfg, turn: make(chan struct{}, 1), seq: cfg.FirstSeq, pending: map[*Receipt]bool{}}

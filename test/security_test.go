@@ -94,8 +94,10 @@ func listeningPorts(t *testing.T, pid int) (ports []int) {
 	must(t, err)
 	files, err := process.FileDescriptorTargets()
 	must(t, err)
+	//lint:ignore SA1019 netlink would be faster, which doesn't matter here
 	sockets, err := fs.NetTCP()
 	must(t, err)
+	//lint:ignore SA1019 likewise
 	sockets6, _ := fs.NetTCP6()
 	for _, s := range append(sockets, sockets6...) {
 		if s.St == listening && strings.Contains(strings.Join(files, ""), fmt.Sprintf("socket:[%d]", s.Inode)) {
