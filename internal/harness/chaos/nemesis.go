@@ -207,20 +207,14 @@ func (n *nemesis) awaitCheckpoints() bool {
 // recover reports whether every node came to say that all is well.
 func (n *nemesis) recover() bool {
 	began := time.Now()
+	lastWord := began
 	err := eventually(patience, func(ctx context.Context) error {
-		for _, node := range n.cluster.Nodes() {
-			if !node.Running {
-				return n.restartCrashed(node)
-			}
-			s, err := n.status(ctx, node.URL)
-			if err == nil {
-				err = errors.Join(s.healthy(), n.load.Ask(ctx, node.URL+"/readyz", nil, nil))
-			}
-			if err != nil {
-				return err
-			}
+		err := n.allHealthy(ctx)
+		if err != nil && time.Since(lastWord) > 10*time.Second {
+			lastWord = time.Now()
+			n.say("waiting: %v", err)
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		n.fail(Stuck, "no recovery within %v of %q: %v", patience, n.now.Note, err)
@@ -236,6 +230,22 @@ func (n *nemesis) recover() bool {
 		}
 	}
 	return true
+}
+
+func (n *nemesis) allHealthy(ctx context.Context) error {
+	for _, node := range n.cluster.Nodes() {
+		if !node.Running {
+			return n.restartCrashed(node)
+		}
+		s, err := n.status(ctx, node.URL)
+		if err == nil {
+			err = errors.Join(s.healthy(), n.load.Ask(ctx, node.URL+"/readyz", nil, nil))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *nemesis) restartCrashed(node local.Node) error {
