@@ -74,41 +74,49 @@ func (n *nemesis) removeNode() (func() error, error) {
 func (n *nemesis) moveZone() (func() error, error) {
 	zones := n.load.Zones()
 	zone := zones[n.random.IntN(len(zones))]
-	from, err := n.ownerOf(zone.Cells[0])
+	from, err := n.ownerOf(n.region, zone.Cells[0])
 	if err != nil {
 		return nothing, err
 	}
 	n.say("  %s from %s", zone.Name, from)
-	var answer struct{ Done bool }
+	finish := n.handOver(from, zone.Name)
+	time.Sleep(n.between(0, 300*time.Millisecond))
+	return func() error {
+		if err := finish(); err != nil {
+			return err
+		}
+		for _, cell := range zone.Cells {
+			if owner, err := n.ownerOf(n.region, cell); err != nil || owner == from {
+				return errors.Join(fmt.Errorf("%s has not moved from %s", cell, from), err)
+			}
+		}
+		return nil
+	}, nil
+}
+
+// handOver asks a region to give a zone away. finish asks again until it has.
+func (n *nemesis) handOver(from, zone string) (finish func() error) {
 	move := func(ctx context.Context) error {
-		return n.load.Ask(ctx, n.cluster.URLs(from)[0]+"/v1/zones:move", map[string]string{"zone": zone.Name}, &answer)
+		var answer struct{ Done bool }
+		err := n.load.Ask(ctx, n.cluster.URLs(from)[0]+"/v1/zones:move", map[string]string{"zone": zone}, &answer)
+		if err == nil && !answer.Done {
+			return fmt.Errorf("%s has not finished moving %s", from, zone)
+		}
+		return err
 	}
 	first := make(chan error, 1)
 	go func() { first <- move(context.Background()) }()
-	time.Sleep(n.between(0, 300*time.Millisecond))
-	finish := func() error {
+	return func() error {
 		<-first
-		return eventually(patience, func(ctx context.Context) error {
-			if !answer.Done {
-				if err := move(ctx); err != nil || !answer.Done {
-					return errors.Join(errors.New("the move is not done"), err)
-				}
-			}
-			for _, cell := range zone.Cells {
-				if owner, err := n.ownerOf(cell); err != nil || owner == from {
-					return errors.Join(fmt.Errorf("%s has not moved from %s", cell, from), err)
-				}
-			}
-			return nil
-		})
+		return eventually(patience, move)
 	}
-	return finish, nil
 }
 
-func (n *nemesis) ownerOf(cell string) (string, error) {
+// ownerOf asks a region which one prices a cell.
+func (n *nemesis) ownerOf(region, cell string) (string, error) {
 	var got record.Multiplier
 	err := eventually(confirmWithin, func(ctx context.Context) error {
-		return n.load.Ask(ctx, n.cluster.URLs(n.region)[0]+"/v1/cells/"+cell+"/multiplier", nil, &got)
+		return n.load.Ask(ctx, n.cluster.URLs(region)[0]+"/v1/cells/"+cell+"/multiplier", nil, &got)
 	})
 	return got.OwnerRegion, err
 }

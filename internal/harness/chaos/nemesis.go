@@ -64,6 +64,8 @@ var kinds = map[string]kind{
 	"power_loss":        {start: (*nemesis).powerLoss, stage: 7},
 	"region_clock_jump": {start: (*nemesis).regionClockJump, stage: 8, solo: true},
 	"region_power_loss": {start: (*nemesis).regionPowerLoss, stage: 8, solo: true},
+	"takeover":          {start: (*nemesis).takeover, stage: 8, claims: theLink | theNetwork, solo: true},
+	"region_loss":       {start: (*nemesis).regionLoss, stage: 8, claims: goodCopies | theLink, solo: true},
 	"stale_majority":    {start: (*nemesis).staleMajority, stage: 8, claims: goodCopies | theLink, solo: true},
 }
 

@@ -21,6 +21,7 @@ type status struct {
 	Nodes    []struct{ Name, URL string }
 	Shards   []struct {
 		WaitingFor []string `json:"waiting_for"`
+		Pairing    string
 	}
 	Ranges []struct {
 		Range  int

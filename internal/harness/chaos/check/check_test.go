@@ -119,6 +119,8 @@ var doctorings = []struct {
 	{"previous is not the last value", PriceStep, func(s *story) { priceOf(s.price2).Previous = 2.6 }},
 	{"two publications in a second", PriceRate, func(s *story) { priceOf(s.price2).PublishedMS -= 100 }},
 	{"demand is invented", PriceInputs, func(s *story) { priceOf(s.settled).Demand++ }},
+	{"demand is from a window long gone", PriceInputs, func(s *story) { s.readPrice(east, 90_000, 3, 4, 45, 89_900) }},
+	{"demand is invented in a fault", PriceInputs, func(s *story) { s.under(record.Conditions{Mode: record.Faulty}); priceOf(s.settled).Demand++ }},
 	{"demand is short", PriceInputs, func(s *story) { priceOf(s.handedOver).Demand-- }},
 	{"a price stops short of its target", PriceStale, func(s *story) { priceOf(s.settled).Multiplier = 4.9 }},
 	{"a new owner starts from scratch", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 1, 15, 14_900) }},

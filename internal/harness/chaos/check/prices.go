@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
@@ -16,9 +15,6 @@ const (
 	maxStep      = 5
 	smoothing    = 30
 )
-
-// standbyLead is how far back the price that a new owner carries on from may go.
-const standbyLead = 5 * time.Second
 
 func target(demand, supply int64) int64 {
 	return min(max(10*(demand+smoothing)/(supply+smoothing), floorPrice), ceilingPrice)
@@ -195,57 +191,5 @@ func (c *Checker) checkSuccession(call *record.Call, earlier, later sighting) {
 	seconds := (later.PublishedMS - earlier.PublishedMS) / 1000
 	if earlier.timed && later.timed && (seconds < 1 || distance(from, to) > maxStep*seconds) {
 		c.blame(call, PriceRate, "%+v came %d ms after %+v", later.Multiplier, later.PublishedMS-earlier.PublishedMS, earlier.Multiplier)
-	}
-}
-
-// inputs bounds the demand and supply that an owner could have found at some
-// moment from from to to, knowing all acks up to the watermark.
-func (c *Checker) inputs(cell string, watermarkMS int64, from, to record.Time) (demand, supply bounds[int64]) {
-	from, to = from.Add(-c.setup.ClockSlack), to.Add(c.setup.ClockSlack)
-	// The windows end at one edge or the other of the second that was open.
-	w := c.ledger.cell(cell).windows(vantage{to, [2]int64{watermarkMS, watermarkMS}}, from.MS()/1000*1000, to.MS()/1000*1000+1000)
-	return bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)}
-}
-
-// checkInputs recounts a publication's demand and supply. Its own watermark is
-// not given, so a least value is known only if it was owed a fresh one.
-func (c *Checker) checkInputs(call *record.Call, got record.Multiplier) {
-	published, watermarkMS := record.FromMS(got.PublishedMS), int64(0)
-	if from := published.Add(-partialAge); c.timeline.throughout(from, published, connected) {
-		watermarkMS = min(from.Add(-c.setup.ClockSlack).MS(), got.WatermarkMS)
-	}
-	demand, supply := c.inputs(got.Cell, watermarkMS, published.Add(-time.Second), min(published.Add(time.Second), call.End))
-	if got.Demand < demand.least || got.Demand > demand.most || got.Supply < supply.least || got.Supply > supply.most {
-		c.blame(call, PriceInputs, "%+v, and the record allows demand %v and supply %v", got, demand, supply)
-	}
-}
-
-// checkStillRight holds a multiplier to its target, if its watermark shows that
-// the owner has looked again since publishing it, and left it alone.
-func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
-	watermark := record.FromMS(got.WatermarkMS)
-	// Within a second of a publication, the owner may not publish another.
-	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || !c.timeline.throughout(watermark, call.End, clocksRight) {
-		return
-	}
-	demand, supply := c.inputs(got.Cell, got.WatermarkMS, watermark, call.End)
-	least, most := target(demand.least, supply.most), target(demand.most, supply.least)
-	if value := tenths(got.Multiplier); value < least || value > most {
-		c.blame(call, PriceStale, "%+v, and the record allows a target of %d to %d tenths", got, least, most)
-	}
-}
-
-// checkCarriedOn fails a new owner's price if it is more than a step outside
-// both the old owner's and every target that there can have been since.
-func (c *Checker) checkCarriedOn(call *record.Call, h *priceHistory, got record.Multiplier) {
-	from := h.lastAt.Add(-standbyLead)
-	if !c.timeline.throughout(from, call.End, clocksRight) {
-		return
-	}
-	demand, supply := c.inputs(got.Cell, min(h.last.WatermarkMS-standbyLead.Milliseconds(), got.WatermarkMS), from, call.End)
-	old := tenths(h.last.Multiplier)
-	least, most := min(old, target(demand.least, supply.most)), max(old, target(demand.most, supply.least))
-	if value := tenths(got.Multiplier); value < least-maxStep || value > most+maxStep {
-		c.blame(call, PriceReset, "%+v follows %+v of %v, with targets since of %d to %d tenths", got, h.last, h.lastAt, least, most)
 	}
 }

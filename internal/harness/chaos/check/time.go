@@ -43,6 +43,14 @@ func (t timeline) servingSince(at record.Time) (since record.Time, ok bool) {
 	return since, ok
 }
 
+// faultySince returns when the fault around at began, or at itself if there is none.
+func (t timeline) faultySince(at record.Time) record.Time {
+	for i := t.index(at); i >= 0 && t[i].Mode == record.Faulty; i-- {
+		at = t[i].At
+	}
+	return at
+}
+
 func clocksRight(c record.Conditions) bool { return !c.ClockOff }
 func isCut(c record.Conditions) bool       { return c.Cut }
 func onlyCut(c record.Conditions) bool     { return c.Mode == record.OnlyCut }

@@ -51,6 +51,9 @@ type Load struct {
 
 	sends, reads, rereads slots
 	work                  sync.WaitGroup
+
+	// Every send holds its region's gate for reading, or else goes to the other.
+	gates [2]sync.RWMutex
 }
 
 // New prepares the traffic that the seed stands for.
@@ -118,6 +121,21 @@ func (l *Load) start(in slots, random *rand.Rand, work func(*rand.Rand)) {
 			work(own)
 		})
 	}
+}
+
+// Divert has all sends go to the other region until restore is called. It returns
+// when none is in flight to this one.
+func (l *Load) Divert(region int) (restore func()) {
+	l.gates[region].Lock()
+	return l.gates[region].Unlock
+}
+
+func (l *Load) sendTo(ctx context.Context, random *rand.Rand, region int, since record.Time, send *record.Send) *record.Call {
+	for !l.gates[region].TryRLock() {
+		region = 1 - region
+	}
+	defer l.gates[region].RUnlock()
+	return l.send(ctx, l.pickNode(random, region), since, send)
 }
 
 func (l *Load) pickNode(random *rand.Rand, region int) Node {

@@ -113,7 +113,7 @@ func (l *Load) deliver(ctx context.Context, random *rand.Rand, items []item, reg
 		if attempt > 0 || random.IntN(8) == 0 {
 			send.Batches = batch(items, random)
 		}
-		call := l.send(ctx, l.pickNode(random, region), since, send)
+		call := l.sendTo(ctx, random, region, since, send)
 		// A node whose clock is off refuses good events, so only our own clock drops any.
 		items = slices.DeleteFunc(slices.Clone(items), func(it item) bool {
 			return call.End.Sub(record.FromMS(it.TimeMS)) > l.MaxAge
@@ -133,7 +133,7 @@ func (l *Load) resendOld(ctx context.Context, random *rand.Rand) {
 	if items := l.past.draw(random); len(items) > 0 {
 		first := random.IntN(len(items))
 		items = items[first : first+1+random.IntN(len(items)-first)]
-		l.send(ctx, l.pickNode(random, anyRegion), 0, &record.Send{Batches: batch(items, random)})
+		l.sendTo(ctx, random, random.IntN(2), 0, &record.Send{Batches: batch(items, random)})
 	}
 }
 
@@ -163,7 +163,7 @@ func (p *past) draw(random *rand.Rand) []item {
 func (l *Load) sendAndForget(ctx context.Context, random *rand.Rand) {
 	items := l.onFringe(random)
 	items[0].TimeMS -= (l.MaxAge - upTo(random, 3*time.Second)).Milliseconds()
-	l.send(ctx, l.pickNode(random, anyRegion), 0, &record.Send{Batches: batch(items, nil)})
+	l.sendTo(ctx, random, random.IntN(2), 0, &record.Send{Batches: batch(items, nil)})
 	l.past.offer(random, items)
 }
 
@@ -179,7 +179,7 @@ func (l *Load) sendWithBadEvent(ctx context.Context, random *rand.Rand) {
 	default:
 		bad.Cell, invalid = "8f0", true
 	}
-	l.send(ctx, l.pickNode(random, anyRegion), 0, &record.Send{Batches: batch(items, nil), Invalid: invalid})
+	l.sendTo(ctx, random, random.IntN(2), 0, &record.Send{Batches: batch(items, nil), Invalid: invalid})
 }
 
 // reuseIdentities has a batch acknowledged, and then sends other content for it.
@@ -227,7 +227,7 @@ func (l *Load) alter(random *rand.Rand, items []item) []item {
 // insist sends one batch to one region, a few times if it gets no answer.
 func (l *Load) insist(ctx context.Context, random *rand.Rand, items []item, region int) (acked bool) {
 	for range 5 {
-		call := l.send(ctx, l.pickNode(random, region), 0, &record.Send{Batches: batch(items, nil), Reuse: true})
+		call := l.sendTo(ctx, random, region, 0, &record.Send{Batches: batch(items, nil), Reuse: true})
 		if check.Served(call) || !Sleep(ctx, time.Second) {
 			return call.OK()
 		}

@@ -1,0 +1,81 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// takeover cuts a region's power, and has its twin price its zones. The region
+// really is dead, so no promise is set aside, neither then nor when it returns.
+func (n *nemesis) takeover() (func() error, error) {
+	n.say("  of %s", n.region)
+	survivor := twinOf(n.region)
+	start, err := n.cutPower(n.nodesOf(n.region)...)
+	time.Sleep(n.between(0, 3*time.Second))
+	err = errors.Join(err, eventually(confirmWithin, func(ctx context.Context) error {
+		return n.order(ctx, survivor, "/v1/region:takeover")
+	}))
+	for _, zone := range n.load.Zones() {
+		if owner, failure := n.ownerOf(survivor, zone.Cells[0]); owner != survivor {
+			err = errors.Join(err, fmt.Errorf("%s doesn't price zone %s: %v", survivor, zone.Name, failure))
+			break
+		}
+	}
+	return func() error { return errors.Join(start(), n.handOver(survivor, n.region)()) }, err
+}
+
+func (n *nemesis) order(ctx context.Context, region, path string) error {
+	return n.load.Ask(ctx, n.cluster.URLs(region)[0]+path, struct{}{}, nil)
+}
+
+// regionLoss wipes every disk of a region, and refills it from its twin. It
+// first lets the twin take all that the region has acknowledged, since that
+// would otherwise be the last copy.
+func (n *nemesis) regionLoss() (func() error, error) {
+	n.say("  of %s", n.region)
+	lost := slices.Index(record.Regions[:], n.region)
+	defer n.load.Divert(lost)()
+	diverted := record.Now().MS()
+	err := eventually(confirmWithin, func(ctx context.Context) error {
+		var got struct{ Cells []record.Cell }
+		var cells []string
+		for _, zone := range n.load.Zones() {
+			cells = append(cells, zone.Cells...)
+		}
+		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", map[string]any{"cells": cells}, &got)
+		if slices.ContainsFunc(got.Cells, func(c record.Cell) bool { return c.WatermarkMS <= diverted }) {
+			err = errors.New("the twin is behind")
+		}
+		return err
+	})
+	if err != nil {
+		return nothing, err
+	}
+	nodes := n.nodesOf(n.region)
+	for _, node := range nodes {
+		err = errors.Join(err, n.stop(node), os.RemoveAll(node.DataDir), control(node).ForgetUnsynced())
+	}
+	return func() error { return errors.Join(n.starter(nodes...)(), eventually(patience, n.rebuild)) }, err
+}
+
+// rebuild asks the twin to refill the round's region, until all its logs are paired.
+func (n *nemesis) rebuild(ctx context.Context) error {
+	s, err := n.status(ctx, n.cluster.URLs(n.region)[0])
+	if err != nil || len(s.Shards) == 0 {
+		return errors.Join(errors.New("the empty region has no logs yet"), err)
+	}
+	for _, shard := range s.Shards {
+		if shard.Pairing == "refused" {
+			return errors.Join(errors.New("a log is refused"), n.order(ctx, twinOf(n.region), "/v1/region:rebuild-twin"))
+		} else if shard.Pairing != "paired" {
+			err = fmt.Errorf("a log is %q", shard.Pairing)
+		}
+	}
+	return err
+}
