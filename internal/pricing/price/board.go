@@ -110,14 +110,11 @@ func (b *Board) Quote(cell event.Cell) Quote {
 
 // AtRest reports whether a Step now would leave a cell's price as it is.
 func (b *Board) AtRest(cell event.Cell) bool {
-	slot, value := b.cells.Slot(cell), par
-	if slot == 0 {
-		return true
-	}
-	if int(slot) < len(b.values) {
+	d, slot := b.cells.Distinct(cell)
+	value := par
+	if slot != 0 && int(slot) < len(b.values) {
 		value = b.values[slot]
 	}
-	d := b.cells.Distinct(slot)
 	next, _ := b.policy.Next(value, b.policy.Weigh(&d.Riders), b.policy.Weigh(&d.Drivers))
 	return next == value
 }

@@ -91,6 +91,19 @@ func TestOnlyAPriceAtRestHasTheLatestWatermark(t *testing.T) {
 	}
 }
 
+func TestANewCellIsNotAtRestBeforeItsFirstStep(t *testing.T) {
+	g := newRig(t).quiet().start().ready(2 * time.Second)
+	g.Run(time.Second)
+	calm := g.Now()
+	g.perEntry = 10
+	for range 10 {
+		g.Run(100 * time.Millisecond)
+		if p, _ := g.host.Multiplier(stadium); p.Version == 0 && p.Watermark > calm {
+			t.Fatalf("%+v vouches for 1.0 after the crowd came at %d", p, calm)
+		}
+	}
+}
+
 func TestNothingIsServedOrSavedUntilEveryShardHasSpoken(t *testing.T) {
 	g := newRig(t)
 	g.stalled[1] = true

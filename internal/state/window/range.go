@@ -105,11 +105,16 @@ func (s *cellState) distinct() (d Distinct) {
 	return d
 }
 
-// Distinct returns a slot's counts in the windows that end with the present second.
-func (r *Range) Distinct(slot Slot) Distinct {
+// Distinct returns a cell's counts in the windows that end with the present
+// second, and its slot, which is zero if it is not in memory.
+func (r *Range) Distinct(cell event.Cell) (Distinct, Slot) {
 	defer runtime.KeepAlive(r)
 	r.catchUp()
-	return r.live.cells.state(slot).distinct()
+	slot := r.live.cells.find(cell)
+	if slot == 0 {
+		return Distinct{}, 0
+	}
+	return r.live.cells.state(slot).distinct(), slot
 }
 
 // Repeat has the next call to Changed report a cell that the last one did.
