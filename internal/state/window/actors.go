@@ -9,7 +9,7 @@ import (
 
 const (
 	// A part is rebuilt when it is fullPercent full, to a size that it fills to
-	// rebuiltPercent. Few searches then go past searchLines cache lines.
+	// about rebuiltPercent. Few searches then go past searchLines cache lines.
 	fullPercent, rebuiltPercent = 75, 55
 	searchLines                 = 4
 
@@ -64,7 +64,9 @@ func (t *actorTable) prepare(present event.Second) {
 func newActorPart(actors int, depth uint, present event.Second) *actorPart {
 	p := &actorPart{depth: depth, rebuilt: present}
 	p.entries.Grow(uint32(actors*100/rebuiltPercent + 1))
-	p.room = int(p.entries.Len())*fullPercent/100 - actors
+	// Parts fill at the same rate. Some stop short, or all would be rebuilt in one call.
+	short := int(spread(uint64(actors)) >> 56)
+	p.room = (int(p.entries.Len())*fullPercent/100 - actors) * (1024 - short) / 1024
 	return p
 }
 

@@ -16,6 +16,7 @@ type shape struct {
 	crowd     int     // further events a second in one cell, each from a new person
 	lateShare float64 // of events, each up to lateBy seconds late
 	lateBy    int
+	ahead     event.Millis // of the senders' clocks
 }
 
 var shapes = []shape{
@@ -25,6 +26,7 @@ var shapes = []shape{
 	{name: "sparse", lateShare: 0.01, lateBy: 60, sparseIDs: true},
 	{name: "concert", lateShare: 0.01, lateBy: 60, crowd: 50_000},
 	{name: "late", lateShare: 0.5, lateBy: 1200},
+	{name: "early", lateShare: 0.01, lateBy: 60, ahead: 30_000},
 }
 
 type driver struct {
@@ -85,7 +87,7 @@ func (t *traffic) placeDriver(now event.Millis) driver {
 }
 
 func (t *traffic) next(now event.Millis) event.Event {
-	e := event.Event{Time: now - event.Millis(t.random.IntN(150)), Origin: event.Origin(t.random.IntN(2))}
+	e := event.Event{Time: now + t.ahead - event.Millis(t.random.IntN(150)), Origin: event.Origin(t.random.IntN(2))}
 	if t.random.Float64() < t.lateShare {
 		e.Time -= event.Millis(t.random.IntN(1000 * t.lateBy))
 	}
