@@ -116,9 +116,15 @@ func (l *live) sightRegulars(role int, b *sightBatch) {
 	b.n = 0
 	for i, s := range all {
 		p, at := (*presence)(b.homes[i]), event.Second(s.at)
-		if p.actor == s.actor && p.slot == s.slot && l.onWheel(at) {
+		switch {
+		case !l.onWheel(at):
+			if at > l.present {
+				w := l.waitingFor(at)
+				w.sightings[role] = append(w.sightings[role], s)
+			}
+		case p.actor == s.actor && p.slot == s.slot:
 			l.sightAgain(role, p, at)
-		} else {
+		default:
 			arena.PrefetchLines(b.homes[i], searchLines)
 			b.add(s)
 		}
@@ -127,25 +133,14 @@ func (l *live) sightRegulars(role int, b *sightBatch) {
 
 func (l *live) sightOthers(role int, b *sightBatch) {
 	for _, s := range b.sightings[:b.n] {
-		l.sightOther(role, s)
-	}
-	b.n = 0
-}
-
-func (l *live) onWheel(at event.Second) bool { return uint64(l.present+near-at) < kept+near }
-
-func (l *live) sightOther(role int, s sighting) {
-	switch at := event.Second(s.at); {
-	case l.onWheel(at):
+		at := event.Second(s.at)
 		if p, known := l.actors[role].claim(s.slot, s.actor, l.present); known {
 			l.sightAgain(role, p, at)
 		} else {
 			l.sightAfter(role, p, at, at-never)
 		}
-	case at > l.present:
-		w := l.waitingFor(at)
-		w.sightings[role] = append(w.sightings[role], s)
 	}
+	b.n = 0
 }
 
 func (l *live) sightAgain(role int, p *presence, at event.Second) {

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -45,6 +46,7 @@ type live struct {
 	wheel   *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
 	edges   [edgeSeconds][]edge  // seconds in (present-near, present+near]
 	early   map[event.Second]*waiting
+	spare   *waiting     // emptied, for the next second that needs one
 	settled event.Second // sheets up to this one have had their first combining
 	late    []lateTally
 	loose   []event.Second // sheets that are due another
@@ -57,6 +59,8 @@ type waiting struct {
 }
 
 func (l *live) sheet(at event.Second) *sheet { return &l.wheel[uint64(at)%wheelSeconds] }
+
+func (l *live) onWheel(at event.Second) bool { return uint64(l.present+near-at) < kept+near }
 
 // admit gives a slot to a cell that has none.
 func (l *live) admit(cell event.Cell) Slot {
@@ -158,12 +162,13 @@ func (l *live) count(at event.Second, t tally) {
 }
 
 func (l *live) waitingFor(at event.Second) *waiting {
+	if w := l.early[at]; w != nil {
+		return w
+	}
 	if l.early == nil {
 		l.early = map[event.Second]*waiting{}
 	}
-	if l.early[at] == nil {
-		l.early[at] = new(waiting)
-	}
+	l.early[at], l.spare = cmp.Or(l.spare, new(waiting)), nil
 	return l.early[at]
 }
 
@@ -177,6 +182,7 @@ func (l *live) advance(to event.Second) {
 		l.actors[drivers].close()
 		l.actors[riders].close()
 	}
+	l.spare = nil
 	var due []event.Second
 	for at := range l.early {
 		if at <= to+near {
@@ -203,13 +209,18 @@ func (l *live) release(at event.Second) {
 			batch.n = copy(batch.sightings[:], part)
 			l.sight(role, &batch)
 		}
+		w.sightings[role] = sightings[:0]
 	}
+	w.tallies, l.spare = w.tallies[:0], w
 }
 
 // step moves the present by a second. shift does the same to a copy of one cell.
 func (l *live) step() {
 	l.present++
 	for tallies := range l.sheet(l.present).tallies.From(0) {
+		for _, t := range tallies {
+			arena.PrefetchLines(unsafe.Pointer(l.cells.state(t.slot())), 2)
+		}
 		for _, t := range tallies {
 			enter(&l.cells.state(t.slot()).windows, t, 1)
 		}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"sync"
@@ -112,6 +113,9 @@ func TestIdleCellsLeaveMemoryAndOldPiecesLeaveTheDisk(t *testing.T) {
 		t.Errorf("after an idle hour the checkpoint has %d pieces", len(checkpoint))
 	}
 	checkCells(t, r, events, 20, now)
+	if finish := mustLoad(t, checkpoint, disk).Read(testCell(0), testStart+1, new(Reading)); !errors.Is(finish(), ErrForgotten) {
+		t.Error("a loaded range answered from pieces that are gone")
+	}
 
 	const unknown = 10_000
 	disk.opened = 0
