@@ -80,7 +80,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node stays dead or frozen, or the overload lasts")
 	flags.Duration("cut", 0, "how long the cut lasts (default: half of --duration if that is given, else 10m)")
 	flags.DurationVar(&f.HealAt, "heal-at", 0, "when you will heal your cut, after the start (default: observe it)")
-	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 3 times the rate of the fill)")
+	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 8 times the rate of the fill, to be 3 times the capacity)")
 }
 
 func (f *benchFlags) declarePlace(cmd *cobra.Command) {

@@ -52,7 +52,7 @@ type Load struct {
 	FaultFor time.Duration `json:"fault_for_ns"`
 	// HealAt is when a cut made from outside is healed. If zero, it is observed.
 	HealAt time.Duration `json:"heal_at_ns,omitempty"`
-	// Overload is paused-owner's events a second. If zero, it is three times what the cluster took while filling.
+	// Overload is paused-owner's events a second. If zero, it is a multiple of what the cluster took while filling.
 	Overload float64 `json:"overload,omitempty"`
 }
 

@@ -57,7 +57,7 @@ func gatesOf(r *Report) []Gate {
 	case LongCut:
 		return append(append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("drain_s", r.DrainS, 300)), serviceGates(r.Figures)...)
 	case PausedOwner:
-		return append(gates, ownerMoved, happened("not_overloaded", r.EventsShed > 0),
+		return append(gates, ownerMoved, happened("not_overloaded", r.OverloadFactor >= 3),
 			under("max_checkpoint_age_s", r.MaxCheckpointS, 16), // 15, in whole seconds
 			under("rss_gib", ratio(float64(r.RSS), 1<<30), standardMemoryGiB*max(0.1, r.Scale)),
 			under("recovery_s", r.RecoveryS, recoveryAllowed.Seconds()+0.001))

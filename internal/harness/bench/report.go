@@ -50,9 +50,10 @@ type Figures struct {
 type Report struct {
 	Load
 	Figures
-	DrainS       float64 `json:"drain_s"`
-	RecoveryS    float64 `json:"recovery_s"`
-	EpochChanges int     `json:"epoch_changes"`
+	DrainS         float64 `json:"drain_s"`
+	RecoveryS      float64 `json:"recovery_s"`
+	EpochChanges   int     `json:"epoch_changes"`
+	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over what was taken
 
 	SenderCores        float64 `json:"sender_cores"`
 	FillPerS           float64 `json:"fill_events_per_s"`
@@ -152,7 +153,8 @@ func (a *analysis) report() *Report {
 		}
 	}
 	if a.Load.Scenario == PausedOwner {
-		r.RecoveryS = a.recovery()
+		overload := a.figures(a.slotAt(a.Load.FaultAt+slotLength-1), a.slotAt(a.Load.FaultAt+a.Load.FaultFor))
+		r.RecoveryS, r.OverloadFactor = a.recovery(), ratio(overload.OfferedPerS, overload.EventsPerS)
 	}
 	a.reportSteps(r)
 	return r
@@ -171,7 +173,7 @@ func (a *analysis) reportSteps(r *Report) {
 
 // recovery returns the seconds from the overload's end until the steady gate holds for good.
 func (a *analysis) recovery() float64 {
-	over, steady := int((a.Load.FaultAt+a.Load.FaultFor)/slotLength), len(a.Slots)
+	over, steady := a.slotAt(a.Load.FaultAt+a.Load.FaultFor), len(a.Slots)
 	for steady > over && allPass(steadyGates(a.figures(steady-1, min(steady+1, len(a.Slots))))) {
 		steady--
 	}
@@ -190,6 +192,10 @@ func (a *analysis) eventsInWindow() (events float64) {
 		}
 	}
 	return events
+}
+
+func (a *analysis) slotAt(sinceStart time.Duration) int {
+	return min(max(0, int(sinceStart/slotLength)), len(a.Slots))
 }
 
 // span returns the time of the slots from one up to another.

@@ -16,7 +16,10 @@ import (
 )
 
 const (
-	overloadFactor = 3
+	// overloadFactor multiplies the rate of the fill. That waits for each ack, and
+	// so finds only about half of what the cluster can take; a gate checks that
+	// the load came to three times what was taken.
+	overloadFactor = 8
 	frozenLeases   = 4
 	slowSync       = 100 * time.Millisecond
 	// recoveryWatch is how long a run goes on after an overload: the time allowed, and enough to see that it held.
