@@ -1,0 +1,86 @@
+# Checkpoints, and how they get to three disks
+
+Once a log is trimmed, a checkpoint is the region's only copy of the totals. It must be made every 15 s on
+a disk that may give 20 operations a second, be on three disks before anything is trimmed, and stay there
+while a planner that may be wrong moves ranges around. The files are in [docs/formats/checkpoint.md](../docs/formats/checkpoint.md).
+
+Figures from real processes are from a 32-core machine that was shared, with a load average over 100, so the
+times are upper bounds. "In the rig" means the package's tests: real custodians on a made-up clock.
+
+## One pack a round, not a file a range
+
+A node of three runs about 85 ranges. At 0.45 s a sync on the slow disk, a file for each would take 38 s, so
+that option was ruled out by arithmetic and not built. Pebble was too: pieces are large, immutable and die
+in about the order they were born, so its compactions would only rewrite them.
+
+A commit is three syncs (pack, catalog, folder) however many ranges it holds. The first design put the
+manifests inside the pack, to save one sync. But packs live as long as the history and manifests for one round,
+so a quiet cluster's packs would have been mostly dead manifests. They went into a file of their own.
+
+- With full windows at scale 0.03, a node held 71 to 84 MB of checkpoints and each round added 1.2 to 1.4 MB,
+  under 2%. The folder was within 3% of the live bytes.
+- Hashing, writing, syncing and reading back ran at 425 MB/s (`BenchmarkCommit`).
+- Saving was 0.6% of a node's CPU profile under that load.
+- In `bench --scenario paused-owner` at 400,000 events/s, the oldest checkpoint seen was 12.8 s old. That load
+  did not overload the cluster, so this says little about the gate.
+
+Rounds start 14 s apart, so that one slower than the last still ends in time. The writer takes each range's lock
+itself, and never waits in the state actor's mailbox behind events.
+
+## A keeper stays with one replica
+
+The two replicas cut at different moments, so their pieces differ though their contents agree. In the rig, with
+12 pieces to a checkpoint:
+
+| the keeper takes | pieces fetched, a range, each 15 s |
+|---|---|
+| whichever offer is newest | 7.3 |
+| the offer with the fewest bytes to fetch, unless it is 1.5 intervals behind | **1.35** |
+
+The same rule picks a new replica's source, and brings a restarted keeper back to the chain it had.
+
+## Leaving
+
+A node that is no longer listed keeps its copy until three others say that they hold one at or past it. Two
+conditions look fussy, and each has a test that fails without it. The others must be *assigned* the range, or two
+leavers count on each other. And their plan must be no older than ours, or they may be about to leave.
+
+The leaver stops making checkpoints, so that there is a fixed position to reach, and tells the others what it is.
+Moving a replica in the rig, over 50 seeds:
+
+| the others | median | worst |
+|---|---|---|
+| wait for their next round | 3.0 s | 14.1 s |
+| checkpoint that range early | **1.0 s** | **3.0 s** |
+
+## Starting up
+
+A range loads at once, while the store is still being verified, because every read checks its own blocks. Only
+reporting and offering wait for the full pass. A node killed under load at scale 0.03, until it was ready again:
+
+| its checkpoints | seconds |
+|---|---|
+| untouched | 4.1 |
+| a bit flipped in every pack | 3.2 |
+| a bit flipped in every pack and catalog | 3.1 |
+| deleted | 7.4 |
+
+The recount after all four, with bits also flipped under a running node, had no wrong cell. Logs were
+trimmed to between 33 and 125 s behind the present.
+
+## Wrong guesses
+
+- **Judging "level" by the clock.** The first version also took a range as level once it stopped gaining on the
+  clock, to survive a wrong one. But a range that waits its turn behind others stops gaining too. Frames now carry
+  the log's head, and the clock only shortens the wait.
+- **Taking a lagging range out of the bidding for its lease.** Under overload both replicas lag, and nobody would
+  publish. It now bids last.
+- **"Both replicas price, so either can take over."** Not after a freeze: each price steps from the one before, and
+  `chaos` saw a woken node take 5.0 back to 2.0. A replica that missed seconds now bids behind the holder until it
+  has taken enough steps to cross the whole scale. If the holder dies in those 10 s, a price can still jump.
+
+## Not done
+
+- A damaged piece that only one replica had can't be fetched by ID, so that range is copied whole from the other.
+- After a region rebuild both replicas fetch from the twin, where one could have passed it to the other.
+- A piece is held in memory whole while it is copied.
