@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -118,5 +119,27 @@ func TestADeadNodeIsReplaced(t *testing.T) {
 	c.waitForStatus(east, "east-1 has a share again", func(s status) bool { return s.Settled && s.serves("east-1") > 0 })
 	c.waitUntilHealthy()
 	load.stop()
+	c.verify(l)
+}
+
+func TestARollingRestartHandsEverythingOver(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	h := c.startReaders()
+	load := c.startLoad(l, tides, east, west)
+	for _, name := range c.names(east) {
+		load.flows()
+		began := time.Now()
+		must(t, c.Terminate(name))
+		t.Logf("%s stopped in %v", name, time.Since(began).Round(10*time.Millisecond))
+		log, err := os.ReadFile(c.Node(name).Log)
+		must(t, err)
+		if strings.Contains(string(log), "without having handed over") {
+			t.Errorf("%s still led something when it stopped", name)
+		}
+		c.start(name)
+		must(t, c.WaitReady(c.patiently()))
+	}
+	load.stop()
+	h.check()
 	c.verify(l)
 }

@@ -31,7 +31,7 @@ import (
 
 // How long a stopping node gives its leaders and leases to move, and then its requests to end.
 const (
-	leaveTimeout    = 4 * time.Second
+	leaveTimeout    = 15 * time.Second // a standby that has just started needs 10 s to have the same prices
 	shutdownTimeout = 2 * time.Second
 )
 

@@ -23,11 +23,12 @@ func (r Region) StillJoining(ctx context.Context, names []string) string {
 	if !status.Settled {
 		return moves(status)
 	}
-	// With more nodes than replicas of ranges, some rightly get none.
+	// With more nodes than replicas of ranges, some rightly get none. So do
+	// those that a large region keeps for its logs and its planner.
 	if len(status.Nodes) <= len(status.Ranges) {
 		for _, name := range names {
-			if Serving(status, name) == 0 {
-				return name + " serves no range yet"
+			if len(FindNode(status, name).GetRoles()) == 0 {
+				return name + " has no share yet"
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func (c *Coordinator) Remove(ctx context.Context, name string) error {
 }
 
 // Leave has this node's leaders and publishers moved off, ahead of a graceful
-// stop. Call it while Run is still running, with a deadline of a few seconds.
+// stop. Call it while Run is still running, with a deadline.
 // It returns nil once nothing more can be handed over.
 func (c *Coordinator) Leave(ctx context.Context) error {
 	c.stopping.Store(true)

@@ -75,7 +75,7 @@ func (a *assessment) checkLogs() {
 		a.add(unavailable, fmt.Sprintf("%s: waiting for %s, which may hold acknowledged events that no other node has", named, list(nodes)),
 			fmt.Sprintf("start %s; if gone for good, `twinsurge region abandon %s` goes on without, and loses any such events", list(nodes), strings.Join(nodes, " ")))
 	}
-	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) == 0 }); leaderless != nil {
+	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) == 0 && !a.handingOver(s) }); leaderless != nil {
 		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down")
 	}
 	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Refusing != "" && s.Pairing == "paired" }); refusing != nil {
@@ -84,6 +84,12 @@ func (a *assessment) checkLogs() {
 	if short, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.Voters) < len(a.Plan.Shards[s.Shard].Nodes) }); short != nil {
 		a.add(degraded, named+": fewer than three replicas vote", "a replica that has restarted votes again once it has caught up")
 	}
+}
+
+// handingOver reports whether a shard only seems to have no leader, because the
+// old one reported after a transfer and the new one before.
+func (a *assessment) handingOver(s *apiv1.ShardStatus) bool {
+	return a.Reports[s.Leader] != nil && a.age(s.Node, s.ClosedMs) < partialAfterMs
 }
 
 func (a *assessment) checkPairing() {
@@ -153,7 +159,7 @@ func (a *assessment) checkNodes() {
 	}
 	if down != nil {
 		a.add(degraded, "down: "+list(down),
-			fmt.Sprintf("start again, or remove for good; after %v a silent node's share goes to the others, if three are left", a.ReplaceAfter))
+			fmt.Sprintf("start again, or remove for good; after %v a silent node's share goes to the others, unless too few are left", a.ReplaceAfter))
 	}
 	if full != nil {
 		a.add(degraded, "low on disk: "+list(full), "free some space or add nodes: a full disk refuses new events")

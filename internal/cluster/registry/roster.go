@@ -93,12 +93,14 @@ func (r *Roster) Step(ctx context.Context, nodes []Node) (done bool, err error) 
 			return false, err
 		}
 	}
-	for _, n := range nodes {
-		if n.Wanted && n.Heard && !slices.ContainsFunc(members, func(m *membership.Member) bool { return m.Name == n.Name }) {
-			return false, r.invite(ctx, n)
-		}
+	missing := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool {
+		return !n.Wanted || !n.Heard || slices.ContainsFunc(members, func(m *membership.Member) bool { return m.Name == n.Name })
+	})
+	if len(missing) == 0 {
+		return true, nil
 	}
-	return true, nil
+	// At random, so that a node that can't run etcd does not keep the others out.
+	return false, r.invite(ctx, missing[rand.N(len(missing))])
 }
 
 func (r *Roster) invite(ctx context.Context, n Node) error {

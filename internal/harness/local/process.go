@@ -72,7 +72,7 @@ func (p *process) kill() {
 
 // terminate asks the process to stop, and kills it if it takes too long.
 func (p *process) terminate() {
-	const grace = 15 * time.Second
+	const grace = 20 * time.Second
 	if p != nil {
 		p.cmd.Process.Signal(syscall.SIGTERM)
 		p.cmd.Process.Signal(syscall.SIGCONT)
