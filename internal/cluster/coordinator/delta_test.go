@@ -83,7 +83,7 @@ func TestADeltaGrowsWithTheChangeNotTheRegion(t *testing.T) {
 func TestACrashLeavesTheLastSavedView(t *testing.T) {
 	disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(2, 2))
 	open := func(disk vfs.FS) *Coordinator {
-		c, err := New(Config{Self: plan.Member{Name: "n0"}, Cluster: small, Dir: "/cluster", FS: disk, EtcdListen: "unused:1", Logger: slog.New(slog.DiscardHandler)})
+		c, err := New(Config{Self: plan.Member{Name: "n0"}, Cluster: small, Dir: "/cluster", FS: disk, EtcdListen: "127.0.0.1:1", Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			t.Fatal(err)
 		}
