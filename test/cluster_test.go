@@ -43,17 +43,22 @@ func newCluster(t *testing.T) *cluster {
 
 func startCluster(t *testing.T, nodeFlags ...string) *cluster {
 	c := &cluster{t: t, dir: clusterDir(t)}
-	var err error
-	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: append(nodeFlags, "--zone-home", zone+"=east")})
-	must(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("at the end:\n%s", execute("", "status", "--dir", c.dir).stdout)
-		}
-		c.Down()
-	})
-	must(t, c.WaitReady(c.patiently()))
+	c.launch(append(nodeFlags, "--zone-home", zone+"=east")...)
 	return c
+}
+
+// launch starts the cluster, or resumes it with the flags that it had.
+func (c *cluster) launch(nodeFlags ...string) {
+	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: nodeFlags})
+	must(c.t, err)
+	c.Cluster = launched
+	c.t.Cleanup(func() {
+		if c.t.Failed() {
+			c.t.Logf("at the end:\n%s", execute("", "status", "--dir", c.dir).stdout)
+		}
+		launched.Down()
+	})
+	must(c.t, c.WaitReady(c.patiently()))
 }
 
 var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )(.*\n){1,40}`)

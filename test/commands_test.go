@@ -237,6 +237,7 @@ func TestHelpAndMistakes(t *testing.T) {
 	contains(t, run(t, "completion", "bash"), "twinsurge")
 	contains(t, run(t, "__complete", "zone", "move", "--to", ""), east, west)
 	contains(t, run(t, "send", "--help"), "Examples:")
+	fails(t, "at least 3", "cluster", "up", "--nodes", "2", "--dir", t.TempDir())
 	fails(t, "unknown command", "region", "takover")
 	fails(t, "--addr URL or --dir DIR", "status")
 	fails(t, "no node answers", "status", "--addr", "127.0.0.1:1")

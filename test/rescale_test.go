@@ -37,6 +37,11 @@ func TestRescalingChangesNoResult(t *testing.T) {
 	load.stop()
 	h.check()
 	c.verify(l)
+
+	// It resumes in its new shape, though the directory still lists the node that drained.
+	c.Down()
+	c.launch()
+	c.verify(l)
 	c.matchesUntouchedCluster(l)
 }
 

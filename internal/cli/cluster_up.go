@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
 
@@ -43,8 +43,8 @@ Flags after -- go to every node.`,
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 			return fmt.Errorf("unexpected argument %q: flags for the nodes go after --", args[0])
 		}
-		if up.config.Nodes < 1 {
-			return errors.New("--nodes must be at least 1")
+		if up.config.Nodes < plan.Copies {
+			return fmt.Errorf("--nodes must be at least %d: a region keeps everything on that many", plan.Copies)
 		}
 		up.config.Dir, up.config.NodeFlags = string(*dir), args
 		if !flags.Changed("rtt") {

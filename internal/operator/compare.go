@@ -15,7 +15,8 @@ import (
 const (
 	maxDifferences = 1000 // the cells that a Comparison names
 	sampleCells    = 1000 // the cells whose windows are compared: one read's worth
-	rangesAtOnce   = 32   // bounds the memory of a comparison, and its load
+	// Ranges are compared in groups of about this many cells, which bounds the memory.
+	groupCells = 500_000
 	// Twice the 250 ms by which clocks may differ.
 	clockSlack = 500 * time.Millisecond
 )
@@ -68,16 +69,20 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 	if len(status.Ranges) == 0 {
 		return nil, errors.New("east has no ranges yet; see 'twinsurge status'")
 	}
+	first, err := scanRange(ctx, c[event.East], 0, 0) // cells are hashed, so the ranges are alike
+	if err != nil {
+		return nil, fmt.Errorf("reading east: %w", err)
+	}
 	result := &Comparison{Differences: []Difference{}}
 	var sample []event.Cell
-	groups, done := (len(status.Ranges)+rangesAtOnce-1)/rangesAtOnce, 0
-	for ranges := range slices.Chunk(status.Ranges, rangesAtOnce) {
+	group, done := max(1, groupCells/(1+len(first))), 0
+	for ranges := range slices.Chunk(status.Ranges, group) {
 		reads, err := c.sandwich(ctx, scanRanges(ranges))
 		if err != nil {
 			return nil, err
 		}
 		reads.judge(result, &result.Totals, shardCounter)
-		sample = append(sample, reads.sample(max(1, sampleCells/groups))...)
+		sample = append(sample, reads.sample(max(1, sampleCells*len(ranges)/len(status.Ranges)))...)
 		if done += len(ranges); progress != nil {
 			progress(fmt.Sprintf("compared %d of %d ranges", done, len(status.Ranges)))
 		}

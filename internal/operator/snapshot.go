@@ -16,6 +16,7 @@ import (
 
 const (
 	scanPage     = 10_000
+	scansAtOnce  = 16
 	catchUpLimit = 30 * time.Second
 )
 
@@ -50,6 +51,7 @@ func scanRanges(ranges []*apiv1.RangeStatus) reader {
 	return func(ctx context.Context, r Region, upToMs int64) (snapshot, error) {
 		parts := make([]snapshot, len(ranges))
 		scans, ctx := errgroup.WithContext(ctx)
+		scans.SetLimit(scansAtOnce)
 		for i, which := range ranges {
 			scans.Go(func() (err error) {
 				parts[i], err = scanRange(ctx, r, which.Range, upToMs)

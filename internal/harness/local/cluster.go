@@ -53,6 +53,7 @@ type Node struct {
 	PID        int    `json:"pid"` // of its last process, if it isn't running
 	DataDir    string `json:"data_dir"`
 	Running    bool   `json:"running"` // also while it is frozen
+	Retired    bool   `json:"-"`       // it exited without an error, as one that has been drained does
 	Log        string `json:"log"`
 	Peer       string `json:"peer"` // the address that its own region dials
 	WAN        string `json:"wan"`  // the address that the other region dials

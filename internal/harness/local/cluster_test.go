@@ -16,6 +16,7 @@ func TestMain(m *testing.M) {
 		m.Run()
 	} else if slices.Contains(os.Args, "--no-such-flag") {
 		fmt.Println("unknown flag")
+		os.Exit(1)
 	} else {
 		http.ListenAndServe(os.Args[i+1], http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	}

@@ -82,7 +82,7 @@ func (l *layout) find(name string) (*member, error) {
 func (l *layout) describe(m *member) Node {
 	n := Node{
 		Name: m.Name, Region: m.Region.String(), URL: "http://" + m.Ports.client(),
-		Peer: m.Ports.peer(), WAN: m.Ports.wan(), PID: m.PID, Running: m.process.running(),
+		Peer: m.Ports.peer(), WAN: m.Ports.wan(), PID: m.PID, Running: m.process.running(), Retired: m.process.succeeded(),
 		DataDir: filepath.Join(l.dir, "data", m.Name),
 		Log:     filepath.Join(l.dir, "logs", m.Name+".log"),
 	}

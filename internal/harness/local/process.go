@@ -45,6 +45,8 @@ func startProcess(cmd *exec.Cmd, logPath string) (*process, error) {
 
 func (p *process) running() bool { return !p.exitsWithin(0) }
 
+func (p *process) succeeded() bool { return p != nil && !p.running() && p.cmd.ProcessState.Success() }
+
 func (p *process) exitsWithin(d time.Duration) bool {
 	if p == nil {
 		return true

@@ -19,7 +19,8 @@ type supervisor interface {
 	drop(name string) error
 }
 
-// WaitReady returns when every node's /readyz says so. It fails if one is dead.
+// WaitReady returns when every node's /readyz says so. It fails if one has
+// crashed, and passes over one that has retired.
 func (c *Cluster) WaitReady(ctx context.Context) error { return waitReady(ctx, c, nil) }
 
 // Add starts new nodes in a region, and returns when they carry their share.
@@ -41,7 +42,10 @@ func waitReady(ctx context.Context, s supervisor, names []string) error {
 		if err != nil {
 			return "", err
 		}
-		nodes := status.named(names)
+		nodes := slices.DeleteFunc(status.named(names), func(n Node) bool { return n.Retired })
+		if len(nodes) == 0 {
+			return "", errors.New("the nodes have stopped")
+		}
 		if err := allRunning(nodes); err != nil {
 			return "", err
 		}
