@@ -20,7 +20,7 @@ func (n *nemesis) cut() (func() error, error) {
 // longCut outlasts the age limit, so that the backlog holds events that could
 // no longer be sent.
 func (n *nemesis) longCut() (func() error, error) {
-	n.hold = n.MaxAge + n.between(5*time.Second, 20*time.Second)
+	n.hold = max(n.hold, n.MaxAge+n.between(5*time.Second, 20*time.Second))
 	return n.cut()
 }
 

@@ -52,6 +52,16 @@ func (n *nemesis) freeze() (func() error, error) {
 	return func() error { return n.cluster.Continue(node.Name) }, n.suspend(node)
 }
 
+// longOutage keeps a node away for long enough to be given up on, and for the
+// logs to be trimmed past it.
+func (n *nemesis) longOutage() (func() error, error) {
+	n.hold = max(n.hold, n.between(70*time.Second, 110*time.Second))
+	if n.random.IntN(2) == 0 {
+		return n.freeze()
+	}
+	return n.kill()
+}
+
 // suspend freezes a node, and waits until it is seen not to answer.
 func (n *nemesis) suspend(node local.Node) error {
 	if err := n.cluster.Stop(node.Name); err != nil {

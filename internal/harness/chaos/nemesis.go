@@ -61,6 +61,7 @@ var kinds = map[string]kind{
 	"flipped_bits":      {start: (*nemesis).flippedBits, stage: 6, claims: goodCopies},
 	"freeze":            {start: (*nemesis).freeze, stage: 7},
 	"kill":              {start: (*nemesis).kill, stage: 7},
+	"long_outage":       {start: (*nemesis).longOutage, stage: 7},
 	"power_loss":        {start: (*nemesis).powerLoss, stage: 7},
 	"region_clock_jump": {start: (*nemesis).regionClockJump, stage: 8, solo: true},
 	"region_power_loss": {start: (*nemesis).regionPowerLoss, stage: 8, solo: true},
@@ -112,7 +113,7 @@ func (n *nemesis) rounds(ctx context.Context) {
 func (n *nemesis) draw() []string {
 	var drawn []string
 	var claimed claim
-	for size := []int{1, 1, 2, 3}[n.random.IntN(4)]; len(drawn) < size; {
+	for size := []int{1, 1, 2, 3, 3}[n.random.IntN(5)]; len(drawn) < size; {
 		if len(n.deck) == 0 {
 			n.shuffle()
 		}
@@ -136,10 +137,10 @@ func clash(a, b string) bool {
 func (n *nemesis) shuffle() {
 	if n.deck = slices.Clone(n.Faults); len(n.deck) == 0 {
 		// The commonest faults come up twice as often.
-		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut")
-		if n.MaxAge > n.Duration/4 {
-			n.deck = slices.DeleteFunc(n.deck, func(name string) bool { return name == "long_cut" })
-		}
+		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut", "partition", "old_disk", "add_node", "remove_node")
+		n.deck = slices.DeleteFunc(n.deck, func(name string) bool {
+			return name == "long_cut" && n.Duration < 4*n.MaxAge || name == "long_outage" && n.Duration < 10*time.Minute
+		})
 	}
 	n.random.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })
 }
