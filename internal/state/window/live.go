@@ -24,12 +24,6 @@ const (
 
 	wheelSeconds = 1024 // more than kept + near
 	edgeSeconds  = 8    // more than 2 * near
-
-	// settle is the age at which a second's tallies are combined. By then most
-	// drivers seen in it have been seen again, which cancels their tallies.
-	settle = 8
-	// maxLoose bounds the work of combining a busy second.
-	maxLoose = 32 << 10
 )
 
 // live keeps every cell's windows, as of the present second, ready to be read.
@@ -43,13 +37,15 @@ type live struct {
 	cells   cellTable
 	actors  [piece.Roles]actorTable
 
-	wheel   *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
-	edges   [edgeSeconds][]edge  // seconds in (present-near, present+near]
-	early   map[event.Second]*waiting
-	spare   *waiting     // emptied, for the next second that needs one
-	settled event.Second // sheets up to this one have had their first combining
-	late    []lateTally
-	loose   []event.Second // sheets that are due another
+	wheel      *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
+	sheetBytes int64
+	settled    event.Second   // sheets up to this one have had their first combining
+	loose      []event.Second // sheets that are due another
+	late       []lateTally
+
+	edges [edgeSeconds][]edge       // seconds in (present-near, present+near]
+	early map[event.Second]*waiting // later seconds
+	spare *waiting                  // emptied, for the next second that needs one
 }
 
 // waiting is what is known of a second that is not yet near.
@@ -58,89 +54,12 @@ type waiting struct {
 	sightings [piece.Roles][]sighting
 }
 
-func (l *live) sheet(at event.Second) *sheet { return &l.wheel[uint64(at)%wheelSeconds] }
-
-func (l *live) onWheel(at event.Second) bool { return uint64(l.present+near-at) < kept+near }
-
 // admit gives a slot to a cell that has none.
 func (l *live) admit(cell event.Cell) Slot {
 	if l.wheel == nil {
 		l.wheel = new([wheelSeconds]sheet)
 	}
 	return l.cells.add(cell)
-}
-
-// lateTally is on its way to an old sheet.
-type lateTally struct {
-	at    event.Second
-	tally tally
-}
-
-// record puts a tally on the sheet of a second that is on the wheel, at the
-// latest by the next tidy.
-func (l *live) record(at event.Second, t tally) {
-	if at <= l.settled {
-		l.late = append(l.late, lateTally{at, t})
-	} else {
-		l.put(at, t)
-	}
-}
-
-func (l *live) put(at event.Second, t tally) {
-	s := l.sheet(at)
-	if s.tallies.Full() {
-		l.extend(at)
-	}
-	s.tallies.Put(t)
-}
-
-// putLate writes to old sheets, which are surely not in the cache.
-func (l *live) putLate(late []lateTally) {
-	var addresses [batchEvents]unsafe.Pointer
-	for i := range late {
-		addresses[i] = unsafe.Pointer(l.sheet(late[i].at))
-	}
-	arena.Prefetch(addresses[:len(late)])
-	for i := range late {
-		addresses[i] = l.sheet(late[i].at).tallies.Next()
-	}
-	arena.Prefetch(addresses[:len(late)])
-	for _, t := range late {
-		l.put(t.at, t.tally)
-	}
-}
-
-// extend makes room on a sheet. It asks for the sheet to be combined once there
-// are enough new tallies to pay for going over the old ones again.
-func (l *live) extend(at event.Second) {
-	s := l.sheet(at)
-	limit := arena.BlockWords + s.combined/2
-	if at > l.settled {
-		limit += maxLoose
-	}
-	if s.tallies.Len()-s.combined >= limit {
-		l.loose = append(l.loose, at)
-	}
-	s.tallies.Extend()
-}
-
-// tidy ends a round of count and sight. It finishes their records, and
-// combines the sheets that are due.
-func (l *live) tidy() {
-	if l.wheel == nil {
-		return
-	}
-	for late := range slices.Chunk(l.late, batchEvents) {
-		l.putLate(late)
-	}
-	l.late = l.late[:0]
-	for l.settled = max(l.settled, l.present-kept); l.settled < l.present-settle; l.settled++ {
-		l.sheet(l.settled + 1).combine(len(l.cells.ids))
-	}
-	for _, at := range l.loose {
-		l.sheet(at).combine(len(l.cells.ids))
-	}
-	l.loose = l.loose[:0]
 }
 
 // count adds a tally of any age. Each actor that it counts must be passed to sight.
@@ -231,7 +150,7 @@ func (l *live) step() {
 	for w, length := range Lengths {
 		l.expire(w, l.sheet(l.present-length))
 	}
-	l.sheet(l.present - kept).free()
+	l.discard(l.present - kept)
 	*l.edgesAt(l.present + near) = (*l.edgesAt(l.present + near))[:0]
 	l.actors[drivers].tick(l.present)
 	l.actors[riders].tick(l.present)
@@ -299,9 +218,8 @@ func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
 // shift does to one cell's windows what the step to a second does, or with a
 // sign of -1 undoes it.
 func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int32) {
-	slots := len(l.cells.ids)
 	if at <= l.present+near {
-		l.sheet(at).each(slot, slots, func(t tally) { enter(windows, t, sign) })
+		l.search(at, slot, func(t tally) { enter(windows, t, sign) })
 		for _, e := range *l.edgesAt(at) {
 			if e.slot == slot {
 				e.apply(windows, sign)
@@ -310,7 +228,7 @@ func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, si
 	}
 	for w, length := range Lengths {
 		if at-length <= l.present+near {
-			l.sheet(at-length).each(slot, slots, func(t tally) { windows[w].add(t, -sign) })
+			l.search(at-length, slot, func(t tally) { windows[w].add(t, -sign) })
 		}
 	}
 }
@@ -320,9 +238,7 @@ func (l *live) bytes() int64 {
 		return 0
 	}
 	total := l.cells.bytes() + l.actors[drivers].bytes() + l.actors[riders].bytes() + int64(unsafe.Sizeof(*l.wheel))
-	for i := range l.wheel {
-		total += l.wheel[i].tallies.Bytes()
-	}
+	total += l.sheetBytes
 	for _, edges := range l.edges {
 		total += int64(cap(edges)) * int64(unsafe.Sizeof(edge{}))
 	}
@@ -336,7 +252,7 @@ func (l *live) bytes() int64 {
 func (l *live) close() {
 	if l.wheel != nil {
 		for i := range l.wheel {
-			l.wheel[i].free()
+			l.wheel[i].tallies.Free()
 		}
 	}
 	l.cells.close()

@@ -153,16 +153,8 @@ func (c *combiner) drain(slot Slot, into *sheet) {
 	}
 }
 
-// combineCost is about how many tallies can be searched in the time that it
-// takes to combine one.
-const combineCost = 4
-
-// each passes fn one cell's tallies. It first combines the sheet if searches
-// have already cost as much as that would.
-func (s *sheet) each(slot Slot, slots int, fn func(tally)) {
-	if s.searched += s.tallies.Len() - s.combined; s.searched > combineCost*s.tallies.Len() {
-		s.combine(slots)
-	}
+// each passes fn one cell's tallies.
+func (s *sheet) each(slot Slot, fn func(tally)) {
 	for _, first := range [...]tally{emptyTally(slot), fareTally(slot, 0)} {
 		i := sort.Search(s.combined, func(i int) bool { return s.tallies.At(i) >= first })
 		for ; i < s.combined && s.tallies.At(i)&^maxCents == first; i++ {
@@ -176,9 +168,4 @@ func (s *sheet) each(slot Slot, slots int, fn func(tally)) {
 			}
 		}
 	}
-}
-
-func (s *sheet) free() {
-	s.tallies.Free()
-	*s = sheet{}
 }

@@ -1,0 +1,123 @@
+package window
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+)
+
+const (
+	// settle is the age at which a second's tallies are combined. By then most
+	// drivers seen in it have been seen again, which cancels their tallies.
+	settle = 8
+	// maxLoose bounds the work of combining a busy second.
+	maxLoose = 32 << 10
+)
+
+func (l *live) sheet(at event.Second) *sheet { return &l.wheel[uint64(at)%wheelSeconds] }
+
+func (l *live) onWheel(at event.Second) bool { return uint64(l.present+near-at) < kept+near }
+
+// lateTally is on its way to an old sheet.
+type lateTally struct {
+	at    event.Second
+	tally tally
+}
+
+// record puts a tally on the sheet of a second that is on the wheel, at the
+// latest by the next tidy.
+func (l *live) record(at event.Second, t tally) {
+	if at <= l.settled {
+		l.late = append(l.late, lateTally{at, t})
+	} else {
+		l.put(at, t)
+	}
+}
+
+func (l *live) put(at event.Second, t tally) {
+	s := l.sheet(at)
+	if s.tallies.Full() {
+		l.extend(at)
+	}
+	s.tallies.Put(t)
+}
+
+// putLate writes to old sheets, which are surely not in the cache.
+func (l *live) putLate(late []lateTally) {
+	var addresses [batchEvents]unsafe.Pointer
+	for i := range late {
+		addresses[i] = unsafe.Pointer(l.sheet(late[i].at))
+	}
+	arena.Prefetch(addresses[:len(late)])
+	for i := range late {
+		addresses[i] = l.sheet(late[i].at).tallies.Next()
+	}
+	arena.Prefetch(addresses[:len(late)])
+	for _, t := range late {
+		l.put(t.at, t.tally)
+	}
+}
+
+// extend makes room on a sheet. It asks for the sheet to be combined once there
+// are enough new tallies to pay for going over the old ones again.
+func (l *live) extend(at event.Second) {
+	s := l.sheet(at)
+	limit := arena.BlockWords + s.combined/2
+	if at > l.settled {
+		limit += maxLoose
+	}
+	if s.tallies.Len()-s.combined >= limit {
+		l.loose = append(l.loose, at)
+	}
+	s.tallies.Extend()
+	l.sheetBytes += 8 * arena.BlockWords
+}
+
+func (l *live) combine(at event.Second) {
+	s := l.sheet(at)
+	l.sheetBytes -= s.tallies.Bytes()
+	s.combine(len(l.cells.ids))
+	l.sheetBytes += s.tallies.Bytes()
+}
+
+func (l *live) discard(at event.Second) {
+	s := l.sheet(at)
+	l.sheetBytes -= s.tallies.Bytes()
+	s.tallies.Free()
+	*s = sheet{}
+}
+
+// combineCost is about how many tallies can be searched in the time that it
+// takes to combine one.
+const combineCost = 4
+
+// search passes fn one cell's tallies of a second. It first combines the sheet
+// if searches have already cost as much as that would.
+func (l *live) search(at event.Second, slot Slot, fn func(tally)) {
+	s := l.sheet(at)
+	if s.searched += s.tallies.Len() - s.combined; s.searched > combineCost*s.tallies.Len() {
+		l.combine(at)
+	}
+	s.each(slot, fn)
+}
+
+// tidy ends a round of count and sight. It finishes their records, and
+// combines the sheets that are due.
+func (l *live) tidy() {
+	if l.wheel == nil {
+		return
+	}
+	for late := range slices.Chunk(l.late, batchEvents) {
+		l.putLate(late)
+	}
+	l.late = l.late[:0]
+	for l.settled = max(l.settled, l.present-kept); l.settled < l.present-settle; l.settled++ {
+		l.combine(l.settled + 1)
+	}
+	for _, at := range l.loose {
+		l.combine(at)
+	}
+	l.loose = l.loose[:0]
+}
