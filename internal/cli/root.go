@@ -38,20 +38,11 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
 
-	addGroup(root, "Run a cluster:", newNodeCommand())
-
+	addGroup(root, "Try it on this machine:", newDemoCommand(), newClusterCommand())
 	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand())
-
+	addGroup(root, "Deploy:", newNodeCommand(), newCertsCommand(), newTokenCommand())
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())
-
-	addGroup(root, "Secure:", newCertsCommand(), newTokenCommand())
-
-	addGroup(root, "Measure:", newBenchCommand())
-
-	addGroup(root, "Break:", newChaosCommand())
-
-	addGroup(root, "On this machine:", newDemoCommand(), newClusterCommand())
-
+	addGroup(root, "Measure and break:", newBenchCommand(), newChaosCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }
