@@ -107,7 +107,9 @@ func TestSift(t *testing.T) {
 	for i := range events {
 		events[i] = event.Event{Time: event.Millis(100 + i), Actor: uint64(i)}
 	}
-	stored := func(events []event.Event) Record { return RecordOf(new(event.NewSpan("s", 12, events[2:4])), event.East, 1) }
+	stored := func(events []event.Event) Record {
+		return RecordOf(new(event.NewSpan("s", 12, events[2:4])), event.East, 1)
+	}
 	otherActor, otherTime := slices.Clone(events), slices.Clone(events)
 	otherActor[3].Actor, otherTime[3].Time = 99, 500
 	for name, c := range map[string]struct {

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
@@ -27,9 +28,7 @@ const (
 
 	// A unanimous election opens an era: the next multiple of this many terms.
 	// The electors may have forgotten terms that an entry somewhere still bears.
-	eraTerms = 1 << 32
-	// An override skips this many eras, to clear any that the missing replica saw.
-	overrideEras = 256
+	eraTerms = 1 << 24
 )
 
 // election is the part of a Group that stands in unanimous elections.
@@ -51,8 +50,11 @@ type campaign struct {
 	term     uint64 // zero during the survey
 	override bool   // some electors have been abandoned
 	last     wal.ID
+	clocks   []event.Millis // of those who have answered
 	synced   bool
 }
+
+func (c *campaign) forks() bool { return c.override || c.last.Index == 0 }
 
 // Abandon lets the next election do without those nodes, on an operator's word.
 // Entries that only they hold are lost.
@@ -81,7 +83,7 @@ func (g *Group) electorate() []string {
 	}
 	nodes := slices.Concat(rosters...).nodes(true)
 	if len(rosters[0]) == 0 {
-		if state.Lineage.Number > 0 && last.Index == 0 || !slices.Contains(g.wish.Founders, g.env.Self().Node) {
+		if !slices.Contains(g.wish.Founders, g.env.Self().Node) {
 			return nil
 		}
 		nodes = append(nodes, g.wish.Founders...)
@@ -154,8 +156,9 @@ func (g *Group) pledge(term, candidate uint64) {
 	g.heard = g.env.Uptime()
 }
 
-func (g *Group) receivePledge(from string, p *quorumpb.Pledge) {
+func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Millis) {
 	if c := g.campaign; c != nil && p.GetRound() == c.round && slices.Contains(c.electors, from) && c.answers[from] == nil {
+		c.clocks = append(c.clocks, clock)
 		if c.answers[from] = p; !p.GetGranted() && c.term != 0 {
 			g.nextSurvey = 0 // no use waiting for the others
 		}
@@ -166,7 +169,7 @@ func (g *Group) receivePledge(from string, p *quorumpb.Pledge) {
 // tally moves a campaign on once everyone has said yes.
 func (g *Group) tally() {
 	c := g.campaign
-	term := g.log.State().Term
+	term := max(g.log.State().Term, g.log.State().Lineage.Term)
 	for _, node := range c.electors {
 		if !c.answers[node].GetGranted() {
 			return
@@ -176,7 +179,7 @@ func (g *Group) tally() {
 	if c.term != 0 {
 		switch {
 		case !c.synced || g.log.State().Term != c.term || g.log.Last() != c.last:
-		case c.override:
+		case c.forks() && g.log.State().Lineage.Term != c.term:
 			g.fork(c)
 		default:
 			g.win(c)
@@ -186,8 +189,8 @@ func (g *Group) tally() {
 	if !g.leaderless() || g.log.Last() != c.last {
 		return
 	}
-	if c.term = (term/eraTerms + 1) * eraTerms; c.override {
-		c.term += overrideEras * eraTerms
+	if c.term = (term/eraTerms + 1) * eraTerms; c.forks() {
+		c.term = forkEra(term/eraTerms, append(c.clocks, g.env.Now())) * eraTerms
 	}
 	g.pledge(c.term, nobody)
 	g.nextSurvey += pledgeTimeout
@@ -202,17 +205,6 @@ func (g *Group) tallyAfterSync(c *campaign) {
 			g.tally()
 		}
 	})
-}
-
-// fork starts a new lineage. That comes only once the election is won, since
-// replicas delete their logs at the news, and before any entry of the new term,
-// which would outrank the abandoned replica's log without its being told.
-func (g *Group) fork(c *campaign) {
-	state := g.log.State()
-	state.Lineage = wal.Lineage{Number: state.Lineage.Number + 1, Term: c.term, Fork: c.last}
-	g.log.SetState(state)
-	c.override = false
-	g.tallyAfterSync(c)
 }
 
 // win makes this replica Raft's leader, by showing Raft the pledges as votes.

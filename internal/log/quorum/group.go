@@ -318,7 +318,7 @@ type Status struct {
 func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
-		WaitingFor: g.waitingFor, Lineage: g.log.State().Lineage.Number,
+		WaitingFor: g.waitingFor, Lineage: g.log.State().Lineage.Overrides,
 		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
@@ -336,9 +336,8 @@ func (g *Group) nodeOf(id uint64) string {
 }
 
 func (g *Group) send(node string, e *quorumpb.Envelope) {
-	if l := g.log.State().Lineage; l.Number > 0 {
-		e.Lineage = &quorumpb.Lineage{Number: l.Number, Term: l.Term, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index}
-	}
+	l := g.log.State().Lineage
+	e.Lineage = &quorumpb.Lineage{Term: l.Term, Parent: l.Parent, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index, Overrides: l.Overrides}
 	e.ClockMs, e.DiskLow = int64(g.env.Now()), g.diskLow
 	g.env.Send(g.env.Self().At(node), e)
 }

@@ -11,12 +11,11 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
-	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
 // Receive takes a message from the replica on another node.
 func (g *Group) Receive(from string, e *quorumpb.Envelope) {
-	if g.stopped() || !g.sameLineage(from, e) {
+	if g.stopped() || !g.sameLineage(from, e.Lineage) {
 		return
 	}
 	switch body := e.Body.(type) {
@@ -29,37 +28,9 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 	case *quorumpb.Envelope_Canvass:
 		g.receiveCanvass(from, body.Canvass)
 	case *quorumpb.Envelope_Pledge:
-		g.receivePledge(from, body.Pledge)
+		g.receivePledge(from, body.Pledge, event.Millis(e.ClockMs))
 	}
 	g.advance()
-}
-
-// sameLineage keeps apart the replicas on either side of an operator's
-// override. One whose log goes past the winner's may have applied entries that
-// the log has since done without, so it starts again from nothing. That is never
-// an elector, whose log may be one of only two copies.
-func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
-	state, last, in := g.log.State(), g.log.Last(), e.Lineage
-	ours := state.Lineage
-	theirs := wal.Lineage{Number: in.GetNumber(), Term: in.GetTerm(), Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}
-	switch {
-	case theirs.Number < ours.Number:
-		g.send(from, &quorumpb.Envelope{})
-		return false
-	case theirs.Number == ours.Number:
-		return true
-	}
-	state.Lineage = theirs
-	if state.Floor.Term < theirs.Term && theirs.Fork.Before(state.Floor) {
-		state.Floor = theirs.Fork
-	}
-	if missedOne := theirs.Number > ours.Number+1; last.Term < theirs.Term && (theirs.Fork.Before(last) || missedOne) {
-		g.env.Logger().Warn("the log went on without this replica; starting it again from nothing")
-		g.wipe(state)
-	} else {
-		g.log.SetState(state)
-	}
-	return !g.stopped()
 }
 
 func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {

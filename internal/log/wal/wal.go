@@ -40,11 +40,13 @@ type State struct {
 	Floor   ID // a committed entry that a retired replica knew of
 }
 
-// Lineage describes the latest election that an operator let do without a replica.
+// Lineage describes the latest election that may have broken with the past: the
+// one that founded the log, or one that an operator let do without a replica.
 type Lineage struct {
-	Number uint64 // of such elections so far
-	Term   uint64
-	Fork   ID // where the winner's log ended
+	Term      uint64
+	Parent    uint64 // the Term of the one before
+	Fork      ID     // where the winner's log ended
+	Overrides uint64 // so far
 }
 
 // Limits sizes a Log.

@@ -23,11 +23,10 @@ const (
 
 // Envelope is every message between the replicas of one log.
 type Envelope struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Left out until there has been an override.
-	Lineage *Lineage `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	ClockMs int64    `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	DiskLow bool     `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	DiskLow bool                   `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -177,14 +176,14 @@ func (*Envelope_Canvass) isEnvelope_Body() {}
 
 func (*Envelope_Pledge) isEnvelope_Body() {}
 
-// How many times an operator has let this log go on without a replica, and the
-// last time: the term of that election, and where the winner's log ended.
+// The latest election that may have broken with the past: see wal.Lineage.
 type Lineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Overrides     uint64                 `protobuf:"varint,1,opt,name=overrides,proto3" json:"overrides,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	ForkTerm      uint64                 `protobuf:"varint,3,opt,name=fork_term,json=forkTerm,proto3" json:"fork_term,omitempty"`
 	ForkIndex     uint64                 `protobuf:"varint,4,opt,name=fork_index,json=forkIndex,proto3" json:"fork_index,omitempty"`
+	Parent        uint64                 `protobuf:"varint,5,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,9 +218,9 @@ func (*Lineage) Descriptor() ([]byte, []int) {
 	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Lineage) GetNumber() uint64 {
+func (x *Lineage) GetOverrides() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Overrides
 	}
 	return 0
 }
@@ -243,6 +242,13 @@ func (x *Lineage) GetForkTerm() uint64 {
 func (x *Lineage) GetForkIndex() uint64 {
 	if x != nil {
 		return x.ForkIndex
+	}
+	return 0
+}
+
+func (x *Lineage) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
 	}
 	return 0
 }
@@ -635,13 +641,14 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
 	"\acanvass\x18\a \x01(\v2\x19.twinsurge.quorum.CanvassH\x00R\acanvass\x122\n" +
 	"\x06pledge\x18\b \x01(\v2\x18.twinsurge.quorum.PledgeH\x00R\x06pledgeB\x06\n" +
-	"\x04body\"q\n" +
-	"\aLineage\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04body\"\x8f\x01\n" +
+	"\aLineage\x12\x1c\n" +
+	"\toverrides\x18\x01 \x01(\x04R\toverrides\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
 	"\n" +
-	"fork_index\x18\x04 \x01(\x04R\tforkIndex\"\x17\n" +
+	"fork_index\x18\x04 \x01(\x04R\tforkIndex\x12\x16\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\x17\n" +
 	"\x05Hello\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"E\n" +
 	"\tDismissal\x12\x0e\n" +
