@@ -124,7 +124,7 @@ func (r *run) send(s *source, from, to int, region event.Region) {
 	}
 }
 
-// attempt sends a batch once, to n or else to any node.
+// attempt sends a batch once, to n or else to any replica of its shard.
 func (r *run) attempt(b *batch, n *server) {
 	b.try++
 	try, shardID := b.try, event.ShardOf(b.Source, b.FirstSeq, r.shape.cluster.Shards)
@@ -135,8 +135,10 @@ func (r *run) attempt(b *batch, n *server) {
 			}
 		})
 	}
-	if n == nil {
-		n = world.Pick(r.World, b.to.present()...)
+	if n == nil && b.to.plan != nil {
+		n = b.to.find(world.Pick(r.World, b.to.plan.LogNodes(shardID)...))
+	} else if n == nil {
+		n = b.to.anyNode()
 	}
 	if again(sendTimeout, nil); !n.Running() {
 		return
@@ -184,7 +186,7 @@ func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server
 	if ack.Accepted+ack.Duplicates != b.Count {
 		r.fail(fmt.Errorf("miscounted: %s answered %d events with %+v", by.Name, b.Count, ack))
 	}
-	if b.rival != nil && ack.Accepted > 0 && by.region.incarnation == 0 {
+	if b.rival != nil && ack.Accepted > 0 && by.region.incarnation == 0 && !by.region.forfeited {
 		if b.storedBy[by.Region] = true; b.rival.storedBy[by.Region] {
 			r.fail(fmt.Errorf("reuse unnoticed: the %v took two events as seq %d", by.Region, b.FirstSeq))
 		}

@@ -137,7 +137,12 @@ func restoreOldDisk(g *region, _ time.Duration) func() {
 	if n == nil || len(n.copies) == 0 {
 		return nil
 	}
-	n.restore(world.Pick(g.run.World, n.copies...))
+	if g.established && len(n.former) > 0 && g.run.Chance(0.5) {
+		g.run.Reached["disk from a lost region"]++
+		n.restore(diskCopy{image: world.Pick(g.run.World, n.former...).image})
+	} else {
+		n.restore(world.Pick(g.run.World, n.copies...))
+	}
 	return n.hold()
 }
 
@@ -153,6 +158,16 @@ func wipeDisk(g *region, _ time.Duration) func() {
 // hardCase takes C down while A and B go on. Then those die, and only C and an
 // old copy of B start. A returns once they have had time to elect a leader.
 func hardCase(g *region, _ time.Duration) func() {
+	a := g.strandOneDisk()
+	if a == nil {
+		return nil
+	}
+	startA := a.hold()
+	return func() { g.run.After(2*time.Second, startA) }
+}
+
+// strandOneDisk sets the hard case up, and returns A.
+func (g *region) strandOneDisk() *server {
 	r, b := g.run, g.spoil()
 	if b == nil || g.plan == nil {
 		return nil
@@ -165,14 +180,13 @@ func hardCase(g *region, _ time.Duration) func() {
 	startC, old := c.hold(), diskCopy{b.Disk.Copy(), b.view}
 	r.pass(r.Between(200*ms, 2*time.Second))
 	a.Kill()
-	startA := a.hold()
 	if g.bad == b && !b.gone {
 		g.spoil()
 		b.restore(old)
 	}
 	b.start()
 	startC()
-	return func() { r.After(2*time.Second, startA) }
+	return a
 }
 
 func flipBit(g *region, _ time.Duration) func() {

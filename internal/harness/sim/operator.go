@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -38,6 +39,9 @@ func (r *run) attend() {
 				}
 			}
 		}
+		if g.forfeited && g.established && g.twin().saysTwinLost() {
+			r.strike(fault{"rebuild after an override", loseRegion}, g, time.Second)
+		}
 		if refused && !g.established {
 			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, func(error) {})
 		}
@@ -48,6 +52,10 @@ func (r *run) attend() {
 		}
 		g.tidy()
 	}
+}
+
+func (g *region) saysTwinLost() bool {
+	return slices.ContainsFunc(g.shards(), func(s *apiv1.ShardStatus) bool { return s.Pairing == "twin_lost" })
 }
 
 // tidy switches off the nodes that have been removed, and removes those that were destroyed.
@@ -160,6 +168,27 @@ func abandonNode(g *region, d time.Duration) func() {
 	}
 }
 
+// abandonData is the hard case with an operator who won't wait for A. Counts may
+// be wrong from then on, but the cluster must go on and never share an epoch.
+func abandonData(g *region, _ time.Duration) func() {
+	// A survivor must know of any earlier override, and does if all is well.
+	if g.unhealthy() != nil || !g.established || !g.twin().established || g.twin().forfeited || g.run.storm.takingOver {
+		return nil
+	}
+	a := g.strandOneDisk()
+	if a == nil {
+		return nil
+	}
+	g.forfeited, g.run.prices.Unordered, a.givenUp = true, true, true
+	release := a.hold()
+	return func() {
+		g.run.After(5*time.Second, func() {
+			a.givenUp = false
+			release()
+		})
+	}
+}
+
 // moveZone often cuts a node off at that moment, so that a publisher doesn't hear of it.
 func moveZone(g *region, d time.Duration) func() {
 	r := g.run
@@ -187,7 +216,9 @@ func takeOver(g *region, d time.Duration) func() {
 	r.storm.takingOver = true
 	g.outages++ // so that no node is added to it
 	release := losePowerEverywhere(g, d)
-	r.Run(50 * ms)
+	for _, n := range g.nodes {
+		n.Kill()
+	}
 	g.twin().insist(takeOverOrder, func() {
 		r.Reached["region taken over"]++
 		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {
@@ -208,13 +239,13 @@ func takeOverByMistake(g *region, _ time.Duration) func() {
 // loseRegion wipes every disk of g. The operator rebuilds it when status says so.
 func loseRegion(g *region, d time.Duration) func() {
 	r := g.run
-	if r.storm.takingOver || !g.twin().established {
+	if r.storm.takingOver || !g.twin().established || g.twin().forfeited {
 		return nil
 	}
 	r.ledger.LoseRegion(g.id, r.Elapsed())
 	for _, n := range g.nodes {
 		n.restore(diskCopy{})
-		n.copies = nil
+		n.former, n.copies = append(n.former, n.copies...), nil
 	}
 	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
 	g.incarnation++

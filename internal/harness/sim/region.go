@@ -30,6 +30,7 @@ type region struct {
 
 	incarnation int  // the times that it has been lost for good
 	established bool // it has been paired since it last started from nothing
+	forfeited   bool // an operator has given up some of its acknowledged data
 	diskBudget
 }
 

@@ -133,6 +133,20 @@ func TestCutOutlastsTheAgeLimitAndEveryWindow(t *testing.T) {
 	})
 }
 
+// Both lives of a region used to count their terms from the same number, so Raft
+// took the entries on a disk from the first for those of the second.
+func TestDiskFromALostRegionIsRefused(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.tuning.TrimSlack = time.Minute }, func(r *run, east, _ *region) {
+		r.pass(10 * time.Second)
+		n := world.Pick(r.World, east.nodes...)
+		old := diskCopy{image: n.Disk.Copy()}
+		loseRegion(east, 0)()
+		r.await(r.unhealthy)
+		n.restore(old)
+		n.start()
+	})
+}
+
 func TestLostRegionIsRebuiltUnderLoad(t *testing.T) {
 	scenario(t, 3, asDrawn, func(r *run, east, west *region) {
 		r.pass(10 * time.Second) // so that the logs have been trimmed

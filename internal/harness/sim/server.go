@@ -21,6 +21,7 @@ type server struct {
 
 	view    *plan.View // cached on its disk
 	copies  []diskCopy
+	former  []diskCopy // from before its region was lost
 	lives   int
 	holds   int  // faults that keep it down
 	gone    bool // for good

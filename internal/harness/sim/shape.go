@@ -61,6 +61,8 @@ func drawShape(w *world.World) shape {
 		s.faults = append(s.faults, faults[i])
 	}
 	switch {
+	case w.Chance(0.03): // few, since it ends the recount
+		s.faults = append(s.faults, fault{"abandon acknowledged data", abandonData})
 	case w.Chance(0.02): // identities are due to be forgotten, and enough of them to fill a chunk
 		s.longCut, s.sendEvery, s.resend = 130*time.Second, 40*ms, 0.5
 		s.cluster.Shards, s.cluster.MaxAge, s.cluster.MaxAhead = 1, 5*time.Second, time.Second

@@ -145,6 +145,10 @@ func (r *run) converge() {
 }
 
 func (r *run) audit() {
+	r.Reached["epoch change"] = r.prices.EpochChanges
+	if r.regions[event.East].forfeited || r.regions[event.West].forfeited {
+		return
+	}
 	if r.err == nil {
 		r.fail(r.compareReplicas())
 	}
@@ -153,5 +157,4 @@ func (r *run) audit() {
 		r.err = errors.Join(err, r.err)
 	}
 	r.Reached["cell read"], r.Reached["cell read with one right answer"] = reads, exact
-	r.Reached["epoch change"] = r.prices.EpochChanges
 }

@@ -24,6 +24,9 @@ type Machine struct {
 	world   *World
 	drift   int64 // of its monotonic clock, in parts per thousand
 	process *Process
+
+	metered      int // bytes sent
+	meteredSince time.Duration
 }
 
 // AddMachine returns a machine with an empty disk, whose monotonic clock gains

@@ -62,7 +62,7 @@ func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 		panic(err)
 	}
 	w.record(data)
-	source.Messages++
+	source.meter(len(data))
 	target.Messages++
 	arrive := func() {
 		if target.process == nil || target.process.find(to) == nil {
@@ -82,6 +82,18 @@ func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 	if w.Chance(n.Straggle) {
 		w.Reached["message straggled"]++
 		w.After(w.Between(0, n.StraggleFor), arrive)
+	}
+}
+
+// meter turns an exchange that feeds on itself into a failure, where it would
+// otherwise take hours to simulate.
+func (m *Machine) meter(bytes int) {
+	const floodBytesPerSecond = 32 << 20
+	if second := m.world.now.Truncate(time.Second); second != m.meteredSince {
+		m.meteredSince, m.metered = second, 0
+	}
+	if m.Messages, m.metered = m.Messages+1, m.metered+bytes; m.metered > floodBytesPerSecond {
+		panic(m.Name + " floods the network")
 	}
 }
 
