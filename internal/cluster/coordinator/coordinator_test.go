@@ -99,6 +99,35 @@ func TestTheNewestPlanSurvivesTheLossOfEtcd(t *testing.T) {
 	}
 }
 
+func TestALateNodeBringsALaterPlan(t *testing.T) {
+	r := runningRegion(t, 3)
+	founders := slices.Clone(r.nodes)
+	var rollBacks []func()
+	for _, n := range founders {
+		rollBacks = append(rollBacks, n.snapshot())
+	}
+	late, removed := r.prepare(founders[0].addr), r.prepare(founders[0].addr)
+	start(late, removed)
+	r.awaitWhole(r.nodes...)
+	if err := late.Remove(t.Context(), removed.name); err != nil { // which no planner could work out again
+		t.Fatal(err)
+	}
+	r.awaitWhole(r.nodes[:4]...)
+	before := late.plan()
+
+	stop(r.nodes...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	start(founders...)
+	r.awaitWhole(founders...)
+	start(late)
+	r.awaitWhole(r.nodes[:4]...)
+	if after := founders[0].plan(); after.Version <= before.Version || !slices.Contains(after.Removed, removed.name) || !slices.EqualFunc(after.Ranges, before.Ranges, plan.Range.Equal) {
+		t.Fatalf("plan %d became %+v", before.Version, after)
+	}
+}
+
 func TestWipedNodesWaitForEverySeed(t *testing.T) {
 	t.Parallel()
 	r := newTestRegion(t, event.East, 4)

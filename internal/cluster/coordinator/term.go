@@ -115,7 +115,7 @@ func (t *term) round(ctx context.Context) error {
 // Either way the version is raised above the node's.
 func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequest) error {
 	best, theirs := current.plan, ahead.GetLocal()
-	t.c.log.Info("a node has a plan that the planner has not", "node", ahead.From.GetName(), "theirs", theirs, "ours", current.stamp)
+	t.c.log.Info("a node has a plan that the planner has not", "holder", ahead.From.GetName(), "theirs", theirs, "ours", current.stamp)
 	if best == nil || theirs.GetLineage() == best.Lineage && theirs.GetVersion() > best.Version {
 		if reply, err := call(ctx, helloTimeout, t.c.peer(ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
 			if p, err := patch(nil, reply.Delta, t.c.cfg.Cluster); err == nil {

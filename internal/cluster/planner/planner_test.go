@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -151,6 +152,25 @@ func TestAStoppingNodeLeadsNothing(t *testing.T) {
 	w.run(5 * time.Second)
 	if leases := len(w.lease) - len(without(w.lease, m.Name)); leases < 35 || w.copied > 0 {
 		t.Fatalf("back with %d leases, after %d copies", leases, w.copied)
+	}
+}
+
+// After a return to an old plan, the only copies may be on nodes that it doesn't list.
+func TestAnOldPlanIsMadeToListWhatIsNeeded(t *testing.T) {
+	w := newRegion(t, 6, 1, 1)
+	names := slices.Sorted(maps.Keys(w.machines))
+	stray, voter := without(names, w.plan.Holders(0)...)[0], without(names, w.plan.Shards[0].Nodes...)[0]
+	pl, now := New(w.cfg, 0), time.Minute
+	for _, m := range w.plan.Members {
+		r := Report{Member: m, Version: w.plan.Version, Shards: []*apiv1.ShardStatus{{WaitingFor: []string{voter}}}}
+		if m.Name == stray {
+			r.Ranges = []*apiv1.RangeCopy{{State: leaving, CheckpointMs: 1}}
+		}
+		pl.Observe(r, now)
+	}
+	next, _ := pl.Next(w.plan, now)
+	if !slices.Contains(next.Holders(0), stray) || !slices.Contains(next.LogNodes(0), voter) || next.Check(1, 1) != nil {
+		t.Fatalf("%+v does not list %s, or %+v %s", next.Ranges, stray, next.Shards, voter)
 	}
 }
 

@@ -1,0 +1,72 @@
+# Placement
+
+## The problem
+
+One function has to place 3 nodes and 500, keep a hot range nearly alone, and leave steady traffic alone, though every rate that it
+sees is noisy. It may die between any two steps, and so may any node that it is moving something to or from.
+
+## What we do
+
+**Moves are written in the plan.** A range in motion has a *goal*: its publisher, standby and keeper to be. The goal's nodes are added
+to the lists; when all are ready the publisher is put first; when the lease has followed, the rest are dropped. Nothing is dropped
+before that, so a new goal can replace a stuck one at any time, and a new planner needs no memory. A log moves its own replicas; the plan names them.
+
+**One balancer, five duties.** Log replicas, log leaders, range replicas, keepers and publishers are levelled in that order, per core.
+Each duty depends only on those before it, so they can't chase each other. A node that already has the data is preferred to a copy.
+
+**No rule for roles.** We first meant to switch to dedicated log nodes at some size. Counting a log replica and a coordinator as load
+gives the same result with no threshold to flap around: among 3 nodes all do everything, and among 100 the 12 log nodes and 5 coordinators
+get no ranges. The weights are guesses: all logs together count as half of all range replicas. At light load on 100 nodes a log node
+used about five times the CPU of a state node, which agrees in kind; they have not been fitted at full load.
+
+## What keeps it still
+
+Three things damp the balancer. We took each away in turn, in the test's model: Zipf load over 128 ranges, each report off by up to 20%,
+one minute to settle, and then ten minutes counted. Each cell is plans made / copies begun.
+
+| | 3 nodes | 8 nodes | 40 nodes |
+|---|---|---|---|
+| **All three** | **0 / 0** | **0 / 0** | **0 / 0** |
+| Rates not averaged over 10 s | 0 / 0 | 0 / 0 | 3,000 / 13,721 |
+| No least gap (30% of the mean to start, 10% to go on) | 3 / 0 | 6 / 2 | 2 / 1 |
+| No need for a move to gain half its weight | 0 / 0 | 0 / 0 | 0 / 0 |
+| Neither of the last two | 486 / 0 | 680 / 322 | 641 / 297 |
+| None | 2,999 / 0 | 3,000 / 20,404 | 3,000 / 34,035 |
+
+Averaging matters most when a node has few ranges. The other two overlap, and the margin shows no gain of its own here. We kept it because it
+is also what stops a hot range from being moved for a small gain: its neighbours leave instead.
+
+## Measured
+
+In the model, copying a range and catching it up take up to a second each.
+
+| | settles in | copies |
+|---|---|---|
+| 3 → 4 nodes, 128 ranges | 8.6 s | 94; the new node's share is 96 |
+| 3 → 100 nodes, 128 ranges | 11 s | 407, for 384 places |
+| 3 → 500 nodes, 1,024 ranges, 32 shards | 138 s | 3,268, for 3,072 places |
+
+A round at 500 nodes, 64 shards and 1,024 ranges takes 3.4 ms. The last row is slow because every copy starts from one of three nodes,
+and each step waits for a report. Starting with `--expect 500` needs no moves.
+
+On real processes, on a busy shared machine:
+
+| | |
+|---|---|
+| 3 → 4 nodes at 40,000 events/s, windows filled for a minute | 13.5 s |
+| Removing the first node again, which was also the planner | 12.1 s |
+| 3 → 100 nodes, idle | 32 s |
+| A dead node of four, with `--replace-after 10s`, until it has no duties | 21 s |
+| `bench --scenario concert --scale 0.02 --fill 1m` | longest pause 0.61 s, none wrong |
+
+Up to ten seconds of an add or a removal is not copying. A new replica takes the lease only once it has priced for that long, so that prices don't jump.
+Moves of full-sized ranges have not been timed. A node takes in 16 ranges or 256 MB at once, whichever is less.
+
+## What the model found
+
+The model obeys the plan blindly, and fails if a plan drops a copy, a replica, a lease holder or a voter too soon. Each of three
+checks taken out of the planner (has a checkpoint, is serving, has let go of the lease) makes it fail.
+
+Under random deaths it found that the planner would finish a move on a report up to 2.5 s old, from a node that had since died, and drop a
+live replica for it. A report now vouches for a copy only until the next is overdue. That narrows the gap and can't close it, since a node
+can die just after any report. The model allows for exactly that much, and it is why nodes check for themselves before they delete a checkpoint.
