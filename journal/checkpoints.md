@@ -78,6 +78,9 @@ trimmed to between 33 and 125 s behind the present.
 - **"Both replicas price, so either can take over."** Not after a freeze: each price steps from the one before, and
   `chaos` saw a woken node take 5.0 back to 2.0. A replica that missed seconds now bids behind the holder until it
   has taken enough steps to cross the whole scale. If the holder dies in those 10 s, a price can still jump.
+- **Stamping a price with its slot's nominal time**, to keep steps exactly a second apart. A late or first step then
+  carried inputs newer than its `published_ms`, which `chaos` caught. Steps now carry their real time, and a late range
+  slips back into its slot.
 
 ## Not done
 

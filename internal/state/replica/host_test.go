@@ -71,7 +71,7 @@ func TestAStandbyThatMissedSecondsWaitsToBidFirst(t *testing.T) {
 		if g.Run(4 * time.Second); g.candidacy[0].Fitness != lease.InStep {
 			t.Fatalf("fitness %d after it had", g.candidacy[0].Fitness)
 		}
-		g.Skew += 3 * time.Second
+		g.host.slots[0].Load().pricing.steppedAt -= 3 * time.Second
 	}
 }
 
@@ -214,7 +214,7 @@ func (g *rig) subscribe() (seen *[]Publication, cancel func()) {
 func TestSubscribersSeeEachStepOnceASecond(t *testing.T) {
 	g := newRig(t).quiet().start().ready(2 * time.Second)
 	seen, _ := g.subscribe()
-	g.Run(time.Second)
+	g.Run(12 * time.Second) // each range finds its slot
 	g.perEntry = 10
 	g.Run(20 * time.Second)
 	if len(*seen) != 8 {
@@ -223,6 +223,17 @@ func TestSubscribersSeeEachStepOnceASecond(t *testing.T) {
 	for i, p := range (*seen)[1:] {
 		if before := (*seen)[i]; p.Published != before.Published+1000 || p.Previous != before.Value || p.Version <= before.Version {
 			t.Errorf("%+v came after %+v", p, before)
+		}
+	}
+}
+
+func TestAQuoteCarriesTheTimeOfItsInputs(t *testing.T) {
+	for late := range time.Duration(10) {
+		g := newRig(t)
+		g.Run(time.Second + late*slot)
+		g.start().ready(2 * time.Second)
+		if first, _ := g.host.Multiplier(stadium); first.Published != g.Now() {
+			t.Errorf("priced at %d, but says %d", g.Now(), first.Published)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// Ranges take their turns to be priced in slots through the second, so that
 	// the work doesn't come all at once.
-	slotMillis event.Millis = 100
-	slots                   = 1000 / slotMillis
+	slot  = 100 * time.Millisecond
+	slots = int64(time.Second / slot)
 
 	// clockJump is how far back the clock must go for pricing to follow it
 	// instead of waiting for it.
@@ -25,7 +25,7 @@ const (
 
 // pricing is the actor's record of a range's publishing.
 type pricing struct {
-	turn      event.Millis // the nominal time of the last step
+	turn      event.Millis // the time given to the last step
 	inStep    int          // steps in a row taken on time and level with the log
 	steppedAt time.Duration
 	fresh     []price.Quote // from that step, until subscribers have been told
@@ -43,7 +43,7 @@ func (h *Host) keepTicking() {
 		return
 	}
 	h.ticking = true
-	h.env.After(actor.UntilBeat(h.env, time.Duration(slotMillis)*time.Millisecond), func() {
+	h.env.After(actor.UntilBeat(h.env, slot), func() {
 		h.ticking = false
 		h.tick()
 		h.keepTicking()
@@ -65,21 +65,29 @@ func (h *Host) tick() {
 	h.boundUnsaved()
 }
 
-// takeTurn reports whether r is to be priced now. A late tick takes the turn
-// that it missed, under that turn's time, so steps are whole seconds apart.
+// takeTurn reports whether r is to be priced now. Steps are a second apart, and
+// carry the time at which their inputs were read, to within a slot. So a range
+// that is out of its slot can't jump back: it slips one slot a step until it is there.
 func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
-	if r.board == nil && !r.mayStart(now, uptime) {
+	p, current := &r.pricing, int64(uptime/slot)
+	passed, due := current-int64(p.steppedAt/slot), slots+1
+	if current%slots == int64(r.id)%slots {
+		due = slots
+	}
+	early := p.turn + 1000 - now
+	switch {
+	case r.board == nil:
+		p.turn = now
+		return r.mayStart(now, uptime)
+	case passed < due || early > event.Millis(slot.Milliseconds()) && early < clockJump:
 		return false
+	case early < clockJump:
+		now += max(early, 0)
 	}
-	offset := event.Millis(r.id) % slots * slotMillis
-	turn := (now - offset).Second().Millis() + offset
-	if turn <= r.pricing.turn && now > r.pricing.turn-clockJump {
-		return false
+	if p.inStep++; passed >= 2*slots || !r.progress.level {
+		p.inStep = 0
 	}
-	if r.pricing.inStep++; turn != r.pricing.turn+1000 || !r.progress.level {
-		r.pricing.inStep = 0
-	}
-	r.pricing.turn = turn
+	p.turn = now
 	return true
 }
 
