@@ -19,7 +19,9 @@ func newBench(wrong [6]time.Duration) *bench {
 	return b
 }
 
-func (b *bench) machine(i int) time.Time { return time.Unix(1_800_000_000, 0).Add(b.uptime + b.wrong[i]) }
+func (b *bench) machine(i int) time.Time {
+	return time.Unix(1_800_000_000, 0).Add(b.uptime + b.wrong[i])
+}
 
 func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
 	t.Helper()
