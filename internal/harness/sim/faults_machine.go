@@ -94,10 +94,27 @@ func jumpClock(g *region, _ time.Duration) func() {
 		}
 	}
 	n := g.victim()
-	right := n.ClockError
-	n.ClockError += world.Pick(g.run.World, -time.Hour, -3*time.Second, 3*time.Second, time.Hour)
+	by := world.Pick(g.run.World, -time.Hour, -3*time.Second, 3*time.Second, time.Hour)
+	n.ClockError += by
 	g.run.Note("its clock is off by %v", n.ClockError)
-	return func() { n.ClockError = right }
+	return func() { n.ClockError -= by }
+}
+
+// jumpManyClocks may carry commit time an hour ahead, and the logs then refuse
+// events until the clocks get there. So only right answers are owed after it.
+func jumpManyClocks(g *region, _ time.Duration) func() {
+	r, nodes := g.run, g.present()
+	by := world.Pick(r.World, -time.Hour, -90*time.Second, 90*time.Second, time.Hour)
+	nodes = nodes[r.Rand.IntN(2):]
+	for _, n := range nodes {
+		n.ClockError += by
+	}
+	r.Note("%d clocks move by %v", len(nodes), by)
+	return func() {
+		for _, n := range nodes {
+			n.ClockError -= by
+		}
+	}
 }
 
 func slowDisk(g *region, _ time.Duration) func() {
@@ -137,7 +154,7 @@ func restoreOldDisk(g *region, _ time.Duration) func() {
 	if n == nil || len(n.copies) == 0 {
 		return nil
 	}
-	if g.established && len(n.former) > 0 && g.run.Chance(0.5) {
+	if g.established && len(n.former) > 0 && !g.run.shape.wildClocks && g.run.Chance(0.5) {
 		g.run.Reached["disk from a lost region"]++
 		n.restore(diskCopy{image: world.Pick(g.run.World, n.former...).image})
 	} else {

@@ -146,6 +146,16 @@ func destroyNode(g *region, _ time.Duration) func() {
 	return done
 }
 
+// raiseZombie starts a node that was removed or written off, on the plan that it last knew.
+func raiseZombie(g *region, _ time.Duration) func() {
+	n := world.Pick(g.run.World, g.nodes...)
+	if !n.gone || n.Running() || g.run.storm.takingOver {
+		return nil
+	}
+	n.boot()
+	return n.Kill
+}
+
 // abandonNode gives up on a node that then returns, with a log that may have
 // entries the others went on without. It is the bad disk, so none were acknowledged.
 func abandonNode(g *region, d time.Duration) func() {
@@ -214,7 +224,8 @@ func takeOver(g *region, d time.Duration) func() {
 		return nil
 	}
 	r.storm.takingOver = true
-	g.outages++ // so that no node is added to it
+	r.prices.Unordered = r.prices.Unordered || r.shape.wildClocks // only the time of day orders takeovers
+	g.outages++                                                   // so that no node is added to it
 	release := losePowerEverywhere(g, d)
 	for _, n := range g.nodes {
 		n.Kill()

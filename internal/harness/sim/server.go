@@ -47,10 +47,13 @@ func (n *server) addr(service actor.Service, s event.Shard) actor.Addr {
 }
 
 func (n *server) start() {
-	r := n.region.run
-	if n.Running() || n.holds > 0 || n.gone {
-		return
+	if !n.Running() && n.holds == 0 && !n.gone {
+		n.boot()
 	}
+}
+
+func (n *server) boot() {
+	r := n.region.run
 	r.Note("%s starts", n.Name)
 	n.lives++
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}

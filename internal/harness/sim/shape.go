@@ -29,6 +29,7 @@ type shape struct {
 	sources    int
 	sendEvery  time.Duration
 	resend     float64       // the share of sends that repeat old events
+	wildClocks bool          // see jumpManyClocks
 	warm       bool          // the storm waits for the cluster to form
 	longCut    time.Duration // before the storm; it heals in the middle of that
 	stormFor   time.Duration
@@ -61,6 +62,8 @@ func drawShape(w *world.World) shape {
 		s.faults = append(s.faults, faults[i])
 	}
 	switch {
+	case w.Chance(0.05):
+		s.wildClocks, s.faults = true, append(s.faults, fault{"many clocks jump", jumpManyClocks})
 	case w.Chance(0.03): // few, since it ends the recount
 		s.faults = append(s.faults, fault{"abandon acknowledged data", abandonData})
 	case w.Chance(0.02): // identities are due to be forgotten, and enough of them to fill a chunk

@@ -127,6 +127,10 @@ func (r *run) unhealthy() error {
 }
 
 func (r *run) converge() {
+	if r.shape.wildClocks {
+		r.pass(10 * time.Second)
+		return
+	}
 	r.await(func() error {
 		if r.storm.unfinished > 0 {
 			return errors.Join(errors.New("an operator's command never finished"), r.unhealthy())
@@ -149,7 +153,7 @@ func (r *run) audit() {
 	if r.regions[event.East].forfeited || r.regions[event.West].forfeited {
 		return
 	}
-	if r.err == nil {
+	if r.err == nil && !r.shape.wildClocks {
 		r.fail(r.compareReplicas())
 	}
 	reads, exact, err := r.ledger.Check()

@@ -45,6 +45,7 @@ var faults = []fault{
 	{"add a node", addNode},
 	{"remove a node", removeNode},
 	{"destroy a node", destroyNode},
+	{"a node that was gone returns", raiseZombie},
 	{"abandon a node", abandonNode},
 	{"move a zone", moveZone},
 	{"takeover", takeOver},
