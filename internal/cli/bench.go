@@ -173,8 +173,8 @@ func reportBench(cmd *cobra.Command, records []*bench.Record, asJSON bool) error
 }
 
 func printBench(out io.Writer, r *bench.Report) {
-	fmt.Fprintf(out, "\n%.0f events/s for %.0f s on %.2f server cores: %.0f events per CPU-second (senders: %.2f cores)\n",
-		r.EventsPerS, r.Seconds, r.ServerCores, r.EventsPerCPUS, r.SenderCores)
+	fmt.Fprintf(out, "\n%.0f events/s for %.0f s on %.2f server cores: %.0f events per CPU-second (senders: %.2f cores, p99 %.0f ms late)\n",
+		r.EventsPerS, r.Seconds, r.ServerCores, r.EventsPerCPUS, r.SenderCores, r.SenderLagP99)
 	fmt.Fprintf(out, "%d MiB of memory, %d MiB of disk; for each event, %.1f bytes of state a copy and %.1f between regions\n",
 		r.RSS>>20, r.Disk>>20, r.StateBytesPerEvent, r.WANBytesPerEvent)
 	fmt.Fprintf(out, "%d events recounted, %d cells checked in both regions, %d wrong\n\n", r.EventsChecked, r.CellsChecked, r.Wrong)

@@ -151,6 +151,9 @@ func (r *run) sumAll(ctx context.Context, region event.Region, level event.Milli
 		if status, err = r.region(region).Status(ctx); err != nil {
 			return err.Error(), nil
 		}
+		if len(status.Nodes) == 0 || len(status.Ranges) == 0 {
+			return fmt.Sprintf("the %s's status lists no ranges", region), nil
+		}
 		return "", nil
 	}); err != nil {
 		return err

@@ -30,6 +30,7 @@ const (
 	freshFar       metric = "fresh"      // until the other region shows an event
 	freshNear      metric = "fresh_near" // until the same region does
 	priceTime      metric = "price"      // until the other region's multiplier moves
+	senderLag      metric = "sender_lag" // how late this process wakes: the machine's share of every other time
 	watermarkAge   metric = "watermark"  // at each read of a watched cell
 	ackPause       metric = "ack_pause"  // the pauses of watched cells
 	readPause      metric = "read_pause"

@@ -31,6 +31,7 @@ type Figures struct {
 	ManyReadP99    float64 `json:"many_read_p99_ms"`
 	FreshP99       float64 `json:"fresh_p99_ms"`
 	PriceP99       float64 `json:"price_p99_ms"`
+	SenderLagP99   float64 `json:"sender_lag_p99_ms"`
 	MaxPause       float64 `json:"max_pause_ms"`
 	MaxWatermark   float64 `json:"max_watermark_age_ms"`
 	MaxNoPrice     float64 `json:"max_missing_multiplier_ms"`
@@ -212,7 +213,7 @@ func (a *analysis) figures(from, to int) Figures {
 	f := Figures{
 		FromS: a.span(0, from).length().Seconds(), Seconds: span.length().Seconds(),
 		AckP99: p99(ackTime), ReadP99: p99(readTime), StrayReadP99: p99(strayReadTime), ManyReadP99: p99(manyReadTime),
-		FreshP99: p99(freshFar), PriceP99: p99(priceTime),
+		FreshP99: p99(freshFar), PriceP99: p99(priceTime), SenderLagP99: p99(senderLag),
 		MaxPause:     a.worst(from, to, 100, ackPause, readPause, pricePause, watermarkPause),
 		MaxWatermark: a.worst(from, to, 100, watermarkAge),
 		MaxNoPrice:   a.worst(from, to, 100, pricePause),

@@ -137,6 +137,7 @@ func (r *run) measure(ctx context.Context) {
 	r.phase.Store("filling")
 	observers.Go(func() { r.showProgress(ctx) })
 	observers.Go(func() { r.monitor(ctx) })
+	observers.Go(func() { r.timeWaking(ctx) })
 	if !r.StartAt.IsZero() {
 		r.scheduleFrom(r.StartAt)
 	}

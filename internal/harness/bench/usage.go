@@ -174,6 +174,13 @@ func (ps *processes) total(region string) (cpu float64, rss uint64) {
 	return cpu, rss
 }
 
+// timeWaking shows whether slow figures are the cluster's, or this machine's.
+func (r *run) timeWaking(ctx context.Context) {
+	for due := time.Now(); sleepUntil(ctx, due); due = due.Add(traffic.Tick) {
+		r.meter.finish(senderLag, due, nil)
+	}
+}
+
 // ownCPU returns the seconds that this process has used.
 func ownCPU() float64 {
 	var used syscall.Rusage
