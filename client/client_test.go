@@ -220,3 +220,24 @@ func TestWritesComeHomeWhenTheirRegionRecovers(t *testing.T) {
 	for must(c.Send(ctx, batch)).Region != "east" { // or ctx ends
 	}
 }
+
+func TestAnOverloadWaitsInTheClient(t *testing.T) {
+	ctx, f, c := dial(t, patient)
+	f.mu.Lock() // no write is answered
+	acks := make(chan error, 20)
+	for range cap(acks) {
+		if err := c.SendAsync(ctx, client.Batch{Source: "s", Events: someEvents(30_000)}, func(_ client.Ack, err error) { acks <- err }); err != nil {
+			t.Error(err)
+		}
+	}
+	time.Sleep(300 * time.Millisecond)
+	if sends := f.sends(0); sends > 3 {
+		t.Errorf("%d large requests were out at one node", sends)
+	}
+	f.mu.Unlock()
+	for range cap(acks) {
+		if err := <-acks; err != nil {
+			t.Error(err)
+		}
+	}
+}

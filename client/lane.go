@@ -1,149 +1,107 @@
 package client
 
 import (
-	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
-
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 )
 
-// maxRequestPieces bounds what one bad batch makes its neighbours repeat.
-const maxRequestPieces = 2048
+// A lane's load is measured in events, and each piece counts for some more.
+const (
+	pieceWeight = 16
+	// The bounds of the window. The least lets one full request out at a time.
+	leastWindow, firstWindow, greatestWindow = maxRequestEvents, 2 * maxRequestEvents, 32 * maxRequestEvents
+)
 
-// lane gathers the pieces that are due for one node. A request costs a node
-// far more than an event does, so a lane lets one leave at most every
-// Config.Gather; a piece that finds the lane quiet leaves at once.
+// lane queues the pieces that are due for one node.
+//
+// A request costs a node far more than an event does, so a lane lets one leave
+// at most every Config.Gather, unless it is full; a piece that finds the lane
+// quiet leaves at once.
+//
+// It also keeps what is unanswered within a window, which halves when answers
+// are slow and grows when they are quick. So an overload waits here, where
+// that is free. Left to wait in the cluster it would time out and be sent
+// again, until the cluster did nothing but take in copies.
 type lane struct {
 	mu     sync.Mutex
 	pieces []piece
-	events int
+	queued int       // the weight of pieces
+	out    int       // and of those that have left, and aren't settled
+	window int       // no request leaves while out is at or above it
+	shrunk time.Time // when it last halved
 	left   time.Time // when the last request left
-	timed  bool      // a timer will send the pieces
+	timed  bool      // a timer will call dispatch
 }
+
+func (p piece) weight() int { return p.events + pieceWeight }
 
 func (c *Client) enqueue(n *node, p piece) {
 	l := &n.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.events+p.events > maxRequestEvents || len(l.pieces) == maxRequestPieces {
+	p.lane = l
+	l.pieces, l.queued = append(l.pieces, p), l.queued+p.weight()
+	c.dispatch(l)
+}
+
+// dispatch sends what may leave now. The caller holds the lane's lock.
+func (c *Client) dispatch(l *lane) {
+	for len(l.pieces) > 0 && l.out < l.window {
+		if wait := c.cfg.Gather - time.Since(l.left); wait > 0 && l.queued < maxRequestEvents {
+			c.dispatchAfter(l, wait)
+			return
+		}
 		go c.deliver(l.take(), newBackoff())
 	}
-	l.pieces, l.events = append(l.pieces, p), l.events+p.events
+}
+
+func (c *Client) dispatchAfter(l *lane, wait time.Duration) {
 	if l.timed {
 		return
 	}
 	l.timed = true
-	time.AfterFunc(c.cfg.Gather-min(c.cfg.Gather, time.Since(l.left)), func() {
+	time.AfterFunc(wait, func() {
 		l.mu.Lock()
-		pieces := l.take()
+		defer l.mu.Unlock()
 		l.timed = false
-		l.mu.Unlock()
-		c.deliver(pieces, newBackoff())
+		c.dispatch(l)
 	})
 }
 
+// take removes one request's worth of pieces.
 func (l *lane) take() []piece {
-	pieces := l.pieces
-	l.pieces, l.events, l.left = nil, 0, time.Now()
-	return pieces
+	n, weight := 1, l.pieces[0].weight()
+	for ; n < len(l.pieces) && weight+l.pieces[n].weight() <= maxRequestEvents; n++ {
+		weight += l.pieces[n].weight()
+	}
+	taken := l.pieces[:n:n]
+	l.pieces, l.queued, l.out, l.left = l.pieces[n:], l.queued-weight, l.out+weight, time.Now()
+	return taken
 }
 
-// deliver sends pieces in one request until each is settled. A failure may be
-// the fault of one piece or one shard, so the rest are then sent apart from it.
-func (c *Client) deliver(pieces []piece, b backoff) {
-	var last error
-	for {
-		if pieces = dropAbandoned(pieces, last); len(pieces) == 0 {
-			return
-		}
-		ack, err := c.post(pieces, b.failing())
-		pause, again := b.after(err)
-		switch {
-		case again && c.sleep(c.life, pause) != nil:
-			settleAll(pieces, Ack{}, explain(ErrClosed, err))
-		case again:
-			pieces, last = c.keepOneShard(pieces, b), err
-			continue
-		case ReasonOf(err) != "" && len(pieces) > 1:
-			go c.deliver(pieces[:len(pieces)/2:len(pieces)/2], b)
-			pieces = pieces[len(pieces)/2:]
-			continue
-		default:
-			settleAll(pieces, ack, err)
-		}
-		return
-	}
-}
-
-func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
-	req := &apiv1.SendRequest{Batches: make([]*apiv1.Batch, len(pieces))}
-	for i, p := range pieces {
-		req.Batches[i] = p.packed
-	}
-	detour := &c.detours[pieces[0].shard%len(c.detours)]
-	if failing < twinAfter && detour.taken() {
-		failing = twinAfter
-	}
-	targets := c.plan(shardRoute(pieces[0].shard), failing)
-	resp, from, err := race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
-		return n.api().Send(ctx, connect.NewRequest(req))
-	})
-	if err != nil {
-		return Ack{}, err
-	}
-	detour.set(from.region != c.Region())
-	return Ack{Commit: Millis(resp.Msg.CommitMs), Region: from.region}, nil
-}
-
-// detour remembers that a shard's writes are going to the other region, so
-// that each doesn't wait to find that out. Now and then one tries the way home.
-type detour struct{ scout atomic.Int64 } // when the next does, by sinceStart; 0 if there is no detour
-
-func (d *detour) taken() bool {
-	scout, now := d.scout.Load(), sinceStart()
-	return scout != 0 && (now < scout || !d.scout.CompareAndSwap(scout, now+int64(suspectProbeGap)))
-}
-
-func (d *detour) set(away bool) {
-	if away {
-		d.scout.CompareAndSwap(0, sinceStart()+int64(suspectProbeGap))
-	} else {
-		d.scout.Store(0)
-	}
-}
-
-// keepOneShard returns the pieces of one shard, and delivers the others' apart.
-func (c *Client) keepOneShard(pieces []piece, b backoff) []piece {
-	byShard := map[int][]piece{}
+// settle gives pieces of one lane their outcome, and their room to others.
+func (c *Client) settle(pieces []piece, ack Ack, err error) {
+	l := pieces[0].lane
+	l.mu.Lock()
 	for _, p := range pieces {
-		byShard[p.shard] = append(byShard[p.shard], p)
+		l.out -= p.weight()
 	}
-	for shard, group := range byShard {
-		if shard != pieces[0].shard {
-			go c.deliver(group, b)
-		}
-	}
-	return byShard[pieces[0].shard]
-}
-
-// dropAbandoned settles the pieces whose senders have stopped waiting.
-func dropAbandoned(pieces []piece, last error) []piece {
-	return slices.DeleteFunc(pieces, func(p piece) bool {
-		err := p.ctx.Err()
-		if err != nil {
-			p.settle(Ack{}, explain(err, last))
-		}
-		return err != nil
-	})
-}
-
-func settleAll(pieces []piece, ack Ack, err error) {
+	c.dispatch(l)
+	l.mu.Unlock()
 	for _, p := range pieces {
 		p.settle(ack, err)
+	}
+}
+
+// adapt moves the window after a request that left at sent. Requests that were
+// out together halve it only once.
+func (l *lane) adapt(sent time.Time, events int, congested bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case congested && sent.After(l.shrunk):
+		l.window, l.shrunk = max(leastWindow, l.window/2), time.Now()
+	case !congested && 2*l.out >= l.window: // a window that isn't used has proved nothing
+		l.window = min(greatestWindow, l.window+events/4)
 	}
 }

@@ -42,7 +42,7 @@ func (c *Client) nodeAt(url string) *node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.nodes[url] == nil {
-		c.nodes[url] = &node{url: url, api: sync.OnceValue(func() apiv1connect.SurgeClient {
+		c.nodes[url] = &node{url: url, lane: lane{window: firstWindow}, api: sync.OnceValue(func() apiv1connect.SurgeClient {
 			return apiv1connect.NewSurgeClient(c.calls, url, uncompressed)
 		})}
 		c.prepareSharing(c.nodes[url])

@@ -129,6 +129,7 @@ type piece struct {
 	packed *apiv1.Batch
 	events int
 	shard  int
+	lane   *lane // once it is queued
 }
 
 func (d *delivery) split(b Batch, shards int) []piece {
@@ -136,7 +137,7 @@ func (d *delivery) split(b Batch, shards int) []piece {
 	for seq, page := range event.Pages(b.FirstSeq, b.Events) {
 		for events := range slices.Chunk(page, maxRequestEvents) {
 			packed := &apiv1.Batch{Source: b.Source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
-			pieces = append(pieces, piece{d, packed, len(events), int(event.ShardOf(b.Source, seq, shards))})
+			pieces = append(pieces, piece{delivery: d, packed: packed, events: len(events), shard: int(event.ShardOf(b.Source, seq, shards))})
 			seq += uint64(len(events))
 		}
 	}
