@@ -1,5 +1,5 @@
 # Everything here needs only Go and a C compiler.
-.PHONY: build demo test race lint generate
+.PHONY: build demo test test-all race lint generate
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
@@ -13,9 +13,14 @@ demo: build
 
 test:
 	go test $(PACKAGES)
+	go test -count=1 -short ./test
+
+# The same, and the longer end-to-end tests.
+test-all:
+	go test $(PACKAGES)
 	go test -count=1 -timeout 20m ./test
 
-# The same, with the race detector in the tests and in the nodes that they start.
+# All of them, with the race detector in the tests and in the nodes that they start.
 race:
 	go test -race -timeout 20m $(PACKAGES)
 	go test -race -count=1 -timeout 40m ./test

@@ -170,6 +170,7 @@ func TestSendGetAndWatch(t *testing.T) {
 
 // The two clusters stand in for regions that have drifted apart.
 func TestCompareNamesTheCellThatDiffers(t *testing.T) {
+	long(t)
 	c := newCluster(t)
 	other, b := startCluster(t), randomBatch(2000, cells...)
 	c.verify(c.sent(b))
@@ -210,6 +211,7 @@ func readJSON(t *testing.T, path string, v any) {
 }
 
 func TestDemo(t *testing.T) {
+	long(t)
 	t.Parallel()
 	demo, lines := background(t, "demo")
 	story := readUntil(t, lines, "until Ctrl-C")

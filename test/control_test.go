@@ -34,6 +34,7 @@ func (c *cluster) awaitPlanner(ask, other string) (s status) {
 }
 
 func TestThePlannerCanBeLostInEveryWay(t *testing.T) {
+	long(t)
 	c, l := newCluster(t), new(ledger)
 	h := c.startReaders()
 	load := c.startLoad(l, everyday, east, west)
@@ -72,6 +73,7 @@ func TestThePlannerCanBeLostInEveryWay(t *testing.T) {
 }
 
 func TestAllOfEtcdIsLostDuringAMove(t *testing.T) {
+	long(t)
 	c, l := newCluster(t), new(ledger)
 	load := c.startLoad(l, everyday, east, west)
 	c.run("cluster", "add", "--region", east, "--count", "2")
@@ -100,6 +102,7 @@ func TestAllOfEtcdIsLostDuringAMove(t *testing.T) {
 }
 
 func TestADeadNodeIsReplaced(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c, l := startCluster(t, "--replace-after", "10s"), new(ledger)
 	load := c.startLoad(l, everyday, east, west)
@@ -123,6 +126,7 @@ func TestADeadNodeIsReplaced(t *testing.T) {
 }
 
 func TestARollingRestartHandsEverythingOver(t *testing.T) {
+	long(t)
 	c, l := newCluster(t), new(ledger)
 	h := c.startReaders()
 	load := c.startLoad(l, tides, east, west)

@@ -94,6 +94,7 @@ func TestLogWaitsForTheReplicaThatMayBeAhead(t *testing.T) {
 }
 
 func TestOperatorCanAbandonThatReplica(t *testing.T) {
+	long(t)
 	c, l := newCluster(t), new(ledger)
 	fails(t, "no log of east is waiting", "region", "abandon", nodeA, "--yes", "--dir", c.dir)
 	last := c.strand(l)
@@ -109,6 +110,7 @@ func TestOperatorCanAbandonThatReplica(t *testing.T) {
 }
 
 func TestLostRegionIsRebuiltFromItsTwin(t *testing.T) {
+	long(t)
 	c, l := newCluster(t), new(ledger)
 	fromEast, fromWest, fromBoth := randomBatch(2000, cells...), randomBatch(2000, cells...), randomBatch(2000, cells...)
 	c.send(l, east, fromEast)

@@ -46,6 +46,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// long leaves a test to `make test-all` and `make race`, so that `make test`
+// ends within minutes on two cores.
+func long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long; run `make test-all`")
+	}
+}
+
 func racing() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})

@@ -55,6 +55,7 @@ func TestInACutOnlyTheOwnerPrices(t *testing.T) {
 }
 
 func TestZoneMoveSurvivesCutsAndCrashes(t *testing.T) {
+	long(t)
 	c, h := withTides(t, east, west)
 	move := func(to string, meanwhile func()) {
 		t.Helper()
@@ -98,6 +99,7 @@ func TestZoneMoveSurvivesCutsAndCrashes(t *testing.T) {
 }
 
 func TestSurvivorTakesOverADeadRegion(t *testing.T) {
+	long(t)
 	c, h := withTides(t, west)
 	c.kill(c.names(east)...)
 	fails(t, "on your word that east is dead", "region", "takeover", "--by", west, "--dir", c.dir)
@@ -123,6 +125,7 @@ func TestSurvivorTakesOverADeadRegion(t *testing.T) {
 }
 
 func TestRestartedRegionPricesAloneOnlyOnAnOperatorsWord(t *testing.T) {
+	long(t)
 	c, h := withTides(t, west)
 	c.Cut()
 	c.kill(c.names(east)...)

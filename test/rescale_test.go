@@ -8,6 +8,7 @@ import (
 )
 
 func TestRescalingChangesNoResult(t *testing.T) {
+	long(t)
 	c, l := newCluster(t), new(ledger)
 	h := c.startReaders()
 	load := c.startLoad(l, everyday, east, west)
