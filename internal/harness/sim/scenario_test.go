@@ -124,6 +124,33 @@ func TestOverrideWhoseCandidateDiesLosesNothing(t *testing.T) {
 	})
 }
 
+// After such an override a region may accept again what it had merged. Its twin,
+// which had trimmed its own copy, used to stop each time it tried to compare them.
+func TestOverrideThatLosesDataSparesTheTwin(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		s.sendEvery, s.resend, s.checkpointEvery, s.cluster.MaxAge = 40*ms, 1, time.Second, time.Hour
+		s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = 0, 512
+	}, func(r *run, east, _ *region) {
+		stale := east.nodes[0]
+		stale.Kill()
+		r.pass(8 * time.Second)
+		east.forfeited, r.prices.Unordered = true, true
+		for _, n := range east.nodes[1:] {
+			n.Kill()
+			n.givenUp = true
+		}
+		stale.start()
+		r.await(east.leaderless)
+		for _, n := range east.nodes[1:] {
+			n.givenUp = false
+			n.start()
+		}
+		if r.pass(10 * time.Second); r.Reached["log: the log replica stopped, and will start again"] > 0 {
+			r.fail(errors.New("a replica stopped"))
+		}
+	})
+}
+
 func TestCutOutlastsTheAgeLimitAndEveryWindow(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates 17 minutes")

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
 const (
@@ -154,7 +156,12 @@ func (l *leader) mergeContested(p *proposal, merged *shardpb.Merged, s *event.Sp
 	for _, r := range ours {
 		from, to := r.Within(s.FirstSeq, len(events))
 		copies, err := l.ownEvents(r.Stamp, s.Source, s.FirstSeq+uint64(from), to-from)
-		if err != nil {
+		if errors.Is(err, wal.ErrTrimmed) {
+			// The twin had seen our copy, and forgot it in an override. Only its summary is left.
+			for i, verdict := range dedupe.Sift(s.FirstSeq, events, []dedupe.Record{r}) {
+				verdicts[i] = max(verdicts[i], verdict)
+			}
+		} else if err != nil {
 			return err
 		}
 		for i, ours := range copies {
