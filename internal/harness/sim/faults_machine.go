@@ -137,7 +137,7 @@ func failSync(g *region, _ time.Duration) func() {
 
 func (r *run) copyDisk() {
 	for _, n := range r.nodes() {
-		if !r.storm.over && (len(n.copies) == 0 || r.Chance(0.3)) {
+		if len(n.copies) == 0 || r.Chance(0.3) {
 			n.copies = append(n.copies, diskCopy{n.Disk.Copy(), n.view})
 		}
 	}

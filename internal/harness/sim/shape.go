@@ -33,6 +33,7 @@ type shape struct {
 	warm       bool          // the storm waits for the cluster to form
 	longCut    time.Duration // before the storm; it heals in the middle of that
 	stormFor   time.Duration
+	again      bool // a second storm meets what the first left behind
 	faultEvery time.Duration
 	faults     []fault
 }
@@ -53,7 +54,7 @@ func drawShape(w *world.World) shape {
 		skew: world.Pick(w, 0, 20*ms, 125*ms),
 
 		sources: 4, sendEvery: world.Pick(w, 40*ms, 150*ms, 600*ms), resend: world.Pick(w, 0.05, 0.5),
-		warm:     w.Chance(0.9),
+		warm: w.Chance(0.9), again: w.Chance(0.25),
 		stormFor: w.Between(10*time.Second, 30*time.Second), faultEvery: world.Pick(w, 700*ms, 2*time.Second, 4*time.Second),
 	}
 	s.tuning.CommitEvery, s.tuning.TrimSlack = world.Pick(w, 25*ms, 50*ms), world.Pick(w, 0, time.Second, 4*time.Second)

@@ -126,17 +126,21 @@ func (r *run) unhealthy() error {
 	return errors.Join(r.regions[event.East].unhealthy(), r.regions[event.West].unhealthy())
 }
 
+func (r *run) settle() {
+	r.await(func() error {
+		if r.storm.unfinished > 0 || r.storm.takingOver {
+			return errors.Join(errors.New("an operator's command never finished"), r.unhealthy())
+		}
+		return r.unhealthy()
+	})
+}
+
 func (r *run) converge() {
 	if r.shape.wildClocks {
 		r.pass(10 * time.Second)
 		return
 	}
-	r.await(func() error {
-		if r.storm.unfinished > 0 {
-			return errors.Join(errors.New("an operator's command never finished"), r.unhealthy())
-		}
-		return r.unhealthy()
-	})
+	r.settle()
 	r.clients.closing = true
 	r.await(r.unanswered)
 	// An attempt that was never answered may have been stored up to now.

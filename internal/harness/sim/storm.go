@@ -56,7 +56,6 @@ var faults = []fault{
 // storm is the faults in force.
 type storm struct {
 	ends       []func()
-	over       bool
 	unfinished int  // operators' commands
 	takingOver bool // and keeping the other region down meanwhile
 }
@@ -68,13 +67,22 @@ func (r *run) rage() {
 	if r.shape.warm {
 		r.await(r.unhealthy)
 	}
-	r.Network.Weather = r.shape.weather
 	r.every(2*time.Second, r.copyDisk)
 	if r.shape.longCut > 0 {
 		r.strike(fault{"cut of " + r.shape.longCut.String(), cutRegions}, r.regions[0], r.shape.longCut+r.shape.stormFor/2)
 		r.pass(r.shape.longCut)
 	}
-	for end := r.Elapsed() + r.shape.stormFor; r.err == nil && r.Elapsed() < end; {
+	r.blow(r.shape.stormFor)
+	if r.shape.again && !r.shape.wildClocks {
+		r.mend()
+		r.settle()
+		r.blow(r.shape.stormFor / 2)
+	}
+}
+
+func (r *run) blow(length time.Duration) {
+	r.Network.Weather = r.shape.weather
+	for end := r.Elapsed() + length; r.err == nil && r.Elapsed() < end; {
 		d := r.Between(50*ms, world.Pick(r.World, 500*ms, 3*time.Second, 12*time.Second))
 		r.strike(world.Pick(r.World, r.shape.faults...), world.Pick(r.World, r.regions[:]...), d)
 		r.pass(r.Between(0, 2*r.shape.faultEvery))
@@ -100,7 +108,7 @@ func (r *run) strike(f fault, g *region, d time.Duration) {
 // mend ends every fault.
 func (r *run) mend() {
 	r.Note("MEND")
-	r.storm.over, r.Network.Weather = true, world.Weather{}
+	r.Network.Weather = world.Weather{}
 	for _, end := range r.storm.ends {
 		end()
 	}
