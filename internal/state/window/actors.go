@@ -13,7 +13,7 @@ const (
 	fullPercent, rebuiltPercent = 75, 55
 	searchLines                 = 4
 
-	maxPartActors = 24 << 10 // a larger part is split, so that a rebuild stays well under a millisecond
+	maxPartActors = 24 << 10 // a larger part is split, so that a rebuild stays short
 	maxPartDepth  = 14       // past this, parts grow instead
 
 	// sweepEvery is how long a part goes without a rebuild before it gets one
