@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,8 +75,11 @@ type Gateway struct {
 	routing  atomic.Pointer[routing] // nil until the first view
 	viewing  sync.Mutex              // orders calls to SetView
 	requests *budget
-	watches  *hub
-	handler  http.Handler
+	// Each kind of work has its own line, so that a flood of one leaves the others their share.
+	writes, reads, recounts *line
+	damper                  damper
+	watches                 *hub
+	handler                 http.Handler
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.
@@ -88,6 +92,8 @@ func New(c Config) *Gateway {
 		c.Admin = apiv1connect.UnimplementedAdminHandler{}
 	}
 	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, requests: newBudget(c.MaxBytesInFlight)}
+	cores := runtime.GOMAXPROCS(0)
+	g.writes, g.reads, g.recounts, g.damper.cores = newLine(cores), newLine(cores), newLine(cores), cores
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
 	g.handler = g.newHandler()
@@ -105,6 +111,7 @@ func millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()
 
 // sleep waits for d, and reports false if ctx ended first.
 func sleep(ctx context.Context, d time.Duration) bool {
+	endTurn(ctx)
 	select {
 	case <-time.After(d):
 		return true

@@ -76,6 +76,7 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 		defer cancel()
 	}
 	quotes := g.quote(ctx, cells)
+	visitOf(ctx).resume(len(cells))
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
 	for i := range quotes {
 		if q := &quotes[i]; q.refused == nil {

@@ -58,6 +58,8 @@ type peer struct {
 	reads     gather.Queue[query, reading]
 	quotes    gather.Queue[event.Cell, quote]
 
+	rebuffs rebuffs
+
 	standing atomic.Int32
 	probing  atomic.Bool
 	wanted   atomic.Bool // by a request, since the prober last looked

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -76,6 +77,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	if err != nil {
 		return nil, err
 	}
+	visitOf(ctx).resume(len(cells))
 	now := g.Clock.Now()
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
 	for i, r := range readings {
@@ -143,7 +145,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		}}
 	s.enough = func(i int) bool {
 		if best[i] == nil {
-			return false
+			return refused != nil && refused.Reason == refusal.Overloaded // asking again would add to it
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()
@@ -169,7 +171,7 @@ func (g *Gateway) fresher(a, b replica.Watermarks, wanted event.Millis) bool {
 func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live bool, minWatermark event.Millis, done func([]reading, error)) {
 	switch {
 	case to == g.self:
-		go func() { done(g.readHere(ctx, queries, minWatermark), nil) }()
+		go func() { done(g.readHere(ctx, queries, minWatermark, true), nil) }()
 	case live && minWatermark == 0:
 		to.reads.Ask(queries, done)
 	default:
@@ -177,26 +179,42 @@ func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live b
 	}
 }
 
-// readHere answers from this node's replicas, waiting one turn for minWatermark.
-func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark event.Millis) []reading {
-	turn := ctx
+// readHere answers from this node's replicas, waiting one watermarkTurn for
+// minWatermark. admitted says that the request has been through this node's line.
+func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark event.Millis, admitted bool) []reading {
 	if minWatermark > 0 {
-		var cancel context.CancelFunc
-		turn, cancel = context.WithTimeout(ctx, watermarkTurn)
-		defer cancel()
+		waiting, cancel := context.WithTimeout(ctx, watermarkTurn)
+		for i := 0; i < len(queries) && waiting.Err() == nil; i++ {
+			g.State.Await(waiting, queries[i].cell.Range(g.Cluster.Ranges), minWatermark)
+		}
+		cancel()
 	}
+	turn, ok := g.turnToRead(ctx, queries, admitted)
+	if !ok {
+		return slices.Repeat([]reading{{refused: errBusy}}, len(queries))
+	}
+	defer turn.end()
 	readings := make([]reading, len(queries))
 	for i, q := range queries {
 		if ctx.Err() != nil {
 			readings[i].refused = errNoReplica
 			continue
 		}
-		if minWatermark > 0 && turn.Err() == nil {
-			g.State.Await(turn, q.cell.Range(g.Cluster.Ranges), minWatermark)
-		}
 		readings[i].refused = refusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
 	}
 	return readings
+}
+
+// turnToRead keeps reads that may wait for the disk out of the others' way.
+func (g *Gateway) turnToRead(ctx context.Context, queries []query, admitted bool) (turn, bool) {
+	recent := g.Clock.Now().Second() - 1
+	switch {
+	case slices.ContainsFunc(queries, func(q query) bool { return q.end < recent }):
+		return g.recounts.join(ctx)
+	case admitted:
+		return g.reads.rejoin(), true
+	}
+	return g.reads.join(ctx)
 }
 
 // cellMessage holds the thirteen messages of an apiv1.Cell in one allocation.

@@ -36,12 +36,22 @@ func (relay) Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*conn
 }
 
 func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error) {
-	parts, size, ok := r.parts(req.Msg)
+	refuse := func(refused *refusal.Error) (*connect.Response[relaypb.AppendResponse], error) {
+		return connect.NewResponse(encodeReceipts(slices.Repeat([]receipt{{refused: refused}}, len(req.Msg.Parts)))), nil
+	}
+	if len(req.Msg.Parts) > r.g.Cluster.Shards {
+		return nil, errMalformed
+	}
+	turn, ok := r.g.writes.join(ctx)
 	if !ok {
+		return refuse(errBusy)
+	}
+	parts, size, ok := r.parts(req.Msg)
+	if turn.end(); !ok {
 		return nil, errMalformed
 	}
 	if !r.g.requests.take(size) {
-		return connect.NewResponse(encodeReceipts(slices.Repeat([]receipt{{refused: errOverloaded}}, len(parts)))), nil
+		return refuse(errOverloaded)
 	}
 	answered := make(chan []receipt, 1)
 	r.g.appendHere(parts, func(receipts []receipt) {
@@ -99,7 +109,7 @@ func (r relay) Read(ctx context.Context, req *connect.Request[relaypb.ReadReques
 	for i, cell := range cells {
 		queries[i] = query{cell, event.Second(req.Msg.Ends[i])}
 	}
-	return connect.NewResponse(encodeReadings(r.g.readHere(ctx, queries, event.Millis(req.Msg.MinWatermarkMs)))), nil
+	return connect.NewResponse(encodeReadings(r.g.readHere(ctx, queries, event.Millis(req.Msg.MinWatermarkMs), false))), nil
 }
 
 func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {

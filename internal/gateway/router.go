@@ -36,14 +36,20 @@ var errUndecodable = invalid("body", "it can't be decoded")
 // restHandler answers a REST request, or returns the error to answer with.
 type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]string) error
 
-// serve mounts a method that has one answer.
-func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, answer func(context.Context, *Req) (*Res, error)) {
+// serve mounts a method that has one answer. Its requests take turns in a line,
+// unless that is nil: routes and an operator's calls are most wanted in an overload.
+func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, in *line, answer func(context.Context, *Req) (*Res, error)) {
 	overConnect := func(ctx context.Context, req *connect.Request[Req]) (*connect.Response[Res], error) {
+		v := visitOf(ctx)
+		defer v.turn.end()
+		if err := v.awaitTurn(); err != nil {
+			return nil, connectError(v.refuse(err))
+		}
 		res, err := answer(ctx, req.Msg)
 		if err != nil {
-			return nil, connectError(visitOf(ctx).refuse(err))
+			return nil, connectError(v.refuse(err))
 		}
-		visitOf(ctx).refused = nil
+		v.refused = nil
 		return connect.NewResponse(res), nil
 	}
 	overREST := func(w http.ResponseWriter, r *http.Request, path map[string]string) error {
@@ -51,13 +57,16 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		if err := decodeREST(r, path, any(req).(proto.Message)); err != nil {
 			return err
 		}
+		if err := visitOf(r.Context()).awaitTurn(); err != nil {
+			return err
+		}
 		res, err := answer(r.Context(), req)
 		if err != nil {
 			return err
 		}
-		return writeJSON(w, any(res).(proto.Message))
+		return writeJSON(visitOf(r.Context()), any(res).(proto.Message))
 	}
-	r.mount(method, need, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
+	r.mount(method, need, in, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
 }
 
 func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
@@ -74,7 +83,7 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 		}
 		return connectError(refusalOf(err))
 	}
-	r.mount(method, security.Read, connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
+	r.mount(method, security.Read, nil, connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
 }
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
@@ -130,8 +139,8 @@ func connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption 
 	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, codecs)
 }
 
-func (r *router) mount(method protoreflect.MethodDescriptor, need security.Scope, overConnect http.Handler, overREST restHandler) {
-	restDoor := door{r.gateway, need, maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
+func (r *router) mount(method protoreflect.MethodDescriptor, need security.Scope, in *line, overConnect http.Handler, overREST restHandler) {
+	restDoor := door{r.gateway, need, in, maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
 	if need == security.Write {
 		restDoor.bodyLimit = maxSendBytes
 	}
@@ -196,11 +205,12 @@ func decodeREST(r *http.Request, path map[string]string, req proto.Message) erro
 	return nil
 }
 
-func writeJSON(w http.ResponseWriter, m proto.Message) error {
+func writeJSON(v *visit, m proto.Message) error {
 	body, err := appendJSON(nil, m)
-	if err != nil {
+	if v.turn.end(); err != nil {
 		return err
 	}
+	w := v.writer
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
 	w.Header().Set("Cache-Control", "no-store")

@@ -146,6 +146,7 @@ func (s *search[Q, A]) awaitWave(ctx context.Context) {
 func (s *search[Q, A]) await(ctx context.Context, limit time.Duration, over func() bool) {
 	s.timer.Reset(limit)
 	for s.collect(); s.open > 0 && !over(); s.collect() {
+		endTurn(ctx)
 		select {
 		case <-s.wake:
 		case <-s.timer.C:

@@ -51,6 +51,9 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if err := v.hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
 		return nil, err
 	}
+	if refused := g.foreseeOverload(req); refused != nil {
+		return nil, refused
+	}
 	spans, err := g.spansOf(req)
 	if err != nil {
 		return nil, err
@@ -59,6 +62,21 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 		return nil, err
 	}
 	return g.store(ctx, g.partsOf(spans))
+}
+
+// foreseeOverload refuses a request, still packed, if a shard would refuse its
+// part. The other parts would be stored in vain, as all must be sent again.
+func (g *Gateway) foreseeOverload(req *apiv1.SendRequest) *refusal.Error {
+	if g.placed() != nil {
+		return nil
+	}
+	now := time.Now()
+	for _, batch := range req.Batches {
+		if refused := g.overloadedFor(batch.GetSource(), batch.GetFirstSeq(), now); refused != nil {
+			return refused
+		}
+	}
+	return nil
 }
 
 func (g *Gateway) partsOf(spans []event.Span) []part {
@@ -96,6 +114,7 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 			return r.refused == nil || r.refused.Reason != refusal.Unavailable
 		}}
 	s.run(ctx)
+	endTurn(ctx)
 	res, refused := sum(receipts)
 	switch {
 	case refused == nil:
@@ -156,14 +175,6 @@ func (a *attempts) storedNothing() bool {
 
 func resendable(reason refusal.Reason) bool {
 	return reason == refusal.Unavailable || reason == refusal.Overloaded || reason == refusal.DiskFull
-}
-
-func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error)) {
-	if to == g.self {
-		g.appendHere(parts, func(receipts []receipt) { done(receipts, nil) })
-		return
-	}
-	go func() { done(to.append(parts)) }()
 }
 
 // appendHere gives one or more parts to this node's logs, without blocking.

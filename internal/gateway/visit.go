@@ -19,7 +19,10 @@ const (
 	envelopeBytes = 5
 )
 
-var errOverloaded = refusal.New(refusal.Overloaded, "this node has too many requests in flight: wait a moment and send it again")
+var (
+	errOverloaded = refusal.New(refusal.Overloaded, "this node has too many requests in flight: wait a moment and send it again")
+	errBusy       = refusal.New(refusal.Overloaded, "requests are coming faster than this node can answer them: wait a moment and send it again")
+)
 
 // visit is one request's stay at the gateway: its context, its body and the
 // memory that it holds until its answer is written. The body is charged as it
@@ -34,6 +37,9 @@ type visit struct {
 	start         time.Time
 	held          int
 	bodyBytes     int
+	turn          turn
+	queued        bool           // it has been in its line
+	damped        bool           // its refusal has been held
 	refused       *refusal.Error // the outcome, for the metrics
 }
 
@@ -41,6 +47,7 @@ type visit struct {
 type door struct {
 	gateway   *Gateway
 	need      security.Scope
+	line      *line // nil if its requests take no turns
 	bodyLimit int
 	observe   func(start time.Time, refused *refusal.Error)
 }
@@ -65,9 +72,40 @@ func (v *visit) authorize() (err error) {
 	return err
 }
 
-// refuse records err as the visit's outcome.
+// awaitTurn waits in the line, the first time that it is called.
+func (v *visit) awaitTurn() error {
+	if v.line == nil || v.queued {
+		return nil
+	}
+	var ok bool
+	v.queued = true
+	if v.turn, ok = v.line.join(v); !ok || v.Err() != nil {
+		return errBusy
+	}
+	return nil
+}
+
+// endTurn is called before waiting. Work that no request asked for has no turn to end.
+func endTurn(ctx context.Context) {
+	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
+		v.turn.end()
+	}
+}
+
+// resume takes a turn again after waiting for others, if there is much to encode.
+func (v *visit) resume(cells int) {
+	if cells > 1 && v.turn.line == nil {
+		v.turn = v.line.rejoin()
+	}
+}
+
+// refuse records err as the visit's outcome, and returns when it may be sent.
 func (v *visit) refuse(err error) *refusal.Error {
-	v.refused = refusalOf(err)
+	v.turn.end()
+	if v.refused = refusalOf(err); v.refused != nil && v.refused.Reason == refusal.Overloaded && !v.damped {
+		v.damped = true
+		sleep(v, v.gateway.damper.delay(v.bodyBytes, v.start, time.Now()))
+	}
 	return v.refused
 }
 
@@ -92,7 +130,8 @@ func (v *visit) hold(n int) error {
 	return nil
 }
 
-// Read reads the body. Its refusals are Connect's errors, which that library passes on as they are.
+// Read reads the body, and at its end waits for a turn to decode it.
+// Its refusals are Connect's errors, which that library passes on as they are.
 func (v *visit) Read(p []byte) (int, error) {
 	n, err := v.ReadCloser.Read(p)
 	if v.bodyBytes += n; v.bodyBytes > v.bodyLimit {
@@ -100,6 +139,11 @@ func (v *visit) Read(p []byte) (int, error) {
 	}
 	if v.hold(n*bodyCopies) != nil {
 		return 0, connectError(v.refuse(errOverloaded))
+	}
+	if err == io.EOF {
+		if err := v.awaitTurn(); err != nil {
+			return 0, connectError(v.refuse(err))
+		}
 	}
 	return n, err
 }
@@ -114,6 +158,7 @@ func (v *visit) end() {
 }
 
 func (v *visit) release() {
+	v.turn.end()
 	v.gateway.requests.give(v.held)
 	v.held = 0
 }

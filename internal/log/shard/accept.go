@@ -13,17 +13,16 @@ const (
 	maxSpansPerEntry    = 16 << 10
 	maxWaitingBytes     = 16 << 20
 	spanOverhead        = 64
-
-	// Events are refused while a range is this far behind the log,
-	overloadLag event.Millis = 1000
-	// or while an entry has waited this long for its quorum.
-	overloadWait = time.Second
 )
+
+var errQueueFull = refusal.New(refusal.Overloaded, "events are coming faster than this region can take them; resend later")
 
 // intake holds the requests that wait for the next entry.
 type intake struct {
 	waiting      []*Append
 	waitingBytes int
+	throttle     throttle
+	heldBack     bool // the last entry left some waiting
 }
 
 type pendingAck struct {
@@ -48,9 +47,11 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "this region is still %s with the other; resend, or send there", l.opening())
 	case l.group.DiskLow():
 		return refusal.New(refusal.DiskFull, "the log's disks are nearly full; resend later, or to the other region")
-	case l.waitingBytes > maxWaitingBytes || len(l.proposed) > 0 && l.env.Uptime()-l.proposed[0].at > overloadWait:
+	case l.waitingBytes > l.throttle.room():
+		return errQueueFull
+	case l.commitWait() > overloadDelay:
 		return refusal.New(refusal.Overloaded, "the log is not keeping up; resend later")
-	case l.lag > overloadLag:
+	case l.lag > millis(overloadDelay):
 		return refusal.New(refusal.Overloaded, "the windows are %d ms behind the log; resend later", l.lag)
 	case l.ledger.dedupe.Bytes() > l.DedupeBytes:
 		return refusal.New(refusal.Overloaded, "too many batches to remember; send fewer and larger ones, from fewer sources")
@@ -66,14 +67,33 @@ func (l *leader) admit(request *Append) {
 	l.waiting, l.waitingBytes = append(l.waiting, request), l.waitingBytes+request.size()
 }
 
+// commitWait returns how long the oldest entry has waited for its quorum.
+func (l *leader) commitWait() time.Duration {
+	if len(l.proposed) == 0 {
+		return 0
+	}
+	return l.env.Uptime() - l.proposed[0].at
+}
+
+// regulate sets the pace of intake for a beat, and refuses the newest requests if that leaves too many waiting.
+func (l *leader) regulate() {
+	delay := max(l.commitWait(), time.Duration(l.lag)*time.Millisecond)
+	l.throttle.beat(l.CommitEvery, delay, l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), l.heldBack)
+	for last := len(l.waiting) - 1; last >= 0 && l.waitingBytes-l.waiting[last].size() > l.throttle.room(); last-- {
+		request := l.waiting[last]
+		l.waiting[last], l.waiting, l.waitingBytes = nil, l.waiting[:last], l.waitingBytes-request.size()
+		request.Done(Ack{}, errQueueFull)
+	}
+}
+
 // accept moves waiting requests into an entry, less the events already stored.
 func (l *leader) accept(p *proposal) {
-	if len(l.waiting) == 0 {
+	if l.heldBack = len(l.waiting) > 0; !l.heldBack || !l.throttle.allows() {
 		return
 	}
 	p.Accepted = make([]byte, 0, min(l.waitingBytes, maxAcceptedPerEntry))
 	taken := 0
-	for spans := 0; taken < len(l.waiting) && len(p.Accepted) < maxAcceptedPerEntry && spans < maxSpansPerEntry; taken++ {
+	for spans := 0; taken < len(l.waiting) && l.throttle.allows() && len(p.Accepted) < maxAcceptedPerEntry && spans < maxSpansPerEntry; taken++ {
 		request := l.waiting[taken]
 		l.waiting[taken], l.waitingBytes, spans = nil, l.waitingBytes-request.size(), spans+len(request.Spans)
 		if !l.timely(request.Spans, event.Millis(p.Closed)) {
@@ -81,12 +101,14 @@ func (l *leader) accept(p *proposal) {
 			continue
 		}
 		ack := pendingAck{Ack: Ack{Commit: event.Millis(p.Closed)}, done: request.Done}
+		before := len(p.Accepted)
 		for i := range request.Spans {
 			l.acceptSpan(p, &request.Spans[i], &ack)
 		}
+		l.throttle.spend(len(p.Accepted) - before)
 		p.acks = append(p.acks, ack)
 	}
-	l.waiting = l.waiting[taken:]
+	l.waiting, l.heldBack = l.waiting[taken:], taken < len(l.waiting)
 }
 
 // timely decides age on commit time, as forgetting does, so that no event is

@@ -116,6 +116,7 @@ func (l *leader) beat() {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 	}
+	l.regulate()
 	l.tendLink()
 	if next := l.nextPairing(); next != nil && l.canPropose() {
 		p := l.begin()

@@ -23,7 +23,7 @@ const (
 	allowanceStep = 2 << 10
 
 	// At this lag even the twin's live traffic waits.
-	haltLag = 3 * overloadLag
+	haltLag event.Millis = 3000
 )
 
 // inbox holds the twin's entries that have come and are not merged yet.
@@ -86,7 +86,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 			return err
 		}
 	}
-	strained := l.lag > feed.LagNoticed || len(l.proposed) > 0 && l.env.Uptime()-l.proposed[0].at > 3*l.CommitEvery/2
+	strained := l.lag > feed.LagNoticed || l.commitWait() > 3*l.CommitEvery/2
 	if l.queuedBytes > 0 && !strained {
 		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)
 	} else {
