@@ -67,9 +67,12 @@ type Config struct {
 	// Patience is how long a node may stay silent before another is asked as
 	// well. It must exceed two round trips. The default is 300 ms.
 	Patience time.Duration
-	// Gather is the least time between two writes to one node, or between single
-	// reads that overlap. What falls due meanwhile shares a request. The default is 5 ms.
-	Gather time.Duration
+	// GatherWrites is the least time between two writes to one node, unless they
+	// are large. What falls due meanwhile shares a request, and so a commit and
+	// its fsyncs. The default is 50 ms.
+	GatherWrites time.Duration
+	// GatherReads is the same for single reads that overlap. The default is 5 ms.
+	GatherReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
 	MaxBufferedEvents int
@@ -80,7 +83,8 @@ type Config struct {
 
 func (cfg Config) withDefaults() Config {
 	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
-	cfg.Gather = cmp.Or(cfg.Gather, 5*time.Millisecond)
+	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, 50*time.Millisecond)
+	cfg.GatherReads = cmp.Or(cfg.GatherReads, 5*time.Millisecond)
 	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)
 	cfg.RememberedCells = cmp.Or(cfg.RememberedCells, 1<<20)
 	return cfg
@@ -95,7 +99,7 @@ func (cfg Config) check() error {
 			return fmt.Errorf("client: %q is not a node's URL, such as http://127.0.0.1:7600", raw)
 		}
 	}
-	if cfg.Patience < 0 || cfg.Gather < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
+	if cfg.Patience < 0 || cfg.GatherWrites < 0 || cfg.GatherReads < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
 		return errors.New("client: no duration or bound may be negative")
 	}
 	if cfg.Region == "" {

@@ -60,7 +60,7 @@ func TestBatchIsSplitAtPagesAndSentStraightToEachLeader(t *testing.T) {
 }
 
 func TestSourcesShareRequestsButNotFailures(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{Patience: time.Minute, Gather: time.Second})
+	ctx, f, c := dial(t, client.Config{Patience: time.Minute, GatherWrites: time.Second})
 	var sending sync.WaitGroup
 	for i := range 300 {
 		events := someEvents(1)

@@ -15,7 +15,7 @@ const (
 // lane queues the pieces that are due for one node.
 //
 // A request costs a node far more than an event does, so a lane lets one leave
-// at most every Config.Gather, unless it is full; a piece that finds the lane
+// at most every Config.GatherWrites, unless it is full; a piece that finds the lane
 // quiet leaves at once.
 //
 // It also keeps what is unanswered within a window, which halves when answers
@@ -47,7 +47,7 @@ func (c *Client) enqueue(n *node, p piece) {
 // dispatch sends what may leave now. The caller holds the lane's lock.
 func (c *Client) dispatch(l *lane) {
 	for len(l.pieces) > 0 && l.out < l.window {
-		if wait := c.cfg.Gather - time.Since(l.left); wait > 0 && l.queued < maxRequestEvents {
+		if wait := c.cfg.GatherWrites - time.Since(l.left); wait > 0 && l.queued < maxRequestEvents {
 			c.dispatchAfter(l, wait)
 			return
 		}

@@ -35,7 +35,7 @@ type portion[T any] struct {
 
 func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
-	s.cells.Gap, s.ownPrices.Gap, s.foreignPrices.Gap = c.cfg.Gather, c.cfg.Gather, foreignGathers*c.cfg.Gather
+	s.cells.Gap, s.ownPrices.Gap, s.foreignPrices.Gap = c.cfg.GatherReads, c.cfg.GatherReads, foreignGathers*c.cfg.GatherReads
 	s.cells.Max, s.ownPrices.Max, s.foreignPrices.Max = maxRequestCells, maxRequestCells, maxRequestCells
 	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
 	s.ownPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {

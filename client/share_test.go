@@ -12,7 +12,7 @@ import (
 )
 
 func TestOverlappingSingleReadsShareRequests(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{Gather: 50 * time.Millisecond, Patience: 5 * time.Second})
+	ctx, f, c := dial(t, client.Config{GatherReads: 50 * time.Millisecond, Patience: 5 * time.Second})
 	f.each(0, func(n *fakeNode) { n.price.Store(&apiv1.Multiplier{Epoch: 1}) })
 	cells := h3.Cell(0x862a100d7ffffff).Children(9)
 	if _, err := c.Multiplier(ctx, client.Cell(cells[0])); err != nil { // learns the zone's owner

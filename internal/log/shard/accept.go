@@ -23,6 +23,7 @@ type intake struct {
 	waitingBytes int
 	throttle     throttle
 	heldBack     bool // the last entry left some waiting
+	timed        bool // a timer will commit them
 }
 
 type pendingAck struct {

@@ -26,7 +26,7 @@ const (
 
 // leader is a replica's extra state for one spell of leading.
 //
-// On each beat it gathers whatever has come into one entry, in this order: the
+// For each commit it gathers whatever has come into one entry, in this order: the
 // commit time, the twin's events, our own, then leases. It enters the entry's
 // identities in the dedupe table at once, so that the next entry is judged as
 // if this one were committed; if the spell ends first, it takes them back.
@@ -71,7 +71,7 @@ func newLeader(s *Shard) *leader {
 	l := &leader{Shard: s, tip: s.ledger.frontier, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	s.env.Logger().Info("leading the log")
-	s.env.After(0, l.beat)
+	s.env.After(0, l.tick)
 	return l
 }
 
@@ -80,6 +80,7 @@ func (l *leader) active() bool { return l.Shard.replica != nil && l.Shard.leader
 func (l *leader) receive(from actor.Addr, msg any) {
 	if request, ok := msg.(*Append); ok {
 		l.admit(request)
+		l.commitSoon()
 		return
 	}
 	if from.Region != l.env.Self().Region {
@@ -107,11 +108,11 @@ func (l *leader) change() *leasepb.Change {
 	return l.ownership
 }
 
-func (l *leader) beat() {
+// tick does whatever isn't brought on by a client.
+func (l *leader) tick() {
 	if !l.active() {
 		return
 	}
-	l.env.After(actor.UntilBeat(l.env, l.CommitEvery), l.beat)
 	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
@@ -129,8 +130,31 @@ func (l *leader) beat() {
 	case shardpb.Phase_PHASE_SHADOWING:
 		l.commitShadow()
 	case shardpb.Phase_PHASE_OPEN:
-		l.commit()
+		if idle := l.env.Uptime() - l.lastAt; idle > l.CloseEvery-quorum.TickInterval/2 || l.backlogged() && idle >= l.CommitEvery {
+			l.commit()
+		}
 	}
+	l.commitSoon()
+}
+
+// commitSoon has waiting requests committed once CommitEvery has passed since
+// the last entry. So senders that gather for longer than that don't wait again
+// here, and everything else rides along in their entries.
+func (l *leader) commitSoon() {
+	if l.timed || len(l.waiting) == 0 || !l.canPropose() {
+		return
+	}
+	wait := l.lastAt + l.CommitEvery - l.env.Uptime()
+	if l.waitingBytes >= maxAcceptedPerEntry {
+		wait = 0
+	}
+	l.timed = true
+	l.env.After(wait, func() {
+		if l.timed = false; l.active() && len(l.waiting) > 0 {
+			l.commit()
+			l.commitSoon()
+		}
+	})
 }
 
 func (l *leader) canPropose() bool {
@@ -143,20 +167,12 @@ func (l *leader) begin() *proposal {
 		Checkpointed: int64(max(l.tip.checkpointed, l.trimmable)), Pricing: l.witness}}
 }
 
-// commit proposes an ordinary entry, if one is due.
+// commit proposes an ordinary entry, if the log has room for one.
 func (l *leader) commit() {
-	now := l.env.Uptime()
-	wait := l.CloseEvery
-	switch {
-	case len(l.waiting) > 0 || l.backlogged():
-		wait = 0
-	case l.ownership != nil || l.queuedBytes > 0:
-		wait /= 2
-	}
-	if now-l.lastAt < wait-l.CommitEvery/2 || !l.canPropose() {
+	if !l.canPropose() {
 		return
 	}
-	p := l.begin()
+	p, now := l.begin(), l.env.Uptime()
 	// Past what the twin has merged of this log too, which after a rebuild was another's.
 	p.Closed = int64(max(l.group.Time(), l.tip.closed+1, l.tip.twinSaw+1))
 	if err := l.merge(p, now-l.lastAt); err != nil {

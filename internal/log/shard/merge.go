@@ -19,8 +19,8 @@ const (
 
 	// Bounds and steps of the allowance for a backlog, in bytes an entry.
 	minAllowance  = 32 << 10
-	maxAllowance  = 1 << 20
-	allowanceStep = 2 << 10
+	maxAllowance  = 2 << 20
+	allowanceStep = 6 << 10
 
 	// At this lag even the twin's live traffic waits.
 	haltLag event.Millis = 3000
@@ -86,11 +86,11 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 			return err
 		}
 	}
-	strained := l.lag > feed.LagNoticed || l.commitWait() > 3*l.CommitEvery/2
+	strained := l.lag > feed.LagNoticed || l.commitWait() > l.CommitEvery
 	if l.queuedBytes > 0 && !strained {
 		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)
 	} else {
-		l.allowance -= l.allowance / 32
+		l.allowance -= l.allowance / 16
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ import (
 
 // Tuning holds the numbers that may differ from node to node.
 type Tuning struct {
-	CommitEvery time.Duration // the wait for a group commit
+	CommitEvery time.Duration // the least time between two group commits
 	CloseEvery  time.Duration // how often time is closed when nothing is sent
 	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
 	DiskReserve int64         // bytes of the disk that events may not fill
@@ -40,7 +40,7 @@ type Tuning struct {
 
 // DefaultTuning suits a real node.
 func DefaultTuning() Tuning {
-	return Tuning{CommitEvery: 25 * time.Millisecond, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
+	return Tuning{CommitEvery: 30 * time.Millisecond, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
 		DiskReserve: 512 << 20, DedupeBytes: 1 << 30, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
 }
 
@@ -229,6 +229,9 @@ func (s *Shard) tick(r *replica, count int) {
 		return
 	}
 	r.group.Tick()
+	if r.leader != nil {
+		r.leader.tick()
+	}
 	s.history.setLeader(r.group.Leader())
 	if err := s.history.damaged(); err != nil {
 		r.group.Stop(err)
