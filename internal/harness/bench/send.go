@@ -65,11 +65,12 @@ func (s *sender) fill(ctx context.Context) {
 		due := s.source.Due(s.tick)
 		return time.Since(due) > fillSpan/2 && due.Before(s.start()) && ctx.Err() == nil
 	}
-	for behind() {
+	for more := true; more; {
 		s.events = s.events[:0]
 		for last := s.tick + int64(fillSpan/traffic.Tick); s.tick < last && len(s.events) < fillEvents && behind(); s.tick++ {
 			s.events = s.source.Append(s.events, s.tick)
 		}
+		more = behind() // before waiting for the ack, during which it always falls behind again
 		if len(s.events) > 0 {
 			_, err := s.client.Send(ctx, client.Batch{Source: s.source.Name, FirstSeq: s.seq, Events: s.events})
 			s.settle(len(s.events), err)
