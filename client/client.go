@@ -114,7 +114,7 @@ func (cfg Config) check() error {
 type Client struct {
 	cfg     Config
 	calls   *http.Client
-	streams *http.Client // pings often, because a quiet stream and a frozen node look alike
+	streams *http.Client
 	life    context.Context
 	end     context.CancelFunc
 
@@ -140,8 +140,8 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	cfg = cfg.withDefaults()
 	c := &Client{
 		cfg:     cfg,
-		calls:   newHTTPClient(cfg, 30*time.Second),
-		streams: newHTTPClient(cfg, time.Second),
+		calls:   newCallClient(cfg),
+		streams: newStreamClient(cfg),
 		stale:   make(chan struct{}, 1),
 		room:    semaphore.NewWeighted(int64(cfg.MaxBufferedEvents)),
 		seen:    newVersions(cfg.RememberedCells),
@@ -173,24 +173,41 @@ func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc
 	return ctx, func() { stop(); cancel() }
 }
 
-// newHTTPClient speaks HTTP/2 only, with TLS or without.
-func newHTTPClient(cfg Config, pingAfter time.Duration) *http.Client {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	var transport http.RoundTripper = &http.Transport{
-		Protocols:           &protocols,
+// newCallClient speaks HTTP/1.1. Calls are gathered into a few, for which a node
+// spends a third less than under HTTP/2, and no read waits behind a large write.
+func newCallClient(cfg Config) *http.Client {
+	transport := newTransport(cfg)
+	transport.Protocols.SetHTTP1(true)
+	transport.MaxIdleConnsPerHost, transport.WriteBufferSize = 32, 32<<10
+	return withToken(transport, cfg.Token)
+}
+
+// newStreamClient speaks HTTP/2 and pings often, because a quiet stream and a
+// frozen node look alike.
+func newStreamClient(cfg Config) *http.Client {
+	transport := newTransport(cfg)
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+	return withToken(transport, cfg.Token)
+}
+
+func newTransport(cfg Config) *http.Transport {
+	return &http.Transport{
+		Protocols:           new(http.Protocols),
 		TLSClientConfig:     cfg.TLS.Clone(),
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 3 * time.Second,
 		DisableCompression:  true,
 		IdleConnTimeout:     90 * time.Second,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: max(pingAfter/2, 2*time.Second)},
 	}
-	if cfg.Token != "" {
-		transport = bearer{transport.(*http.Transport), "Bearer " + cfg.Token}
+}
+
+func withToken(transport *http.Transport, token string) *http.Client {
+	if token == "" {
+		return &http.Client{Transport: transport}
 	}
-	return &http.Client{Transport: transport}
+	return &http.Client{Transport: bearer{transport, "Bearer " + token}}
 }
 
 type bearer struct {
