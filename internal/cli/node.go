@@ -50,6 +50,7 @@ Any flag can go in the YAML file given by --config, under the same name; flags w
 			if err != nil {
 				return err
 			}
+			node.RelaxTimers()
 			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
 	}

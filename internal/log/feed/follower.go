@@ -106,6 +106,7 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *stretch:
 		f.take(from, msg)
+		msg.release()
 	case *feedpb.Stretch:
 		s, buf, err := unmarshalStretch(msg, f.buf)
 		if f.buf = buf; err == nil {
@@ -218,7 +219,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 		return nil
 	}
 	frame := Frame{Shard: s, Through: answer.through, Head: answer.head}
-	var ahead []Frame // see Server.read
+	var ahead []Frame // see Server.deal
 	for _, part := range answer.parts {
 		r := waiting(part.Range)
 		if r == nil {

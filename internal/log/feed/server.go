@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
@@ -61,6 +62,9 @@ type split struct {
 	starts    []uint32 // of each range, and then the end
 }
 
+// splitPool holds the splits that one node's own ranges have finished with.
+var splitPool = sync.Pool{New: func() any { return new(split) }}
+
 // Server is the actor that answers Pulls from one log replica. It is apart from
 // the replica's own actor so that reading old entries delays no heartbeat.
 type Server struct {
@@ -73,6 +77,7 @@ type Server struct {
 	cachedEvents int
 	decoded      []event.Event
 	rangeOf      []event.Range
+	scratch      []reader
 }
 
 // NewServer serves log.
@@ -113,19 +118,30 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	if len(readers) == 0 {
 		return answer
 	}
+	defer clear(readers)
+	const usualEntries = 3
+	shares := make([][]event.Event, usualEntries*len(readers))
+	for i := range readers {
+		readers[i].Events = shares[usualEntries*i:][:0:usualEntries]
+	}
 	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
 	for entries, events := 0, 0; entries < maxStretchEntries && events < maxStretchEvents; entries++ {
 		next, ok := s.log.Next(max(from, answer.through.Closed))
 		if !ok || next.Incarnation != s.incarnation {
 			break
 		}
-		n, err := s.read(next, readers, keep)
+		entry, shared, err := s.entry(next.Closed, keep)
 		if err != nil {
 			s.env.Logger().Debug("cannot read the log for a range", "error", err)
 			break
 		}
-		answer.through, events = next, events+n
+		if !shared {
+			answer.borrowed = append(answer.borrowed, entry)
+		}
+		s.deal(entry, readers)
+		answer.through, events = next, events+len(entry.events)
 	}
+	answer.parts = make([]Part, 0, len(readers))
 	for _, r := range readers {
 		if r.at.Closed < answer.through.Closed {
 			answer.parts = append(answer.parts, r.Part)
@@ -134,7 +150,8 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	return answer
 }
 
-func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) (readers []reader) {
+func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) []reader {
+	readers := s.scratch[:0]
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
 		for _, r := range cursor.Ranges {
@@ -149,18 +166,15 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) (re
 			}
 		}
 	}
+	s.scratch = readers
 	return readers
 }
 
-// read gives each reader its share of one entry, and returns the entry's size.
-func (s *Server) read(entry Position, readers []reader, keep bool) (events int, err error) {
-	whole, err := s.cached(entry.Closed, keep)
-	if err != nil {
-		return 0, err
-	}
+// deal gives each reader its share of one entry.
+func (s *Server) deal(whole *split, readers []reader) {
 	for i := range readers {
 		r, share := &readers[i], whole
-		if r.at.Closed >= entry.Closed {
+		if r.at.Closed >= whole.closed {
 			continue
 		}
 		// If an override lost entries that the range had read, the twin's events
@@ -174,17 +188,17 @@ func (s *Server) read(entry Position, readers []reader, keep bool) (events int, 
 			r.Events = append(r.Events, events)
 		}
 	}
-	return len(whole.events), nil
 }
 
-func (s *Server) cached(closed event.Millis, keep bool) (*split, error) {
+// entry returns an entry split by range, and whether that is in the cache.
+func (s *Server) entry(closed event.Millis, keep bool) (_ *split, shared bool, _ error) {
 	i, found := slices.BinarySearchFunc(s.cache, closed, func(e *split, t event.Millis) int { return cmp.Compare(e.closed, t) })
 	if found {
-		return s.cache[i], nil
+		return s.cache[i], true, nil
 	}
 	batches, err := s.log.Batches(closed)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	entry := s.split(batches)
 	if entry.closed = closed; keep {
@@ -194,12 +208,13 @@ func (s *Server) cached(closed event.Millis, keep bool) (*split, error) {
 			s.cache = slices.Delete(s.cache, 0, 1)
 		}
 	}
-	return entry, nil
+	return entry, keep, nil
 }
 
 // split unpacks batches and sorts their events by range, by counting.
 func (s *Server) split(batches []Batch) *split {
-	entry := &split{batches: batches, starts: make([]uint32, s.cluster.Ranges+2)}
+	entry := splitPool.Get().(*split)
+	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+2)...)}
 	s.decoded, s.rangeOf = s.decoded[:0], s.rangeOf[:0]
 	for _, b := range batches {
 		start := len(s.decoded)
@@ -217,7 +232,7 @@ func (s *Server) split(batches []Batch) *split {
 	for r := 2; r < len(entry.starts); r++ {
 		entry.starts[r] += entry.starts[r-1]
 	}
-	entry.events = make([]event.Event, len(s.decoded))
+	entry.events = slices.Grow(entry.events[:0], len(s.decoded))[:len(s.decoded)]
 	for i, r := range s.rangeOf {
 		entry.events[entry.starts[r+1]] = s.decoded[i]
 		entry.starts[r+1]++

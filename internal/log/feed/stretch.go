@@ -17,6 +17,16 @@ type stretch struct {
 	stranded   []uint32
 	rebuilding bool
 	leader     string
+	borrowed   []*split // what the parts point into, if nobody else has them
+}
+
+// release ends the use of the parts' events.
+func (s *stretch) release() {
+	for _, entry := range s.borrowed {
+		entry.batches = nil
+		splitPool.Put(entry)
+	}
+	s.borrowed = nil
 }
 
 func (s *stretch) marshal() *feedpb.Stretch {

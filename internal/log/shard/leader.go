@@ -21,7 +21,8 @@ const (
 	maxProposedBytes   = 16 << 20
 	maxProposedEntries = 128
 	maxRenewalsWaiting = 4096
-	assessEvery        = 100 * time.Millisecond
+	assessEvery        = 100 * time.Millisecond // for each nodesPerAssessment nodes in the region
+	nodesPerAssessment = 50
 )
 
 // leader is a replica's extra state for one spell of leading.
@@ -113,7 +114,7 @@ func (l *leader) tick() {
 	if !l.active() {
 		return
 	}
-	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
+	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery*time.Duration(1+len(l.view.Local.Members)/nodesPerAssessment) {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 	}
