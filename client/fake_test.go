@@ -61,6 +61,7 @@ func newFakeCluster() *fakeCluster {
 				api.ServeHTTP(w, r)
 			}))
 			n.server.Config.Protocols = new(http.Protocols)
+			n.server.Config.Protocols.SetHTTP1(true)
 			n.server.Config.Protocols.SetUnencryptedHTTP2(true)
 			n.server.Start()
 			f.regions[region] = append(f.regions[region], n)
