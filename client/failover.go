@@ -139,7 +139,9 @@ func race[T any](ctx context.Context, c *Client, targets []target, wait time.Dur
 	attempts, cancel := context.WithTimeout(ctx, raceLimit+wait)
 	defer cancel()
 	k := contest[T]{c: c, do: do, targets: targets, outcomes: make(chan outcome[T], len(targets))}
-	k.askNext(attempts)
+	if !k.askNext(attempts) {
+		return value, from, c.whyEnded(ctx)
+	}
 	check := time.NewTicker(c.cfg.Patience/3 + 1)
 	defer check.Stop()
 	for k.running > 0 {

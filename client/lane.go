@@ -15,8 +15,9 @@ const (
 // lane queues the pieces that are due for one node.
 //
 // A request costs a node far more than an event does, so a lane lets one leave
-// at most every Config.GatherWrites, unless it is full; a piece that finds the lane
-// quiet leaves at once.
+// in each beat of Config.GatherWrites, unless it is full; a piece that finds the
+// lane quiet leaves at once. All lanes share the beat, so that the logs commit
+// together and each node wakes once for all of them.
 //
 // It also keeps what is unanswered within a window, which halves when answers
 // are slow and grows when they are quick. So an overload waits here, where
@@ -47,8 +48,9 @@ func (c *Client) enqueue(n *node, p piece) {
 // dispatch sends what may leave now. The caller holds the lane's lock.
 func (c *Client) dispatch(l *lane) {
 	for len(l.pieces) > 0 && l.out < l.window {
-		if wait := c.cfg.GatherWrites - time.Since(l.left); wait > 0 && l.queued < maxRequestEvents {
-			c.dispatchAfter(l, wait)
+		now, gather := time.Since(processStart), c.cfg.GatherWrites
+		if !l.left.IsZero() && l.left.Sub(processStart) >= now.Truncate(gather) && l.queued < maxRequestEvents {
+			c.dispatchAfter(l, gather-now%gather)
 			return
 		}
 		go c.deliver(l.take(), newBackoff())
