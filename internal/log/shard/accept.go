@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -79,7 +80,7 @@ func (l *leader) commitWait() time.Duration {
 // regulate sets the pace of intake for a beat, and refuses the newest requests if that leaves too many waiting.
 func (l *leader) regulate() {
 	delay := max(l.commitWait(), time.Duration(l.lag)*time.Millisecond)
-	l.throttle.beat(l.CommitEvery, delay, l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), l.heldBack)
+	l.throttle.beat(quorum.TickInterval, delay, l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), l.heldBack)
 	for last := len(l.waiting) - 1; last >= 0 && l.waitingBytes-l.waiting[last].size() > l.throttle.room(); last-- {
 		request := l.waiting[last]
 		l.waiting[last], l.waiting, l.waitingBytes = nil, l.waiting[:last], l.waitingBytes-request.size()

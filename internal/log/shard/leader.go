@@ -142,7 +142,7 @@ func (l *leader) tick() {
 // the last entry. So senders that gather for longer than that don't wait again
 // here, and everything else rides along in their entries.
 func (l *leader) commitSoon() {
-	if l.timed || len(l.waiting) == 0 || !l.canPropose() {
+	if l.timed || len(l.waiting) == 0 || !l.throttle.allows() || !l.canPropose() {
 		return
 	}
 	wait := l.lastAt + l.CommitEvery - l.env.Uptime()
