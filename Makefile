@@ -1,5 +1,5 @@
-# Everything here needs only Go and a C compiler.
-.PHONY: build demo test test-all race lint generate
+# Everything here but "console" needs only Go and a C compiler.
+.PHONY: build demo test test-all race lint generate console
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
@@ -32,3 +32,7 @@ lint:
 
 generate:
 	cd tools && go run ./protogen
+
+# This needs Node.js. Its output is committed.
+console:
+	cd internal/console/web && npm ci --ignore-scripts --no-audit --no-fund && node build.js

@@ -133,3 +133,39 @@ func contains(t *testing.T, text string, wants ...string) {
 		}
 	}
 }
+
+// tool returns the path of a program that is not ours, or skips the test.
+func tool(t *testing.T, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		lacking(t, name)
+	}
+	return path
+}
+
+// lacking skips a test for want of something, except in CI, which has installed everything.
+func lacking(t *testing.T, what string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("%s is missing, though .ci/run should have installed it", what)
+	}
+	t.Skipf("this needs %s; .ci/run installs it", what)
+}
+
+// daemon runs a program until the test ends, and shows the end of its output if the test fails.
+func daemon(t *testing.T, program string, args ...string) *exec.Cmd {
+	t.Helper()
+	var output bytes.Buffer
+	cmd := exec.Command(program, args...)
+	cmd.Stdout, cmd.Stderr = &output, &output
+	must(t, cmd.Start())
+	t.Cleanup(func() {
+		cmd.Process.Kill()
+		cmd.Wait()
+		if text := output.Bytes(); t.Failed() || crash.Match(text) {
+			t.Errorf("%s:\n%s\n%s", cmd, crash.Find(text), text[max(0, len(text)-2000):])
+		}
+	})
+	return cmd
+}

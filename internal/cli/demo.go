@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -20,7 +20,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Watch two regions count through a concert and a cut",
 		Long: `Starts both regions in a temporary directory and sends them two cities' traffic.
 It ends a concert, cuts the link, heals it, and checks every cell against what
-was sent. Then the traffic goes on until Ctrl-C, for you to break things.`,
+was sent. Then the traffic goes on until Ctrl-C, for you to break things, with
+commands or with the buttons of the console whose address it prints.`,
 		Args: cobra.NoArgs,
 	}
 	duration := cmd.Flags().Duration("duration", 0, "fit the tour into about this long, and then exit")
@@ -45,11 +46,19 @@ func runDemo(cmd *cobra.Command, dir string, duration time.Duration) error {
 		return err
 	}
 	defer d.Close()
-	if err := d.Tour(ctx, out, cmp.Or(duration, tourLength)); err != nil {
+	if duration != 0 {
+		return d.Tour(ctx, out, duration)
+	}
+	tour, endTour := context.WithCancel(ctx) // the tour's story wouldn't survive a button
+	defer endTour()
+	url, err := d.ServeConsole(ctx, endTour)
+	if err != nil {
 		return err
 	}
-	if duration == 0 {
-		d.Linger(ctx, out, os.Args[0])
+	fmt.Fprintf(out, "\nWatch it on a map, and break it with buttons: %s\n", url)
+	if err := d.Tour(tour, out, tourLength); err != nil && tour.Err() == nil || ctx.Err() != nil {
+		return err
 	}
+	d.Linger(ctx, out, os.Args[0], url)
 	return nil
 }

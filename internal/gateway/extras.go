@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/api"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/console"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
@@ -44,11 +45,9 @@ func (g *Gateway) mountExtras(mux *http.ServeMux) {
 	guard(security.Admin, "/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 
 	// The console's files hold no data: it gets that through the API, with a token.
-	if g.Console != nil {
-		mux.Handle("/", g.Console)
-	} else {
-		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { writeError(w, http.StatusNotFound, noSuchCall(r)) })
-	}
+	mux.Handle("/", console.Handler(console.Config{}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		writeError(w, http.StatusNotFound, noSuchCall(r))
+	})))
 }
 
 func (g *Gateway) guarded(need security.Scope, next http.Handler) http.Handler {

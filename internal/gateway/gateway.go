@@ -34,8 +34,6 @@ type Config struct {
 	Admin apiv1connect.AdminHandler
 	// Ready says why the node can't take events yet, or returns nil.
 	Ready func() error
-	// Console serves the paths that the API doesn't. It may be nil.
-	Console http.Handler
 	// PeerDial opens connections to other nodes. It may be nil.
 	PeerDial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Credentials secure those connections and the client port, unless nil.

@@ -72,7 +72,7 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, adminMethods.ByName("ScanRange"), security.Read, nil, g.scanRange)
 
 	g.mountExtras(r.mux)
-	return r.mux
+	return g.forBrowsers(r.mux)
 }
 
 func noSuchCall(r *http.Request) *refusal.Error {

@@ -15,6 +15,8 @@ const (
 	cityRiders   = 1_000_000
 	pingsPerMove = 60 // a driver changes cell and status about this often
 	resolution   = 9
+	crowdPerTick = 20 // few, so that the stadium's price is still rising in the cut
+	crowdReach   = 40 // cells, on average, that lie nearer the stadium than someone leaving it
 )
 
 // city makes up the traffic around a stadium, thickest near the middle.
@@ -69,6 +71,15 @@ func (c *city) everyday(now event.Millis, n int) []event.Event {
 		default:
 			events[i] = c.ping(now)
 		}
+	}
+	return events
+}
+
+// crowd returns the requests of people leaving a concert, most of them near the stadium.
+func (c *city) crowd(now event.Millis) []event.Event {
+	events := make([]event.Event, crowdPerTick)
+	for i := range events {
+		events[i] = c.request(now, c.cells[int(rand.ExpFloat64()*crowdReach)%len(c.cells)])
 	}
 	return events
 }

@@ -89,9 +89,9 @@ func (d *Demo) play(ctx context.Context, out io.Writer, a act, length time.Durat
 
 // Linger invites the user to break things, and shows the scene until ctx ends
 // or the cluster is taken down.
-func (d *Demo) Linger(ctx context.Context, out io.Writer, program string) {
+func (d *Demo) Linger(ctx context.Context, out io.Writer, program, consoleURL string) {
 	fmt.Fprintf(out, `
-The traffic goes on until Ctrl-C. Your turn, from another terminal:
+The traffic goes on until Ctrl-C. Your turn, at %[5]s or from another terminal:
 
   curl %[3]s/v1/cells/%[4]s
   %[1]s status --dir %[2]s
@@ -99,7 +99,7 @@ The traffic goes on until Ctrl-C. Your turn, from another terminal:
   %[1]s cluster add --dir %[2]s --region west
   %[1]s compare --dir %[2]s
 
-`, program, d.dir, d.URLs(event.West.String())[0], d.Stadium())
+`, program, d.dir, d.URLs(event.West.String())[0], d.Stadium(), consoleURL)
 	for range d.scenes(ctx, out, 5*time.Second) {
 	}
 }

@@ -18,7 +18,6 @@ import (
 const (
 	tick          = 100 * time.Millisecond
 	eventsPerTick = 500 // in each city
-	crowdOneIn    = 2   // ticks in which someone leaves a concert: few, so that the price is still rising in the cut
 	resendOneIn   = 10  // batches that go to the other region as well
 )
 
@@ -47,14 +46,16 @@ func (t *traffic) run(ctx context.Context) {
 		now := event.Millis(time.Now().UnixMilli())
 		for _, c := range t.cities {
 			events := c.everyday(now, eventsPerTick)
-			if c.home == event.East && int64(now) < t.concertEnds.Load() && rand.IntN(crowdOneIn) == 0 {
-				events = append(events, c.request(now, c.stadium()))
+			if c.home == event.East && t.concertIsOn() {
+				events = append(events, c.crowd(now)...)
 			}
 			t.send(ctx, c.home, events)
 		}
 		t.sending.Unlock()
 	}
 }
+
+func (t *traffic) concertIsOn() bool { return time.Now().UnixMilli() < t.concertEnds.Load() }
 
 func (t *traffic) send(ctx context.Context, region event.Region, events []event.Event) {
 	t.mu.Lock()

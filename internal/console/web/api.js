@@ -1,0 +1,73 @@
+// The cluster's API. Each region is asked at its own nodes, so that both still show in a cut.
+
+export const regionNames = ["east", "west"];
+const maxCells = 1000;
+const patienceMs = 2500;
+const urls = { east: [], west: [] }; // the node that last answered comes first
+
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.needsToken = status === 401 || status === 403;
+  }
+}
+
+async function call(url, body) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(url, {
+    method: body ? "POST" : "GET",
+    body: body && JSON.stringify(body),
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(patienceMs),
+  });
+  const answer = await response.json();
+  if (!response.ok) throw new Refusal(response.status, answer.message);
+  return answer;
+}
+
+async function firstAnswer(nodes, path, body) {
+  let failure = new Error("no node is known");
+  for (const url of [...nodes]) {
+    try {
+      return await call(url + path, body);
+    } catch (error) {
+      if (error.needsToken) throw error;
+      if (nodes[0] === url) nodes.push(nodes.shift());
+      failure = error;
+    }
+  }
+  throw failure;
+}
+
+// Seeds stay on as a last resort for their own region: behind a load balancer
+// or a tunnel, the nodes' own addresses may be out of the browser's reach.
+export async function learnRoutes(seeds) {
+  const answers = await Promise.any(seeds.map(async (seed) => [seed, await call(`${seed}/v1/routes`)])).catch(async (all) => {
+    const refused = all.errors.find((error) => error.needsToken);
+    if (refused) throw refused;
+    return [null, await firstAnswer([...urls.east, ...urls.west], "/v1/routes")];
+  });
+  const [seed, { regions }] = answers;
+  regions.forEach((region, i) => {
+    const now = [...(i === 0 && seed ? [seed] : []), ...region.nodes.map((node) => node.url)];
+    if (now.length) urls[region.name] = [...new Set([...urls[region.name].filter((url) => now.includes(url)), ...now])];
+  });
+}
+
+export const ask = (region, path, body) => firstAnswer(urls[region], path, body);
+
+function inParts(region, path, cells, options) {
+  const parts = [];
+  for (let i = 0; i < cells.length; i += maxCells) parts.push(ask(region, path, { cells: cells.slice(i, i + maxCells), ...options }));
+  return Promise.all(parts);
+}
+
+export const readCells = async (region, cells) => (await inParts(region, "/v1/cells:read", cells)).flatMap((part) => part.cells);
+
+// readPrices maps each cell to its multiplier, or to a refusal, which has a reason.
+export async function readPrices(region, cells) {
+  const parts = await inParts(region, "/v1/multipliers:read", cells, { patience_ms: 1000 });
+  return new Map(parts.flatMap((part) => [...part.multipliers, ...part.refused]).map((price) => [price.cell, price]));
+}
+
+export const eventsIn = (counts) => +counts.driver_available + +counts.driver_busy + +counts.ride_request + +counts.trip_completed;

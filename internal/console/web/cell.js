@@ -1,0 +1,40 @@
+// One cell, as each region has it.
+import { eventsIn, regionNames } from "./api.js";
+import { colourOf } from "./map.js";
+import { count, duration, el, row, table } from "./view.js";
+
+// sights holds a {reading, price} for each region; either may be missing.
+export function cellPanel(cell, sights) {
+  const line = (label, part, show) => row(label, ...sights.map((sight) => (sight[part] && !sight[part].reason ? show(sight[part]) : "–")));
+  const priced = (label, show) => line(label, "price", show);
+  const read = (label, show) => line(label, "reading", show);
+  const section = (title, rows) => [el("h3", title), el("table", el("tbody", rows))];
+  const windows = (title, show) => section(title, [1, 5, 15].map((minutes, i) => read(`${minutes} min`, (r) => show(r.windows[i]))));
+  return [
+    el("h2", cell),
+    table(["", ...regionNames], [
+      el("tr.price", el("td"), sights.map(({ price }) => el("td", headline(price)))),
+      priced("previous", (p) => `×${p.previous.toFixed(1)}`),
+      priced("demand / supply", (p) => `${count(+p.demand)} / ${count(+p.supply)}`),
+      priced("owner", (p) => p.owner_node),
+      priced("epoch", (p) => p.epoch),
+      priced("version", (p) => p.version),
+      read("watermark", (r) => el(r.partial ? "span.bad" : "span", r.partial ? "partial" : `${duration(Date.now() - r.watermark_ms)} old`)),
+    ]),
+    ...windows("Riders / drivers", (w) => `${count(+w.riders)} / ${count(+w.drivers)}`),
+    ...windows("Requests / trips", (w) => `${count(+w.counts.ride_request)} / ${count(+w.counts.trip_completed)}`),
+    ...windows("Pings, free / busy", (w) => `${count(+w.counts.driver_available)} / ${count(+w.counts.driver_busy)}`),
+    ...windows("Fares", (w) => count(w.counts.fare_cents / 100)),
+    ...section("Shards: events taken in by", [
+      ...[["east", "east"], ["+ west", "west"], ["− both", "both"]].map(([label, shard]) => read(label, (r) => count(eventsIn(r.shards[shard])))),
+      read("= total", (r) => el("b.total", count(eventsIn(r.totals)))),
+    ]),
+  ];
+}
+
+function headline(price) {
+  if (!price || price.reason) return el("span.bad", price ? "refused" : "–");
+  const text = el("span", `×${price.multiplier.toFixed(1)}`);
+  text.style.color = `color-mix(in srgb, rgb(${colourOf(price.multiplier)}) 65%, white)`;
+  return text;
+}

@@ -1,0 +1,170 @@
+// The console: two regions side by side, looking at the same place.
+import { getResolution, gridDisk, latLngToCell } from "h3-js";
+import { ask, eventsIn, learnRoutes, readCells, readPrices, regionNames } from "./api.js";
+import { cellPanel } from "./cell.js";
+import { Trend, clusterPanel, linkState, titleBar } from "./cluster.js";
+import { showDemo } from "./demo.js";
+import { HexMap, legend, viewOf } from "./map.js";
+import { busiestPlaces, nameOf, parsePlace } from "./places.js";
+import { $, button, count, el, every } from "./view.js";
+
+// The map reads 1,951 cells around its centre, however far out it is zoomed. That bounds what an open console costs.
+const rings = 25;
+
+const config = await (await fetch("config.json")).json();
+const seeds = config.nodes ?? [location.origin];
+const place = { cells: [], centre: null, selected: null, resolution: 9 };
+
+// Region polls one region and draws its column. What it can't get it shows as missing, never as it last was.
+class Region {
+  status = null;
+  trend = new Trend();
+  sight = {}; // of the selected cell
+  #active = [];
+  #prices = new Map();
+
+  constructor(name) {
+    this.name = name;
+    this.map = new HexMap(this.#part(".map"), moveTo, select);
+  }
+
+  start() {
+    every(1000, () => this.#readStatus(), failed(() => this.#showStatus(null)));
+    this.reprice = every(700, () => this.#readPrices(), failed(() => this.#showPrices(new Map())));
+    this.survey = every(5000, () => this.#findActive(), failed());
+    this.inspect = every(700, () => this.#readSelected(), failed(() => this.showSight({})));
+  }
+
+  #part(selector) {
+    return $(`#${this.name} ${selector}`);
+  }
+
+  async #readStatus() {
+    const status = await ask(this.name, "/v1/status");
+    this.trend.add(status);
+    this.#showStatus(status);
+  }
+
+  #showStatus(status) {
+    this.status = status;
+    this.heard = true;
+    this.#part("").classList.toggle("partial", !status || status.partial);
+    this.#part(".title").replaceChildren(...titleBar(this.name, status));
+    this.#part(".cluster").replaceChildren(...(status ? clusterPanel(status, this.trend) : []));
+    if (regions.every((region) => region.heard)) showLink();
+  }
+
+  // Windows cost far more to read than prices, so they are read rarely, to learn which cells are worth pricing.
+  async #findActive() {
+    const readings = await readCells(this.name, place.cells);
+    this.#active = readings.filter((reading) => eventsIn(reading.windows.at(-1).counts)).map((reading) => reading.cell);
+    this.reprice();
+  }
+
+  async #readPrices() {
+    this.#showPrices(await readPrices(this.name, this.#active));
+  }
+
+  #showPrices(prices) {
+    this.#prices = prices;
+    const refused = [...prices.values()].filter((price) => price.reason === "not_owner");
+    this.#part(".notice").textContent = refused.length
+      ? `${count(refused.length)} cells belong to ${refused[0].owner_region}, which is out of reach: their prices are refused.` : "";
+    this.draw();
+  }
+
+  draw() {
+    this.map.draw(place.cells, this.#prices, place.selected);
+  }
+
+  async #readSelected() {
+    const cell = place.selected;
+    if (!cell) return;
+    const [[reading], prices] = await Promise.all([readCells(this.name, [cell]), readPrices(this.name, [cell])]);
+    if (cell === place.selected) this.showSight({ reading, price: prices.get(cell) });
+  }
+
+  showSight(sight) {
+    this.sight = sight;
+    if (place.selected) $("#cell").replaceChildren(...cellPanel(place.selected, regions.map((region) => region.sight)));
+  }
+}
+
+function showLink() {
+  const [state, headline, detail] = linkState(regions);
+  $("#link").className = state;
+  $("#link").replaceChildren(el("b", headline), detail);
+}
+
+let settling;
+
+// moveTo moves both maps, and loads the cells there once they hold still.
+function moveTo(view) {
+  for (const region of regions) region.map.look(view);
+  clearTimeout(settling);
+  settling = setTimeout(() => {
+    const centre = latLngToCell(view.latitude, view.longitude, place.resolution);
+    if (centre === place.centre) return;
+    Object.assign(place, { centre, cells: gridDisk(centre, rings) });
+    for (const region of regions) region.survey();
+  }, 150);
+}
+
+function select(cell) {
+  place.selected = cell;
+  history.replaceState(null, "", `#${cell}`);
+  for (const region of regions) {
+    region.showSight({});
+    region.draw();
+    region.inspect();
+  }
+}
+
+function goTo(cell) {
+  place.resolution = getResolution(cell);
+  moveTo(viewOf(cell));
+  select(cell);
+}
+
+async function offerPlaces() {
+  const region = regions.find(({ status }) => status);
+  if (!region || $("#places").hasChildNodes()) return;
+  const cells = await busiestPlaces(region.name, region.status.ranges);
+  $("#places").replaceChildren(...cells.map((cell) => button(nameOf(cell), () => goTo(cell))));
+  if (!place.selected && cells.length) goTo(cells[0]);
+}
+
+// failed returns a handler for a poll that came to nothing.
+function failed(showNothing = () => {}) {
+  return (error) => {
+    showNothing();
+    if (!error.needsToken || $("#login").open) return;
+    $("#refusal").textContent = sessionStorage.getItem("token") ? error.message : "";
+    $("#login").showModal();
+  };
+}
+
+$("#login form").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", event.target.token.value.trim());
+  location.reload();
+};
+
+$("#search").onsubmit = (event) => {
+  event.preventDefault();
+  const cell = parsePlace(event.target.place.value, place.resolution);
+  event.target.place.classList.toggle("bad", !cell);
+  if (cell) goTo(cell);
+};
+
+const regions = regionNames.map((name) => new Region(name));
+$("#legend").replaceChildren(...legend());
+$("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
+if (config.demo) showDemo();
+
+await learnRoutes(seeds).catch(failed());
+every(3000, () => learnRoutes(seeds), failed());
+for (const region of regions) region.start();
+every(1000, offerPlaces, failed());
+const first = parsePlace(location.hash.slice(1), place.resolution) ?? config.cell;
+if (first) goTo(first);

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// forBrowsers lets one node's console read from the others, and keeps other
+// sites' pages from acting. Without tokens, any page that an operator has open
+// could otherwise post a takeover to a node on loopback or in their network.
+func (g *Gateway) forBrowsers(next http.Handler) http.Handler {
+	protection := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		origin := r.Header.Get("Origin")
+		switch {
+		case origin == "":
+		case onlyReads(r) && g.mayRead(origin):
+			w.Header().Set("Access-Control-Allow-Origin", origin)
+			w.Header().Add("Vary", "Origin")
+			if r.Method == http.MethodOptions {
+				w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+				w.Header().Set("Access-Control-Max-Age", "600")
+				return
+			}
+		case protection.Check(r) != nil:
+			writeRefusal(w, refusal.New(refusal.Forbidden, "a page from %.100q may not make this call: make it from a server", origin))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// onlyReads reports whether a request, or the one that it is a preflight for, changes nothing.
+func onlyReads(r *http.Request) bool {
+	method := r.Method
+	if method == http.MethodOptions {
+		method = r.Header.Get("Access-Control-Request-Method")
+	}
+	path := r.URL.Path
+	return method == http.MethodGet && strings.HasPrefix(path, "/v1/") || path == "/v1/cells:read" || path == "/v1/multipliers:read"
+}
+
+// mayRead admits any origin if there are tokens, since a page sends only a
+// token that it was given. Otherwise it admits nodes, and the browser's own machine.
+func (g *Gateway) mayRead(origin string) bool {
+	if g.Credentials != nil {
+		return true
+	}
+	if u, err := url.Parse(origin); err == nil {
+		if ip, _ := netip.ParseAddr(u.Hostname()); ip.IsLoopback() || u.Hostname() == "localhost" {
+			return true
+		}
+	}
+	if routing := g.routing.Load(); routing != nil {
+		for _, region := range routing {
+			if region.plan != nil && slices.ContainsFunc(region.plan.Members, func(m plan.Member) bool { return m.URL == origin }) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,115 @@
+package demo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/console"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/local"
+)
+
+const (
+	concertLength = 30 * time.Second
+	maxNodes      = 12 // in both regions together: they share one machine
+)
+
+// ServeConsole serves, until ctx ends, a console with buttons that break the
+// cluster, and returns its URL. It calls pressed before a button acts.
+func (d *Demo) ServeConsole(ctx context.Context, pressed func()) (url string, _ error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	b := &buttons{Demo: d, ctx: ctx}
+	config := console.Config{Nodes: d.URLs(event.East.String()), Cell: d.Stadium().String(), Demo: true}
+	server := &http.Server{Handler: ownPageOnly(console.Handler(config, b.handler(pressed))), ReadHeaderTimeout: 10 * time.Second}
+	go server.Serve(listener)
+	context.AfterFunc(ctx, func() { server.Close() })
+	return "http://" + listener.Addr().String(), nil
+}
+
+// ownPageOnly refuses other sites' pages, also one whose name has been pointed
+// at loopback, which the browser would take for the same origin.
+func ownPageOnly(next http.Handler) http.Handler {
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if host, _, _ := net.SplitHostPort(r.Host); host != "127.0.0.1" && host != "localhost" {
+			http.Error(w, "the demo answers only as 127.0.0.1 or localhost", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	}))
+}
+
+type buttons struct {
+	*Demo
+	ctx     context.Context
+	adding  atomic.Bool
+	killing sync.Mutex
+}
+
+func (b *buttons) handler(pressed func()) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /demo/state", func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{"cut": len(b.Status().CutFrom) > 0, "concert": b.traffic.concertIsOn(),
+			"dead": b.dead(), "adding": b.adding.Load(), "full": len(b.Nodes()) >= maxNodes})
+	})
+	for name, act := range map[string]func() error{
+		"concert": func() error { b.Concert(concertLength); return nil },
+		"cut":     func() error { b.Cut(); return nil },
+		"heal":    func() error { b.Heal(); return nil },
+		"kill":    b.killOne,
+		"revive":  func() error { return b.Start(b.dead()) },
+		"add":     b.addOne,
+	} {
+		mux.HandleFunc("POST /demo/"+name, func(w http.ResponseWriter, _ *http.Request) {
+			pressed()
+			if err := act(); err != nil {
+				http.Error(w, err.Error(), http.StatusConflict)
+			}
+		})
+	}
+	return mux
+}
+
+// dead returns the name of a node that has been killed, or "".
+func (b *buttons) dead() string {
+	for _, n := range b.Nodes() {
+		if !n.Running && !n.Retired {
+			return n.Name
+		}
+	}
+	return ""
+}
+
+func (b *buttons) killOne() error {
+	b.killing.Lock()
+	defer b.killing.Unlock()
+	running := slices.DeleteFunc(b.Nodes(), func(n local.Node) bool { return !n.Running })
+	if b.dead() != "" || len(running) == 0 {
+		return errors.New("one node is dead already")
+	}
+	return b.Kill(running[rand.IntN(len(running))].Name)
+}
+
+// addOne grows the smaller region, and returns once the new node carries its share.
+func (b *buttons) addOne() error {
+	if len(b.Nodes()) >= maxNodes || !b.adding.CompareAndSwap(false, true) {
+		return errors.New("no node can be added now")
+	}
+	defer b.adding.Store(false)
+	region := event.East
+	if len(b.URLs(event.West.String())) < len(b.URLs(event.East.String())) {
+		region = event.West
+	}
+	_, err := b.Add(b.ctx, region.String(), 1)
+	return err
+}

@@ -1,0 +1,205 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"image/png"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+var screenshots = flag.String("screenshots", "", "a directory in which the console's tests leave screenshots")
+
+// page is a tab of headless Chromium.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openBrowser(t *testing.T) *page {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(tool(t, "chromium")),
+		chromedp.NoSandbox, chromedp.IgnoreCertErrors, chromedp.WSURLReadTimeout(patience),
+		chromedp.Flag("enable-unsafe-swiftshader", true), chromedp.Flag("use-angle", "swiftshader"), // WebGL with no GPU
+		chromedp.Flag("host-resolver-rules", "MAP stranger.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), // no internet
+		chromedp.Flag("no-proxy-server", true))
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(func() { closeTab(); stopBrowser() })
+	must(t, chromedp.Do(ctx, chromedp.EmulateViewport(1600, 1120)))
+	return &page{t, ctx}
+}
+
+func try[T any](p *page, action chromedp.Action[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, patience)
+	defer cancel()
+	return chromedp.Run(ctx, action)
+}
+
+func do[T any](p *page, action chromedp.Action[T]) T {
+	p.t.Helper()
+	result, err := try(p, action)
+	must(p.t, err)
+	return result
+}
+
+// text returns "" if there is no such element, or the page is loading.
+func (p *page) text(selector string) string {
+	text, _ := try(p, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q).innerText", selector)))
+	return text
+}
+
+// shows waits until an element's text matches a pattern.
+func (p *page) shows(selector, pattern string) {
+	p.t.Helper()
+	eventually(p.t, selector+" shows "+pattern, func() error {
+		text := p.text(selector)
+		return unless(regexp.MustCompile(pattern).MatchString(text), "it shows %q", text)
+	})
+}
+
+func (p *page) press(button string) {
+	p.t.Helper()
+	p.shows(button+":enabled", ".")
+	p.click(button)
+}
+
+func (p *page) click(button string) {
+	p.t.Helper()
+	do(p, chromedp.Evaluate[chromedp.Void](fmt.Sprintf("document.querySelector(%q).click()", button)))
+}
+
+// paints waits until a region's map has, or hasn't, pixels as hot as a multiplier of 3.
+func (p *page) paints(region string, hot bool) {
+	p.t.Helper()
+	eventually(p.t, fmt.Sprintf("%s's map is hot: %v", region, hot), func() error {
+		p.click("#concert") // if the last has ended
+		shot := do(p, chromedp.Screenshot(chromedp.CSS("#"+region+" .map")))
+		picture, err := png.Decode(bytes.NewReader(shot))
+		must(p.t, err)
+		pixels := 0
+		for y := range picture.Bounds().Dy() {
+			for x := range picture.Bounds().Dx() {
+				if r, _, b, _ := picture.At(x, y).RGBA(); r>>8 > 230 && b>>8 < 140 {
+					pixels++
+				}
+			}
+		}
+		return unless(pixels > 2000 == hot, "it has %d such pixels", pixels)
+	})
+}
+
+func (p *page) screenshot(name string) {
+	if *screenshots != "" {
+		shot := do(p, chromedp.CaptureScreenshot())
+		must(p.t, os.WriteFile(filepath.Join(*screenshots, name), shot, 0o644))
+	}
+}
+
+func TestConsoleOfTheDemo(t *testing.T) {
+	long(t)
+	t.Parallel()
+	p := openBrowser(t)
+	demo, lines := background(t, "demo")
+	defer func() { demo.Process.Signal(os.Interrupt); demo.Wait() }()
+	url := regexp.MustCompile(`http://\S+`).FindString(readUntil(t, lines, "with buttons"))
+	go func() {
+		for lines.Scan() {
+		}
+	}()
+	do(p, chromedp.Navigate(url))
+	p.post(url + "/demo/heal") // ends the tour, wherever it has got to
+	p.press("#concert")
+	p.shows("#link", "connected")
+	p.shows("#cell .price", `×[3-5]\.\d\s+×[3-5]\.\d`)
+	for _, region := range regions {
+		p.shows("#"+region+" .cluster", `(?s)Lag.*keeping up.*Oldest checkpoint\s+\d.*Events from.*`+region+`-3\s+up`)
+		p.paints(region, true)
+	}
+	p.screenshot("console.png")
+
+	p.press("#cut")
+	p.shows("#link.cut", "cut off")
+	p.shows("#cell .price", `×\d\.\d\s+refused`)
+	p.shows("#west .notice", "belong to east")
+	p.shows("#east .cluster", "not draining")
+	p.paints(east, true)
+	p.paints(west, false)
+	p.screenshot("console-cut.png")
+	p.press("#heal")
+	p.shows("#link", "connected")
+	p.paints(west, true)
+
+	stadium := p.text("#cell h2")
+	do(p, chromedp.MouseClickXY(240, 330))
+	eventually(t, "a click picks another cell", func() error {
+		return unless(p.text("#cell h2") != stadium, "the stadium is still picked")
+	})
+	p.shows("#cell", `(?is)demand / supply\s+\d.*owner\s+east-\d\s+east-\d.*epoch\s+\d.*15 min\s+\d.*total\s+[1-9]`)
+
+	p.press("#kill")
+	p.shows("main", `-\d\s+down`)
+	p.press("#revive")
+	p.press("#add")
+	p.shows("#east .cluster", `east-4\s+up\s+[1-9]`)
+	p.shows("#add:enabled", "Add a node")
+
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<p>") }))
+	defer stranger.Close()
+	for _, origin := range []string{stranger.URL, strings.Replace(url, "127.0.0.1", "stranger.test", 1)} {
+		do(p, chromedp.Navigate(origin))
+		p.post(url + "/demo/cut")
+		p.post(origin + "/demo/cut")
+	}
+	var state struct{ Cut bool }
+	must(t, get(url+"/demo/state", &state))
+	must(t, unless(!state.Cut, "another site's page cut the link"))
+}
+
+// post has the page send a request that needs no preflight, and waits for the answer.
+func (p *page) post(url string) {
+	p.t.Helper()
+	do(p, chromedp.Evaluate[chromedp.Void](fmt.Sprintf("fetch(%q, {method: 'POST', mode: 'no-cors'})", url), chromedp.EvalAwaitPromise))
+}
+
+func TestConsoleOfASecuredCluster(t *testing.T) {
+	tool(t, "chromium")
+	c, p := newSecuredCluster(t), openBrowser(t)
+	writer := c.token("--scope", "write")
+	for _, cell := range cells {
+		body := strings.Replace(oneEventFrom(cell), `"cell":"`+cells[0], `"cell":"`+cell, 1)
+		eventually(t, "an event is taken", func() error {
+			status, answer, _ := c.ask("east-1", writer, "/v1/events", body)
+			return unless(status == http.StatusOK, "%d %s", status, answer)
+		})
+	}
+	do(p, chromedp.Navigate(c.url("west-1")))
+	logIn := func(token string) {
+		p.shows("#login[open]", "needs a token")
+		do(p, chromedp.SetValue(chromedp.CSS("#login input"), token))
+		p.press("#login button")
+	}
+	logIn(writer)
+	p.shows("#refusal", "read")
+	logIn(c.token("--scope", "read"))
+	p.shows("#link", "connected")
+	p.shows("#cell", `total\s+1\s+1`) // it has found the traffic by itself
+	must(t, unless(p.text("#demo") == "", "a node's console has the demo's buttons"))
+	status, _, _ := c.ask("west-1", c.token("--scope", "admin"), "/demo/cut", "{}")
+	must(t, unless(status == http.StatusNotFound, "a node answered /demo/cut with %d", status))
+
+	c.Cut()
+	must(t, c.Kill("west-1")) // the page's own origin
+	p.shows("#link.cut", "cut off")
+	p.shows("#west .cluster", `west-1\s+down`)
+	p.shows("#east .title", "partial")
+}
