@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	})
 
 	addGroup(root, "Try it on this machine:", newDemoCommand(), newClusterCommand())
-	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand())
+	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand(), newKafkaCommand())
 	addGroup(root, "Deploy:", newNodeCommand(), newCertsCommand(), newTokenCommand())
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())
 	addGroup(root, "Measure and break:", newBenchCommand(), newChaosCommand())

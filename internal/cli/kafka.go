@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/kafka"
+)
+
+func newKafkaCommand() *cobra.Command {
+	return withSubcommands(&cobra.Command{Use: "kafka", Short: "Read events from Kafka, or write multipliers to it"},
+		newKafkaSourceCommand(), newKafkaSinkCommand())
+}
+
+func newKafkaSourceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "source TOPIC",
+		Short: "Send a topic's records as events",
+		Long: `Sends each record of TOPIC as one event, until Ctrl-C. Its topic, partition and
+offset are its identity, so a crash, a rebalance, or a connector in each region
+counts nothing twice. A bad record goes to the dead-letter topic with its reason.
+Both topics must exist. See docs/kafka.md.`,
+		Example: `  twinsurge kafka source rides --brokers kafka-1:9092 --addr east-1.example.com:7600`,
+		Args:    cobra.ExactArgs(1),
+	}
+	var source kafka.Source
+	flags := cmd.Flags()
+	flags.StringVar(&source.DeadLetters, "dead-letters", "", "the `topic` for bad records (default: TOPIC.dead)")
+	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-REGION)")
+	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "goes before TOPIC/PARTITION in the events' source; the same wherever this topic is read")
+	flags.IntVar(&source.Resolution, "resolution", defaultResolution, "the H3 resolution of the cells for lat and lng")
+	return runConnector(cmd, func(ctx context.Context, c connector) error {
+		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger = c.kafka, c.cluster, c.topic, c.format, c.logger
+		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
+		source.Group = cmp.Or(source.Group, "twinsurge-"+c.cluster.Region())
+		if source.Resolution < 0 || source.Resolution > 15 || source.DeadLetters == c.topic {
+			return errors.New("--resolution must be from 0 to 15, and --dead-letters another topic")
+		}
+		return source.Run(ctx)
+	})
+}
+
+func newKafkaSinkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sink TOPIC",
+		Short: "Write multipliers to a topic as they are published",
+		Long: `Writes publications to TOPIC, keyed by cell and with their epoch and version, until
+Ctrl-C. The topic must exist, and is best compacted. See docs/kafka.md.`,
+		Example: `  twinsurge kafka sink prices --brokers kafka-1:9092 --addr east-1.example.com:7600`,
+		Args:    cobra.ExactArgs(1),
+	}
+	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
+	refresh := cmd.Flags().Duration("refresh", time.Minute, "how often to read the prices of the topic's cells, in case the stream missed one")
+	return runConnector(cmd, func(ctx context.Context, c connector) error {
+		sink := kafka.Sink{Kafka: c.kafka, Cluster: c.cluster, Topic: c.topic, Format: c.format, Refresh: *refresh, Logger: c.logger}
+		if *place != "" {
+			cell, err := parsePlace(*place)
+			if err != nil {
+				return err
+			}
+			sink.Zone = cell.Zone()
+		}
+		return sink.Run(ctx)
+	})
+}
+
+// connector is the two ends of a source or a sink.
+type connector struct {
+	kafka   []kgo.Opt
+	topic   string
+	format  kafka.Format
+	cluster *client.Client
+	logger  *slog.Logger
+}
+
+// runConnector gives cmd the flags for both ends, and makes run its work.
+func runConnector(cmd *cobra.Command, run func(context.Context, connector) error) *cobra.Command {
+	connection, brokers := connectionFlags(cmd), brokerFlags(cmd)
+	region := regionFlag(cmd, "region", "use only this region")
+	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json or protobuf")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		c := connector{topic: args[0], format: kafka.Format(*format), logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		if c.format != kafka.JSON && c.format != kafka.Protobuf {
+			return fmt.Errorf("--format must be json or protobuf, not %q", c.format)
+		}
+		if c.kafka, err = brokers.options(); err != nil {
+			return err
+		}
+		c.kafka = append(c.kafka, kgo.WithLogger(kgo.BasicLogger(cmd.ErrOrStderr(), kgo.LogLevelWarn, nil)))
+		if c.cluster, err = connection.dial(cmd.Context(), *region); err != nil {
+			return err
+		}
+		defer c.cluster.Close()
+		if err := run(cmd.Context(), c); cmd.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}
+	return cmd
+}
+
+// brokers is the flags by which a command reaches Kafka.
+type brokers struct {
+	seeds                   []string
+	tls                     bool
+	caFile, mechanism, user string
+}
+
+func brokerFlags(cmd *cobra.Command) *brokers {
+	b, flags := new(brokers), cmd.Flags()
+	flags.StringSliceVar(&b.seeds, "brokers", []string{"localhost:9092"}, "the `addresses` of a few Kafka brokers")
+	flags.BoolVar(&b.tls, "kafka-tls", false, "reach them over TLS")
+	flags.StringVar(&b.caFile, "kafka-ca", "", "the same, trusting the certificate in this `file`")
+	flags.StringVar(&b.mechanism, "kafka-sasl", "", "log in by plain, scram-sha-256 or scram-sha-512, with $TWINSURGE_KAFKA_PASSWORD")
+	flags.StringVar(&b.user, "kafka-user", "", "the user for --kafka-sasl")
+	cmd.MarkFlagsRequiredTogether("kafka-sasl", "kafka-user")
+	return b
+}
+
+func (b *brokers) options() ([]kgo.Opt, error) {
+	options := []kgo.Opt{kgo.SeedBrokers(b.seeds...), kgo.ClientID("twinsurge")}
+	if b.caFile != "" {
+		config, err := trusting(b.caFile)
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, kgo.DialTLSConfig(config))
+	} else if b.tls {
+		options = append(options, kgo.DialTLSConfig(new(tls.Config)))
+	}
+	switch password := os.Getenv("TWINSURGE_KAFKA_PASSWORD"); b.mechanism {
+	case "":
+		return options, nil
+	case "plain":
+		return append(options, kgo.SASL(plain.Auth{User: b.user, Pass: password}.AsMechanism())), nil
+	case "scram-sha-256":
+		return append(options, kgo.SASL(scram.Auth{User: b.user, Pass: password}.AsSha256Mechanism())), nil
+	case "scram-sha-512":
+		return append(options, kgo.SASL(scram.Auth{User: b.user, Pass: password}.AsSha512Mechanism())), nil
+	}
+	return nil, fmt.Errorf("--kafka-sasl must be plain, scram-sha-256 or scram-sha-512, not %q", b.mechanism)
+}

@@ -1,0 +1,173 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const (
+	maxPollRecords = 50_000
+	maxRunsAtOnce  = 256
+	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
+)
+
+// Source sends a topic's records to a cluster as events.
+//
+// A record's identity is its topic, partition and offset, so it may be sent any
+// number of times, by any number of connectors. That leaves one rule: an offset
+// is committed only after every record before it is acknowledged, by the cluster
+// or as a dead letter. No transaction or care at a rebalance is needed.
+type Source struct {
+	Kafka       []kgo.Opt
+	Cluster     *client.Client
+	Topic       string
+	DeadLetters string // a topic
+	Group       string
+	Prefix      string // of the events' sources
+	Format      Format
+	Resolution  int
+	Logger      *slog.Logger
+}
+
+// run is records of one partition with consecutive offsets, and their events.
+type run struct {
+	records []*kgo.Record
+	events  []event.Event
+}
+
+func (r run) slice(from, to int) run { return run{r.records[from:to], r.events[from:to]} }
+
+// Run returns when ctx ends, or on a failure that needs an operator.
+func (s *Source) Run(ctx context.Context) error {
+	if len(s.sourceOf(1<<31-1)) > event.MaxSourceBytes {
+		return fmt.Errorf("the prefix and the topic's name are too long for a source of %d bytes", event.MaxSourceBytes)
+	}
+	kafka, err := kgo.NewClient(append(slices.Clone(s.Kafka), kgo.ConsumeTopics(s.Topic), kgo.ConsumerGroup(s.Group),
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.SessionTimeout(sessionTimeout),
+		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(time.Second))...)
+	if err != nil {
+		return err
+	}
+	defer kafka.Close()
+	if err := checkTopics(ctx, kafka, s.Topic, s.DeadLetters); err != nil {
+		return err
+	}
+	s.Logger.Info("reading", "topic", s.Topic, "group", s.Group, "region", s.Cluster.Region())
+	for {
+		fetches := kafka.PollRecords(ctx, maxPollRecords)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		fetches.EachError(func(_ string, partition int32, err error) { s.Logger.Warn("fetching", "partition", partition, "error", err) })
+		records := fetches.Records()
+		if err := s.deliver(ctx, kafka, records); err != nil {
+			return err
+		}
+		kafka.MarkCommitRecords(records...)
+	}
+}
+
+func (s *Source) sourceOf(partition int32) string {
+	return fmt.Sprintf("%s%s/%d", s.Prefix, s.Topic, partition)
+}
+
+// deliver returns nil once each record is stored, as an event or as a dead letter.
+func (s *Source) deliver(ctx context.Context, kafka *kgo.Client, records []*kgo.Record) error {
+	runs, dead := s.decode(records)
+	refused := make([][]*kgo.Record, len(runs))
+	sends, sending := errgroup.WithContext(ctx)
+	sends.SetLimit(maxRunsAtOnce)
+	for i, r := range runs {
+		sends.Go(func() (err error) {
+			refused[i], err = s.store(sending, r)
+			return err
+		})
+	}
+	if err := sends.Wait(); client.ReasonOf(err) == client.IdentityReused {
+		return fmt.Errorf("%w; if the topic was made anew, or is another Kafka cluster's, give it a --source-prefix of its own", err)
+	} else if err != nil {
+		return err
+	}
+	if dead = append(dead, slices.Concat(refused...)...); len(dead) > 0 {
+		s.Logger.Warn("dead letters", "count", len(dead), "topic", s.DeadLetters)
+	}
+	return kafka.ProduceSync(ctx, dead...).FirstErr()
+}
+
+func (s *Source) decode(records []*kgo.Record) (runs []run, dead []*kgo.Record) {
+	var last *kgo.Record
+	for _, record := range records {
+		e, err := s.Format.decodeEvent(record.Value, s.Resolution)
+		if err != nil {
+			dead = append(dead, s.deadLetter(record, client.Invalid, err.Error()))
+			continue
+		}
+		if last == nil || record.Partition != last.Partition || record.Offset != last.Offset+1 {
+			runs = append(runs, run{})
+		}
+		r := &runs[len(runs)-1]
+		r.records, r.events, last = append(r.records, record), append(r.events, e), record
+	}
+	return runs, dead
+}
+
+// store sends a run, and halves it until the events that spoil it stand alone.
+func (s *Source) store(ctx context.Context, r run) (dead []*kgo.Record, _ error) {
+	refusal, err := s.send(ctx, r)
+	if refusal == nil {
+		return nil, err
+	}
+	if len(r.records) == 1 || refusal.Reason == client.TooOld && s.allTooOld(ctx, r) {
+		for _, record := range r.records {
+			dead = append(dead, s.deadLetter(record, refusal.Reason, refusal.Message))
+		}
+		return dead, nil
+	}
+	half := len(r.records) / 2
+	if dead, err = s.store(ctx, r.slice(0, half)); err != nil {
+		return nil, err
+	}
+	more, err := s.store(ctx, r.slice(half, len(r.records)))
+	return append(dead, more...), err
+}
+
+// allTooOld asks about the newest event, which spares a stale backlog a request for each record.
+func (s *Source) allTooOld(ctx context.Context, r run) bool {
+	newest := slices.Index(r.events, slices.MaxFunc(r.events, func(a, b event.Event) int { return cmp.Compare(a.Time, b.Time) }))
+	refusal, _ := s.send(ctx, r.slice(newest, newest+1))
+	return refusal != nil && refusal.Reason == client.TooOld
+}
+
+// send tells a refusal that some event is to blame for from any other failure.
+func (s *Source) send(ctx context.Context, r run) (refusal *client.Error, _ error) {
+	first := r.records[0]
+	_, err := s.Cluster.Send(ctx, client.Batch{Source: s.sourceOf(first.Partition), FirstSeq: uint64(first.Offset), Events: r.events})
+	if e, ok := errors.AsType[*client.Error](err); ok && (e.Reason == client.Invalid || e.Reason == client.TooOld || e.Reason == client.TooNew) {
+		return e, nil
+	}
+	return nil, err
+}
+
+// deadLetter clips what it copies, so that the broker can't refuse it for its size and stop the topic.
+func (s *Source) deadLetter(of *kgo.Record, reason client.Reason, message string) *kgo.Record {
+	clip := func(b []byte) []byte { return b[:min(len(b), maxValueBytes)] }
+	return &kgo.Record{Topic: s.DeadLetters, Key: clip(of.Key), Value: clip(of.Value), Headers: []kgo.RecordHeader{
+		{Key: "reason", Value: []byte(reason)},
+		{Key: "message", Value: clip([]byte(message))},
+		{Key: "topic", Value: []byte(of.Topic)},
+		{Key: "partition", Value: strconv.AppendInt(nil, int64(of.Partition), 10)},
+		{Key: "offset", Value: strconv.AppendInt(nil, of.Offset, 10)},
+	}}
+}

@@ -1,0 +1,201 @@
+package test
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// pipeline is a broker and a cluster, with what was written to the one and must reach the other.
+type pipeline struct {
+	*cluster
+	broker   *broker
+	producer *kgo.Client
+	ledger   *ledger
+	bad      map[string]string // the reason, by partition/offset
+}
+
+func TestKafka(t *testing.T) {
+	long(t)
+	t.Parallel()
+	p := &pipeline{broker: startBroker(t), ledger: new(ledger), bad: map[string]string{}}
+	p.cluster, p.producer = startCluster(t), p.broker.client(kgo.RecordPartitioner(kgo.RoundRobinPartitioner()))
+	p.broker.create(4, "rides", "packed", "prices")
+	fails(t, "rides.dead", "kafka", "source", "rides", "--brokers", p.broker.address, "--dir", p.dir)
+	p.broker.create(1, "rides.dead")
+
+	p.sourcesCountOnceThroughCrashes()
+	p.deadLettersSayWhy()
+	p.aProtobufSourceSkipsAbortedRecords()
+	p.aSinkKeepsOrderAndCatchesUp()
+}
+
+func (p *pipeline) connector(args ...string) *exec.Cmd {
+	return daemon(p.t, binary, append([]string{"kafka", "--brokers", p.broker.address, "--dir", p.dir}, args...)...)
+}
+
+// produce writes a batch as JSON, with a few bad records among it.
+func (p *pipeline) produce(b batch) {
+	var records []*kgo.Record
+	reasons := map[*kgo.Record]string{}
+	for _, e := range b.Events {
+		records = append(records, jsonRecord(e))
+	}
+	dated := func(shift time.Duration) event {
+		return event{TimeMs: time.Now().Add(shift).UnixMilli(), Cell: cells[0], Kind: "RIDE_REQUEST"}
+	}
+	for reason, value := range map[string]any{"invalid": "no event", "too_old": dated(-2 * time.Hour), "too_new": dated(time.Hour)} {
+		if rand.IntN(20) == 0 || len(p.bad) == 0 {
+			r := jsonRecord(value)
+			records, reasons[r] = slices.Insert(records, rand.IntN(len(records)), r), reason
+		}
+	}
+	must(p.t, p.producer.ProduceSync(p.t.Context(), records...).FirstErr())
+	for r, reason := range reasons {
+		p.bad[fmt.Sprint(r.Partition, "/", r.Offset)] = reason
+	}
+	p.ledger.record(ack{}, b)
+}
+
+func jsonRecord(value any) *kgo.Record {
+	encoded, _ := json.Marshal(value)
+	return &kgo.Record{Topic: "rides", Value: encoded}
+}
+
+// flows produces until a region's connectors have committed some more.
+func (p *pipeline) flows(region string) {
+	before, _ := p.broker.committed("twinsurge-"+region, "rides")
+	eventually(p.t, region+" commits offsets", func() error {
+		p.produce(randomBatch(200, cells...))
+		now, _ := p.broker.committed("twinsurge-"+region, "rides")
+		return unless(now > before, "it stands at %d", now)
+	})
+}
+
+// settle waits for groups to reach a topic's end but for so many markers, and recounts.
+func (p *pipeline) settle(topic string, markers int64, groups ...string) {
+	for _, group := range groups {
+		eventually(p.t, group+" has read "+topic, func() error {
+			offsets, ends := p.broker.committed(group, topic)
+			return unless(offsets >= ends-markers, "it is at %d of %d", offsets, ends)
+		})
+	}
+	p.ledger.record(ack{CommitMs: time.Now().UnixMilli()})
+	p.verify(p.ledger)
+}
+
+func (p *pipeline) sourcesCountOnceThroughCrashes() {
+	source := func(region string) *exec.Cmd { return p.connector("source", "rides", "--region", region) }
+
+	// East reads alone, so what it lost would stay lost. Its connector dies with
+	// records in hand, which the frozen region can't have acknowledged.
+	first := source(east)
+	p.flows(east)
+	p.each(p.Stop, p.names(east))
+	p.produce(randomBatch(2000, cells...))
+	time.Sleep(3 * time.Second) // several of its commit intervals
+	must(p.t, first.Process.Kill())
+	offsets, ends := p.broker.committed("twinsurge-east", "rides")
+	must(p.t, unless(offsets <= ends-2000, "offsets were committed up to %d of %d with nothing acknowledged", offsets, ends))
+	p.each(p.Continue, p.names(east))
+	second := source(east)
+	p.settle("rides", 0, "twinsurge-east")
+
+	// West reads it all again, in a cut, while east's group is rebalanced by a newcomer and a crash.
+	p.Cut()
+	source(west)
+	source(east)
+	p.flows(west)
+	p.flows(east)
+	p.produce(randomBatch(2000, cells...))
+	must(p.t, second.Process.Kill())
+	p.flows(east)
+	p.Heal()
+	p.settle("rides", 0, "twinsurge-east", "twinsurge-west")
+	if both := p.verify(p.ledger)[cells[0]].Both; both == (counts{}) {
+		p.t.Fatal("no record was taken in by both regions, so this proves less than it should")
+	}
+}
+
+func (p *pipeline) deadLettersSayWhy() {
+	letters := p.broker.follow("rides.dead")
+	eventually(p.t, "the bad records, and no others, are dead letters", func() error {
+		got := map[string]string{}
+		for _, r := range letters() {
+			must(p.t, unless(header(r, "message") != "" && header(r, "topic") == "rides" && len(r.Value) > 0, "a dead letter lacks something: %+v", r))
+			got[header(r, "partition")+"/"+header(r, "offset")] = header(r, "reason")
+		}
+		return unless(maps.Equal(got, p.bad), "got %v, want %v", got, p.bad)
+	})
+}
+
+func (p *pipeline) aProtobufSourceSkipsAbortedRecords() {
+	producer := p.broker.client(kgo.TransactionalID("test"), kgo.DefaultProduceTopic("packed"), kgo.RecordPartitioner(kgo.RoundRobinPartitioner()))
+	for _, outcome := range []kgo.TransactionEndTry{kgo.TryCommit, kgo.TryAbort, kgo.TryCommit} {
+		b := randomBatch(100, cells...)
+		var records []*kgo.Record
+		for _, e := range b.Events {
+			value, _ := proto.Marshal(&apiv1.Event{TimeMs: e.TimeMs, Cell: e.Cell, Kind: apiv1.Kind(apiv1.Kind_value[e.Kind]), Actor: e.Actor, FareCents: e.FareCents})
+			records = append(records, &kgo.Record{Value: value})
+		}
+		must(p.t, producer.BeginTransaction())
+		must(p.t, producer.ProduceSync(p.t.Context(), records...).FirstErr())
+		must(p.t, producer.EndTransaction(p.t.Context(), outcome))
+		if outcome == kgo.TryCommit {
+			p.ledger.record(ack{}, b)
+		}
+	}
+	source := p.connector("source", "packed", "--format", "protobuf", "--group", "packed", "--dead-letters", "rides.dead")
+	p.settle("packed", 4, "packed")
+	must(p.t, source.Process.Signal(syscall.SIGTERM))
+	must(p.t, source.Wait())
+}
+
+func (p *pipeline) aSinkKeepsOrderAndCatchesUp() {
+	const cell = "892a1072893ffff" // which nothing else has touched
+	records := p.broker.follow("prices")
+	crowd := func(kind string, people int) {
+		b := randomBatch(people, cell)
+		for i := range b.Events {
+			b.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cell, Kind: kind, Actor: rand.Uint64()}
+		}
+		p.send(new(ledger), east, b)
+	}
+	reaches := func(price float64, meanwhile func()) {
+		eventually(p.t, fmt.Sprint("the topic has the price ", price), func() error {
+			meanwhile()
+			last := map[string]multiplier{}
+			for _, r := range records() {
+				var m multiplier
+				must(p.t, json.Unmarshal(r.Value, &m))
+				must(p.t, unless(string(r.Key) == m.Cell && header(r, "epoch") == fmt.Sprint(m.Epoch) && header(r, "version") == fmt.Sprint(m.Version) &&
+					m.compare(last[m.Cell]) > 0, "the record %q, %v, %+v follows %+v", r.Key, r.Headers, m, last[m.Cell]))
+				last[m.Cell] = m
+			}
+			return unless(last[cell].Multiplier == price, "it has %+v", last[cell])
+		})
+	}
+	sink := p.connector("sink", "prices")
+	reaches(5, func() { crowd("RIDE_REQUEST", 5) })
+	must(p.t, sink.Process.Kill())
+
+	crowd("DRIVER_AVAILABLE", 5000)
+	eventually(p.t, "the price has fallen while no sink ran", func() error {
+		var m multiplier
+		return cmp.Or(get(p.any(east)+"/v1/cells/"+cell+"/multiplier", &m), unless(m.Multiplier == 1, "it is %v", m.Multiplier))
+	})
+	p.connector("sink", "prices", "--region", west)
+	reaches(1, func() {})
+}
