@@ -1,0 +1,155 @@
+"""Tests against a running cluster, which they break. "go test ./test -run Python" starts one for them.
+
+TWINSURGE_BINARY is the program, and TWINSURGE_DIR the cluster's directory. East must own CELL's zone.
+"""
+
+import contextlib
+import json
+import os
+import pathlib
+import re
+import signal
+import subprocess
+import sys
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from twinsurge import Client, Error, Producer
+
+CELL, PRICED, OTHER = "892a100d203ffff", "892a100d207ffff", "892a100d20bffff"
+PATIENCE = 180
+
+
+def command(*args):
+    line = [os.environ["TWINSURGE_BINARY"], *args, "--dir", os.environ["TWINSURGE_DIR"]]
+    return subprocess.run(line, check=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout
+
+
+def nodes(region):
+    return [node for node in json.loads(command("cluster", "status", "--json"))["nodes"] if node["region"] == region]
+
+
+def request(cell, actor):
+    return {"time_ms": int(time.time() * 1000), "cell": cell, "kind": "RIDE_REQUEST", "actor": actor}
+
+
+def stamp(multiplier):
+    return multiplier["epoch"], multiplier["version"]
+
+
+@contextlib.contextmanager
+def frozen(some):
+    for node in some:
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in some:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+class ClusterTest(unittest.TestCase):
+    def setUp(self):
+        command("cluster", "heal")
+        command("status", "--wait", "--timeout", f"{PATIENCE}s")
+
+    def connect(self, region, **options):
+        client = Client(nodes(region)[0]["url"], **{"timeout": PATIENCE, **options})
+        self.addCleanup(client.close)
+        return client
+
+    def eventually(self, holds):
+        deadline = time.monotonic() + PATIENCE
+        while not holds():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+
+    def assert_counted(self, cell, commit_ms, requests):
+        for region in ("east", "west"):
+            client = self.connect(region, pinned=True)
+            self.eventually(lambda: client.cell(cell, min_watermark_ms=commit_ms)["watermark_ms"] >= commit_ms)
+            reading = client.cell(cell, min_watermark_ms=commit_ms)
+            self.assertEqual(reading["totals"]["ride_request"], requests)
+        return reading
+
+    def test_counts_once_while_its_only_seed_is_killed_and_its_region_freezes(self):
+        client, seed = self.connect("east"), nodes("east")[0]["name"]
+        sent, stop = [0] * 4, False
+
+        def sender(i):
+            with Producer(client, batch_events=20) as producer:
+                while not stop:
+                    producer.produce(**request(CELL, sent[i]))
+                    sent[i] += 1
+            return producer.flush()
+
+        def flows():
+            before = list(sent)
+            self.eventually(lambda: all(now > then + 100 for now, then in zip(sent, before)))
+
+        with ThreadPoolExecutor(len(sent)) as pool:
+            senders = [pool.submit(sender, i) for i in range(len(sent))]
+            try:
+                flows()
+                command("cluster", "kill", seed)
+                flows()
+                command("cluster", "start", seed)
+                command("status", "--wait", "--timeout", f"{PATIENCE}s")
+                with frozen(nodes("east")):
+                    flows()
+            finally:
+                stop = True
+        reading = self.assert_counted(CELL, max(s.result() for s in senders), sum(sent))
+        self.assertGreater(reading["shards"]["west"]["ride_request"], 0)
+
+    def test_a_batch_keeps_its_identities_after_a_timeout_and_is_dropped_after_a_refusal(self):
+        producer = Producer(self.connect("east", pinned=True, timeout=1, patience=1))
+        with frozen(nodes("east")):  # they will find the requests in their sockets
+            producer.produce(**request(OTHER, 1))
+            self.assertRaisesRegex(Error, "^unavailable", producer.flush)
+        producer.produce(**request(OTHER, 2))
+        self.eventually(lambda: attempt(producer.flush))
+        producer.produce(**{**request(OTHER, 3), "time_ms": 1})
+        self.eventually(lambda: attempt(producer.flush, "too_old") == "too_old")
+        producer.produce(**request(OTHER, 4))
+        self.eventually(lambda: attempt(producer.flush))
+        self.assert_counted(OTHER, producer.flush(), 3)
+
+    def test_the_readme_s_example(self):
+        here = pathlib.Path(__file__).parent
+        example = re.search("```python(.*?)```", (here / "README.md").read_text(), re.S)[1]
+        output = subprocess.check_output([sys.executable, "-B", "-c", example, nodes("east")[0]["url"]], cwd=here, text=True)
+        self.assertIn("riders; the price is", output)
+
+    def test_the_version_never_falls_even_if_a_live_region_is_taken_over(self):
+        client, only_east, only_west = self.connect("west"), self.connect("east", pinned=True), self.connect("west", pinned=True)
+        producer = Producer(only_east, batch_events=1)
+        with ThreadPoolExecutor(1) as pool:
+            streamed = pool.submit(next, (m for m in client.watch() if m["cell"] == PRICED))
+            self.eventually(lambda: producer.produce(**request(PRICED, time.time_ns())) or streamed.done())
+        self.assertGreaterEqual(stamp(client.multiplier(PRICED)), stamp(streamed.result()))
+
+        command("cluster", "cut")
+        self.eventually(lambda: attempt(lambda: only_west.multiplier(PRICED), "not_owner") == "not_owner")
+        self.assertEqual(client.multiplier(PRICED)["owner_region"], "east")
+
+        command("region", "takeover", "--by", "west", "--yes")
+        taken = client.multiplier(PRICED)
+        self.assertEqual(taken["owner_region"], "west")
+        self.assertLess(stamp(only_east.multiplier(PRICED)), stamp(taken))
+        with ThreadPoolExecutor(1) as pool:
+            with frozen(nodes("west")):  # only the old owner answers
+                answer = pool.submit(client.multiplier, PRICED)
+                time.sleep(15)  # longer than it takes to pass over all of west
+            self.assertGreaterEqual(stamp(answer.result()), stamp(taken))
+
+
+def attempt(call, expected=None):
+    """Returns the call's result, None if the cluster was unavailable, or the expected reason."""
+    try:
+        return call()
+    except Error as error:
+        if error.reason not in ("unavailable", expected):
+            raise
+        return expected if error.reason == expected else None

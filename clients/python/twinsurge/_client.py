@@ -1,0 +1,195 @@
+"""The client: retries, failover, and multipliers that never go back."""
+
+import json
+import random
+import threading
+import time
+from urllib.parse import quote
+
+from ._nodes import Error, Node, by_standing
+
+_MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
+_ROUTES_LAST = 10  # seconds
+_TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked first; elections are over by then
+_QUIET_STREAM = 10  # seconds after which a stream is opened anew, in case its node is frozen
+_TWINS = {"east": "west", "west": "east"}
+
+
+class Client:
+    """Talks to one cluster. Threads may share it.
+
+    urls names a few nodes; the rest are learned. region is the one to prefer, by
+    default that of the first node to answer, and pinned keeps every request there.
+    A call is retried for timeout seconds, and a node is passed over once it has
+    been silent for patience seconds. Answers are the API's JSON, with ints for its
+    64-bit strings. A call that fails raises Error.
+    """
+
+    def __init__(self, urls, *, region=None, pinned=False, token=None, ssl_context=None, timeout=60.0, patience=4.0):
+        if not urls or region not in (None, *_TWINS):
+            raise ValueError('give the URL of at least one node, and "east", "west" or None as the region')
+        self.region, self._pinned, self._timeout, self._patience = region, pinned, timeout, patience
+        self._new_node = lambda url: Node(url.rstrip("/"), token, ssl_context)
+        self._seeds = [self._new_node(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        self._nodes = {"east": [], "west": []}
+        self._routes_due = 0.0
+        self._seen, self._lock = {}, threading.Lock()
+        self._retry(lambda _: self._learn_routes())
+
+    def close(self):
+        for node in self._known():
+            node.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def send(self, source, first_seq, events):
+        """Stores events, of which the i-th is known as (source, first_seq + i), and returns the commit_ms.
+
+        After an Error any of them may be stored. Sending them again is always safe.
+        """
+        commit_ms = 0
+        for i in range(0, len(events), _MAX_EVENTS):
+            batch = {"source": source, "first_seq": first_seq + i, "events": events[i : i + _MAX_EVENTS]}
+            commit_ms = max(commit_ms, self._ask("/v1/events", {"batches": [batch]})["commit_ms"])
+        return commit_ms
+
+    def cell(self, cell, **options):
+        """Reads a cell's windows. The options are window_end_ms and min_watermark_ms."""
+        return self.cells([cell], **options)[0]
+
+    def cells(self, cells, **options):
+        """Reads any number of cells, in order, and all with one window_end_ms."""
+        readings = []
+        for i in range(0, len(cells), _MAX_CELLS):
+            readings += self._ask("/v1/cells:read", {"cells": cells[i : i + _MAX_CELLS], **options})["cells"]
+            options["window_end_ms"] = readings[0]["window_end_ms"]
+        return readings
+
+    def multiplier(self, cell):
+        """Reads a multiplier, never with a lower (epoch, version) than this client has returned.
+
+        In a cut it asks the owning region itself, and fails at once with "not_owner" if it can't.
+        """
+        path = f"/v1/cells/{quote(cell, safe='')}/multiplier"
+
+        def from_either_region(failing):
+            failures = []
+            for region in self._regions(failing):
+                try:
+                    answer = self._first_answer(self._nodes[region], path)
+                    if self._admit(answer):
+                        return answer
+                    # After a forced takeover the old owner may still answer.
+                    failures.append(Error("unavailable", "the multiplier is older than one already seen"))
+                except Error as error:
+                    if error.reason not in ("not_owner", "unavailable"):
+                        raise
+                    failures.append(error)
+            raise failures[0]
+
+        return self._retry(from_either_region)
+
+    def watch(self, zone=None):
+        """Yields the publications of a zone, or of all, in the order that multiplier promises.
+
+        It reconnects for as long as it is iterated, and may then repeat a publication or skip some.
+        """
+        path = "/v1/multipliers:watch" + (f"?zone={quote(zone, safe='')}" if zone else "")
+        while True:
+            self._refresh_routes()
+            nodes = [node for region in self._regions(0) for node in by_standing(self._nodes[region])]
+            try:
+                yield from filter(self._admit, min(nodes or self._seeds, key=Node.suspect).stream(path, _QUIET_STREAM))
+            except Error as error:
+                if not _worth_retrying(error):
+                    raise
+                time.sleep(error.retry_after)
+            time.sleep(random.uniform(0.05, 0.25))
+
+    def _admit(self, multiplier):
+        stamp = multiplier["epoch"], multiplier["version"]
+        with self._lock:
+            if stamp < self._seen.get(multiplier["cell"], stamp):
+                return False
+            self._seen[multiplier["cell"]] = stamp
+            return True
+
+    def _ask(self, path, request):
+        body = json.dumps(request).encode()  # once, so that every attempt has the same content
+
+        def from_a_region(failing):
+            # It leaves a region at once only if all of its nodes are silent.
+            *others, last = self._regions(failing)
+            for region in others:
+                try:
+                    return self._first_answer(self._nodes[region], path, body)
+                except Error as error:
+                    if error.reason != "unavailable" or not all(node.suspect() for node in self._nodes[region]):
+                        raise
+            return self._first_answer(self._nodes[last], path, body)
+
+        return self._retry(from_a_region)
+
+    def _retry(self, attempt):
+        """Calls attempt with the seconds for which it has been unavailable, until waiting is of no use."""
+        since = time.monotonic()
+        deadline, pause = since + self._timeout, 0.02
+        while True:
+            self._refresh_routes()
+            try:
+                return attempt(time.monotonic() - since)
+            except Error as error:
+                wait = error.retry_after + random.uniform(pause / 2, pause)
+                if not _worth_retrying(error) or time.monotonic() + wait > deadline:
+                    raise
+                time.sleep(wait)
+                pause = min(2 * pause, 0.25)
+                if error.reason != "unavailable":  # an overloaded region's twin has the same work to do
+                    since = time.monotonic()
+
+    def _regions(self, failing):
+        """Lists the regions to ask. While a request fails they take turns to be first."""
+        if self._pinned:
+            return [self.region]
+        order = [self.region, _TWINS[self.region]]
+        gone = all(node.suspect() for node in self._nodes[self.region])
+        return order[::-1] if gone != (failing // _TWIN_AFTER % 2 == 1) else order
+
+    def _first_answer(self, nodes, path, body=None):
+        failure = Error("unavailable", "no node of the region is known yet")
+        for node in by_standing(nodes):
+            try:
+                return node.call(path, body, self._patience)
+            except Error as error:
+                if error.reason != "unavailable":
+                    raise
+                failure = error
+        raise failure
+
+    def _known(self):
+        return self._seeds + self._nodes["east"] + self._nodes["west"]
+
+    def _refresh_routes(self):
+        if 0 < self._routes_due < time.monotonic():
+            self._routes_due = time.monotonic() + _ROUTES_LAST
+            try:
+                self._learn_routes()
+            except Error:
+                pass  # routes are only hints, and the old ones may still do
+
+    def _learn_routes(self):
+        regions = self._first_answer(self._known(), "/v1/routes")["regions"]
+        known = {node.url: node for node in self._known()}
+        for region in regions:
+            if region["nodes"]:
+                self._nodes[region["name"]] = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
+        self.region = self.region or regions[0]["name"]
+        self._routes_due = time.monotonic() + _ROUTES_LAST
+
+
+def _worth_retrying(error):
+    return error.reason in ("unavailable", "overloaded", "disk_full")
