@@ -140,6 +140,9 @@ func TestARollingRestartHandsEverythingOver(t *testing.T) {
 		if strings.Contains(string(log), "without having handed over") {
 			t.Errorf("%s still led something when it stopped", name)
 		}
+		if !c.Node(name).Retired {
+			t.Errorf("%s didn't exit with 0, so a supervisor would call it failed", name)
+		}
 		c.start(name)
 		must(t, c.WaitReady(c.patiently()))
 	}
