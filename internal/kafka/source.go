@@ -70,7 +70,9 @@ func (s *Source) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		fetches.EachError(func(_ string, partition int32, err error) { s.Logger.Warn("fetching", "partition", partition, "error", err) })
+		fetches.EachError(func(_ string, partition int32, err error) {
+			s.Logger.Warn("fetching", "partition", partition, "error", err)
+		})
 		records := fetches.Records()
 		if err := s.deliver(ctx, kafka, records); err != nil {
 			return err
