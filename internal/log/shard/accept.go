@@ -13,7 +13,6 @@ const (
 	maxAcceptedPerEntry = 2 << 20
 	maxSpansPerEntry    = 16 << 10
 	maxWaitingBytes     = 16 << 20
-	spanOverhead        = 64
 )
 
 var errQueueFull = refusal.New(refusal.Overloaded, "events are coming faster than this region can take them; resend later")
@@ -35,7 +34,7 @@ type pendingAck struct {
 
 func (a *Append) size() (bytes int) {
 	for i := range a.Spans {
-		bytes += len(a.Spans[i].Block) + spanOverhead
+		bytes += weigh(&a.Spans[i])
 	}
 	return bytes
 }
@@ -95,7 +94,7 @@ func (l *leader) accept(p *proposal) {
 	}
 	p.Accepted = make([]byte, 0, min(l.waitingBytes, maxAcceptedPerEntry))
 	taken := 0
-	for spans := 0; taken < len(l.waiting) && l.throttle.allows() && len(p.Accepted) < maxAcceptedPerEntry && spans < maxSpansPerEntry; taken++ {
+	for spans, rest := 0, l.waitingBytes-maxAcceptedPerEntry; taken < len(l.waiting) && l.throttle.allows() && l.waitingBytes > rest && spans < maxSpansPerEntry; taken++ {
 		request := l.waiting[taken]
 		l.waiting[taken], l.waitingBytes, spans = nil, l.waitingBytes-request.size(), spans+len(request.Spans)
 		if !l.timely(request.Spans, event.Millis(p.Closed)) {

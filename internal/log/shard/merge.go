@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
 const (
@@ -21,6 +19,9 @@ const (
 	minAllowance  = 32 << 10
 	maxAllowance  = 2 << 20
 	allowanceStep = 6 << 10
+
+	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
+	maxPaceWait event.Millis = 250
 
 	// At this lag even the twin's live traffic waits.
 	haltLag event.Millis = 3000
@@ -38,7 +39,7 @@ type inbox struct {
 
 	pace      event.Millis
 	allowance int
-	own       *shardpb.Entry // the last of our entries read for a comparison
+	own       copies
 }
 
 func (l *leader) backlogged() bool { return l.queuedBytes > 0 && l.allowance > minAllowance }
@@ -76,15 +77,21 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	if l.lag > haltLag || l.free < l.DiskReserve/4 {
 		return nil
 	}
+	if len(l.queue) > 0 {
+		l.pace = max(l.pace, event.Millis(l.queue[0].Closed)-maxPaceWait)
+	}
 	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
 		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && bytes+len(next.Spans)/2 > l.allowance {
 			break
 		}
-		bytes += len(l.queue[0].Spans)
+		bytes += weighAll(l.queue[0].Spans)
 		if err := l.mergeEntry(p, l.dequeue()); err != nil {
 			return err
 		}
+	}
+	if len(l.queue) == 0 {
+		l.own = copies{}
 	}
 	strained := l.lag > feed.LagNoticed || l.commitWait() > l.CommitEvery
 	if l.queuedBytes > 0 && !strained {
@@ -154,22 +161,8 @@ func (l *leader) mergeContested(p *proposal, merged *shardpb.Merged, s *event.Sp
 	events, _ := event.DecodeBlock(nil, s.Block)
 	verdicts := make([]dedupe.Verdict, len(events))
 	for _, r := range ours {
-		from, to := r.Within(s.FirstSeq, len(events))
-		copies, err := l.ownEvents(r.Stamp, s.Source, s.FirstSeq+uint64(from), to-from)
-		if errors.Is(err, wal.ErrTrimmed) {
-			// The twin had seen our copy, and forgot it in an override. Only its summary is left.
-			for i, verdict := range dedupe.Sift(s.FirstSeq, events, []dedupe.Record{r}) {
-				verdicts[i] = max(verdicts[i], verdict)
-			}
-		} else if err != nil {
+		if err := l.compare(s, events, r, verdicts); err != nil {
 			return err
-		}
-		for i, ours := range copies {
-			if ours == events[from+i] {
-				verdicts[from+i] = dedupe.Duplicate
-			} else {
-				verdicts[from+i] = max(verdicts[from+i], dedupe.Reused)
-			}
 		}
 	}
 	for from, to := range dedupe.Runs(verdicts) {
@@ -186,27 +179,4 @@ func (l *leader) mergeContested(p *proposal, merged *shardpb.Merged, s *event.Sp
 		}
 	}
 	return nil
-}
-
-// ownEvents reads events that we accepted, as one span, at a commit time.
-func (l *leader) ownEvents(stamp event.Millis, source string, firstSeq uint64, count int) (events []event.Event, err error) {
-	if i := slices.IndexFunc(l.proposed, func(p *proposal) bool { return event.Millis(p.Closed) == stamp }); i >= 0 {
-		l.own = l.proposed[i].Entry
-	} else if event.Millis(l.own.GetClosed()) != stamp {
-		if l.own, err = l.history.entry(stamp); err != nil {
-			return nil, fmt.Errorf("read our copy of the twin's events: %w", err)
-		}
-	}
-	err = eachSpan(l.own.Accepted, func(s *event.Span) (err error) {
-		if skip := firstSeq - s.FirstSeq; s.Source == source && firstSeq >= s.FirstSeq && skip < uint64(s.Count) {
-			if events, err = event.DecodeBlock(nil, s.Block); err == nil {
-				events = events[skip:]
-			}
-		}
-		return err
-	})
-	if err == nil && len(events) < count {
-		err = fmt.Errorf("the entry at %d lacks seq %d of source %q", stamp, firstSeq, source)
-	}
-	return events[:min(count, len(events))], err
 }

@@ -180,7 +180,7 @@ func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
 		if len(e.Accepted) > 0 {
 			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted})
-			bytes += len(e.Accepted)
+			bytes += weighAll(e.Accepted)
 		}
 	}
 }

@@ -53,3 +53,19 @@ func eachSpan(buf []byte, fn func(*event.Span) error) error {
 	}
 	return nil
 }
+
+// weigh returns what a span counts for against a limit in bytes. Equal events
+// pack into nothing, yet each costs its readers time and memory.
+func weigh(s *event.Span) int {
+	const spanOverhead, leastEventBytes = 64, 4
+	return spanOverhead + max(len(s.Block), leastEventBytes*s.Count)
+}
+
+// weighAll weighs a well-formed list of spans.
+func weighAll(spans []byte) (bytes int) {
+	_ = eachSpan(spans, func(s *event.Span) error {
+		bytes += weigh(s)
+		return nil
+	})
+	return max(bytes, len(spans))
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+)
+
+const (
+	maxCopiesBytes = 64 << 20
+	copyOverhead   = 256 // of a span in the map, with its source
+	eventBytes     = 32
+)
+
+// copies caches our own spans while the twin's are compared with them. A merge
+// is one step of the leader's, and a resend may be cut into 50,000 spans, so
+// no entry is searched twice and no span unpacked twice.
+type copies struct {
+	spans map[copyID]*ownCopy
+	bytes int
+}
+
+type copyID struct {
+	stamp    event.Millis
+	source   string
+	firstSeq uint64
+}
+
+type ownCopy struct {
+	block  []byte
+	events []event.Event // once unpacked
+}
+
+// compare raises the verdicts of the twin's events that one of our records covers.
+func (l *leader) compare(s *event.Span, theirs []event.Event, r dedupe.Record, verdicts []dedupe.Verdict) error {
+	from, to := r.Within(s.FirstSeq, len(theirs))
+	id := copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First)}
+	ours, err := l.ownEvents(id)
+	if errors.Is(err, wal.ErrTrimmed) {
+		// The twin had merged our copy, and lost that with an abandoned replica.
+		// It would have judged the resend by the record alone, so we do.
+		for i, verdict := range dedupe.Sift(s.FirstSeq+uint64(from), theirs[from:to], []dedupe.Record{r}) {
+			verdicts[from+i] = max(verdicts[from+i], verdict)
+		}
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("read our copy of the twin's events: %w", err)
+	}
+	for i := from; i < to; i++ {
+		if theirs[i] == ours[s.FirstSeq+uint64(i)-id.firstSeq] {
+			verdicts[i] = dedupe.Duplicate
+		} else {
+			verdicts[i] = max(verdicts[i], dedupe.Reused)
+		}
+	}
+	return nil
+}
+
+// ownEvents reads a span that we accepted.
+func (l *leader) ownEvents(id copyID) (_ []event.Event, err error) {
+	if l.own.bytes > maxCopiesBytes {
+		l.own = copies{}
+	}
+	if l.own.spans[id] == nil {
+		if err := l.readCopies(id.stamp); err != nil {
+			return nil, err
+		}
+	}
+	c := l.own.spans[id]
+	if c == nil {
+		return nil, fmt.Errorf("the entry at %d lacks seq %d of source %q", id.stamp, id.firstSeq, id.source)
+	}
+	if c.events == nil {
+		c.events, err = event.DecodeBlock(nil, c.block)
+		l.own.bytes += len(c.events) * eventBytes
+	}
+	return c.events, err
+}
+
+// readCopies caches the spans that we accepted at a commit time.
+func (l *leader) readCopies(stamp event.Millis) (err error) {
+	var e *shardpb.Entry
+	if i := slices.IndexFunc(l.proposed, func(p *proposal) bool { return event.Millis(p.Closed) == stamp }); i >= 0 {
+		e = l.proposed[i].Entry
+	} else if e, err = l.history.entry(stamp); err != nil {
+		return err
+	}
+	if l.own.spans == nil {
+		l.own.spans = map[copyID]*ownCopy{}
+	}
+	return eachSpan(e.Accepted, func(s *event.Span) error {
+		l.own.spans[copyID{stamp, s.Source, s.FirstSeq}] = &ownCopy{block: s.Block}
+		l.own.bytes += len(s.Block) + copyOverhead
+		return nil
+	})
+}

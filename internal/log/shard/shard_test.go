@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+)
+
+// Clients send overlapping batches to either region while the link flaps, and
+// loses, repeats and reorders what it carries.
+func TestMergesInAnyOrderAndWithRepeatsGiveOneResult(t *testing.T) {
+	const events = 200
+	for seed := range uint64(10) {
+		w := newTwins(t, seed)
+		w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+			if from.Region == to.Region {
+				return false
+			}
+			if n := w.nodes[to.Region][slices.Index(names, to.Node)]; w.Rand.IntN(4) == 0 {
+				w.After(time.Duration(w.Rand.IntN(2000))*time.Millisecond, func() { n.Receive(from, msg) })
+			}
+			return w.cut || w.Rand.IntN(10) == 0
+		}
+		for range 60 {
+			w.cut = w.Rand.IntN(3) > 0
+			from := w.Rand.IntN(events)
+			w.send(event.Region(w.Rand.IntN(2)), []event.Span{span("s", from, min(from+1+w.Rand.IntN(20), events))})
+		}
+		w.send(east, []event.Span{span("s", 0, events)})
+		w.cut = false
+		w.settle()
+		w.wantEachOnce(events)
+		if !slices.ContainsFunc(slices.Collect(maps.Values(w.recount(east, 0))), func(c taken) bool { return c.both > 0 }) {
+			t.Fatal("no event was accepted by both regions")
+		}
+	}
+}
+
+func TestAClashCountsBothVersionsInBothRegions(t *testing.T) {
+	w := newTwins(t, 1)
+	other, _ := event.DecodeBlock(nil, span("s", 0, 3).Block)
+	other[1].Actor = 3
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 3)})
+	w.send(west, []event.Span{event.NewSpan("s", 0, other)})
+	w.cut = false
+	w.settle()
+	w.wantEachOnce(4)
+	if e, w := w.leader(east).ledger.clashes, w.leader(west).ledger.clashes; e != 1 || w != 1 {
+		t.Fatalf("east reports %d clashes and west %d", e, w)
+	}
+}
+
+// A merge is one step of the leader's. If that took seconds, the leader would be
+// deposed in the middle of it, and so would each of its successors.
+func TestMergingAResendOfManyBatchesTakesLinearWork(t *testing.T) {
+	const events = 4000
+	var singles, ownSources []event.Span
+	for seq := range events {
+		singles, ownSources = append(singles, span("s", seq, seq+1)), append(ownSources, span(fmt.Sprint("source-", seq), seq, seq+1))
+	}
+	for name, requests := range map[string][2][]event.Span{
+		"tiny sources": {ownSources, ownSources},
+		"rebatched":    {{span("s", 0, events)}, singles},
+	} {
+		w := newTwins(t, 1)
+		w.cut = true
+		w.send(east, requests[east])
+		w.send(west, requests[west])
+		w.cut = false
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		w.settle()
+		runtime.ReadMemStats(&after)
+		// Memory stands in for time, which a busy machine would stretch.
+		if perEvent := (after.TotalAlloc - before.TotalAlloc) / events; perEvent > 32<<10 {
+			t.Errorf("%s: merging allocated %d bytes for each event", name, perEvent)
+		}
+		w.wantEachOnce(events)
+	}
+}
+
+// Equal events pack into no bits at all, and a reader unpacks an entry whole.
+func TestAFewBytesOfManyEventsDoNotMakeAHugeEntry(t *testing.T) {
+	const requests, each = 80, 50_000
+	dense := event.NewSpan("", 0, slices.Repeat([]event.Event{{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff}}, each))
+	var all [][]event.Span
+	for i := range requests {
+		dense.Source = fmt.Sprint("s", i)
+		all = append(all, []event.Span{dense})
+	}
+	w := newTwins(t, 1)
+	w.cut = true
+	w.send(east, all...)
+	w.cut = false
+	w.settle()
+	for _, region := range []event.Region{east, west} {
+		total := 0
+		w.entries(region, 0, func(events []event.Event) {
+			if total += len(events); len(events) > 2<<20 {
+				t.Errorf("an entry of %v's holds %d events", region, len(events))
+			}
+		})
+		if total != requests*each {
+			t.Errorf("%v has %d events", region, total)
+		}
+	}
+}
+
+// The merge keeps pace with the twin's commit times, which leap after an outage or with its clocks.
+func TestALargeEntryAfterALeapInTimeIsMergedAtOnce(t *testing.T) {
+	var large []event.Span
+	for i := range 20_000 {
+		large = append(large, span(fmt.Sprintf("%0128d", i), i, i+1))
+	}
+	w := newTwins(t, 1)
+	w.Run(5 * time.Second)
+	w.leader(east).tip.closed += millis(10 * time.Minute) // so that the very next entry is the one that leaps
+	w.send(east, large)
+	w.merged(west, 5*time.Second)
+}
+
+// East goes on from a replica that has forgotten merging west's events, and takes
+// a resend of them for new. West has trimmed the copies that it would compare.
+func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
+	w := newTwins(t, 1, func(w *twins) { w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 512 })
+	stale := w.nodes[east][2]
+	w.Run(time.Second)
+	w.kill(stale)
+	w.send(west, []event.Span{span("s", 0, 10)})
+	accepted := w.leader(west).ledger.closed
+	w.await("west to trim", time.Minute, func() bool {
+		w.reportCheckpoints(west)
+		return !slices.ContainsFunc(w.nodes[west], func(n *testNode) bool { return n.history.Extent().Trimmed < accepted })
+	})
+	w.kill(w.nodes[east][0])
+	w.kill(w.nodes[east][1])
+	w.start(stale)
+	w.Run(time.Second)
+	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Nodes{Names: names[:2]}}})
+	w.Run(5 * time.Second)
+
+	before := w.leader(west).ledger.closed
+	w.send(east, []event.Span{span("s", 0, 11)})
+	w.merged(west, 10*time.Second)
+	counts := w.recount(west, before)
+	if counts[9] != (taken{east: 1, both: 1}) || counts[10] != (taken{east: 1}) {
+		t.Fatalf("west merged %v", counts)
+	}
+}
+
+// reportCheckpoints tells a region's leader that three disks hold all of its log.
+func (w *twins) reportCheckpoints(region event.Region) {
+	l := w.leader(region)
+	head := l.history.Extent().Head
+	at := []*feedpb.Cursor{{At: &feedpb.Position{Incarnation: head.Incarnation, Closed: int64(head.Closed)}, Ranges: []uint32{0}}}
+	for _, n := range w.nodes[region] {
+		l.Receive(n.addr, &feedpb.Progress{Seq: uint64(head.Closed), ValidForMs: 1000, Saved: at})
+	}
+}

@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const east, west = event.East, event.West
+
+var names = []string{"a", "b", "c"}
+
+// twins is one shard in both regions, three replicas each, with nothing reading them.
+type twins struct {
+	*actortest.World
+	t       testing.TB
+	cluster settings.Cluster
+	tuning  Tuning
+	nodes   [2][]*testNode
+	cut     bool
+}
+
+type testNode struct {
+	*Shard // nil while it is down
+	addr   actor.Addr
+	disk   vfs.FS
+}
+
+func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
+	w := &twins{World: actortest.NewWorld(seed), t: t, cluster: settings.Default(), tuning: DefaultTuning()}
+	w.cluster.Shards, w.cluster.Ranges = 1, 1
+	w.Lose = func(from, to actor.Addr, _ proto.Message) bool { return w.cut && from.Region != to.Region }
+	for _, option := range options {
+		option(w)
+	}
+	for _, region := range []event.Region{east, west} {
+		for _, name := range names {
+			n := &testNode{addr: actor.Addr{Region: region, Node: name, Service: actor.Log}, disk: vfs.NewMem()}
+			w.nodes[region] = append(w.nodes[region], n)
+			w.start(n)
+		}
+	}
+	w.settle()
+	return w
+}
+
+func (w *twins) start(n *testNode) {
+	w.Start(n.addr, func(env actor.Env) actor.Actor {
+		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Tuning: w.tuning})
+		return n.Shard
+	})
+	p := &plan.Plan{Shards: []plan.Shard{{Nodes: names, Founders: names}}}
+	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
+}
+
+func (w *twins) kill(n *testNode) {
+	w.Kill(n.addr)
+	n.Shard = nil
+}
+
+func (w *twins) await(what string, limit time.Duration, done func() bool) {
+	w.t.Helper()
+	if !w.RunUntil(limit, done) {
+		w.t.Fatalf("still waiting for %s after %v", what, limit)
+	}
+}
+
+// leader waits until a region takes events.
+func (w *twins) leader(region event.Region) (found *leader) {
+	w.t.Helper()
+	w.await(fmt.Sprint("a leader in ", region), time.Minute, func() bool {
+		for _, n := range w.nodes[region] {
+			if n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.open() && n.ledger.closed > 0 {
+				found = n.leader
+			}
+		}
+		return found != nil
+	})
+	return found
+}
+
+// merged waits until a region has merged all that its twin has committed so far.
+func (w *twins) merged(region event.Region, limit time.Duration) {
+	w.t.Helper()
+	through := w.leader(region.Twin()).ledger.closed
+	deadline := w.Uptime() + limit
+	w.await(fmt.Sprint(region, " to merge"), limit, func() bool {
+		return w.Uptime() > deadline || w.leader(region).ledger.twinClosed >= through
+	})
+	if w.Uptime() > deadline {
+		w.t.Fatalf("%v has not merged after %v", region, limit)
+	}
+}
+
+func (w *twins) settle() {
+	w.t.Helper()
+	w.merged(east, time.Minute)
+	w.merged(west, time.Minute)
+}
+
+// send makes each list of spans a request, all at once, and repeats them until they are acknowledged.
+func (w *twins) send(region event.Region, requests ...[]event.Span) {
+	w.t.Helper()
+	for deadline := w.Uptime() + time.Minute; len(requests) > 0; {
+		l, open := w.leader(region), len(requests)
+		var refused [][]event.Span
+		for _, spans := range requests {
+			w.Tell(l.env.Self(), &Append{Spans: spans, Done: func(_ Ack, err error) {
+				if open--; err != nil {
+					refused = append(refused, spans)
+				}
+				if w.Uptime() > deadline {
+					w.t.Fatalf("%v takes no events: %v", region, err)
+				}
+			}})
+		}
+		w.await("the answers", time.Minute, func() bool { return open == 0 })
+		if requests = refused; len(requests) > 0 {
+			w.Run(50 * time.Millisecond)
+		}
+	}
+}
+
+// span returns the events [from, to) of a source. Each has its seq for an actor.
+func span(source string, from, to int) event.Span {
+	var events []event.Event
+	for seq := from; seq < to; seq++ {
+		events = append(events, event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: uint64(seq)})
+	}
+	return event.NewSpan(source, uint64(from), events)
+}
+
+// taken is an actor's counter shards.
+type taken struct{ east, west, both int }
+
+// entries passes fn the events of each entry after a commit time, as a range would get them.
+func (w *twins) entries(region event.Region, after event.Millis, fn func([]event.Event)) {
+	w.t.Helper()
+	history := w.leader(region).history
+	for at, ok := history.Next(after); ok; at, ok = history.Next(at.Closed) {
+		batches, err := history.Batches(at.Closed)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		var events []event.Event
+		for _, b := range batches {
+			first := len(events)
+			events, _ = event.DecodeBlock(events, b.Block)
+			for i := first; i < len(events); i++ {
+				events[i].Origin = b.Origin
+			}
+		}
+		fn(events)
+	}
+}
+
+// recount adds up a region's log after a commit time, by actor.
+func (w *twins) recount(region event.Region, after event.Millis) map[uint64]taken {
+	counts := map[uint64]taken{}
+	w.entries(region, after, func(events []event.Event) {
+		for _, e := range events {
+			c := counts[e.Actor]
+			*[...]*int{&c.east, &c.west}[e.Origin.Region()]++
+			if e.Origin.Echo() {
+				c.both++
+			}
+			counts[e.Actor] = c
+		}
+	})
+	return counts
+}
+
+// wantEachOnce checks that the regions agree, and that each counts actors [0, n) once.
+func (w *twins) wantEachOnce(n int) {
+	w.t.Helper()
+	counts := w.recount(east, 0)
+	if !maps.Equal(counts, w.recount(west, 0)) {
+		w.t.Fatal("the regions differ")
+	}
+	for actor := range uint64(n) {
+		if c := counts[actor]; c.east+c.west-c.both != 1 {
+			w.t.Fatalf("event %d is counted as %+v", actor, c)
+		}
+	}
+}
