@@ -143,3 +143,21 @@ func TestARebuildKeepsOwnersAndRaisesTerms(t *testing.T) {
 		}
 	}
 }
+
+// The entries that an override loses may have moved a range on, under a higher term.
+func TestAnOverrideRevivesNoOldTerm(t *testing.T) {
+	cluster := settings.Default()
+	bid := func(session, seq uint64, bids ...*leasepb.Bid) *leasepb.Renewal {
+		return &leasepb.Renewal{Session: session, Seq: seq, Bids: bids}
+	}
+	lost := NewTable(event.East, &cluster, nil)
+	lost.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{bid(1, 1, &leasepb.Bid{Load: 1})}}, 0)
+	stale := NewTable(event.East, &cluster, lost.Snapshot())
+	lost.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{bid(1, 2), bid(2, 1, &leasepb.Bid{Load: 1})}}, 0)
+	_, before := lost.Grant(2)
+
+	stale.Apply(&leasepb.Change{Lineage: 1, Renewals: []*leasepb.Renewal{bid(1, 3, &leasepb.Bid{Load: 1})}}, 0)
+	if _, after := stale.Grant(1); after.Holdings[0].Term <= before.Holdings[0].Term {
+		t.Fatalf("term %d came after %d", after.Holdings[0].Term, before.Holdings[0].Term)
+	}
+}

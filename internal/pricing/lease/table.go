@@ -96,7 +96,10 @@ func (t *Table) home(z event.Cell) event.Region {
 // Apply makes a committed change, and returns the sessions that should hear of it.
 func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	digest, reshuffle := t.digest, false
-	t.lastTerm = max(t.lastTerm, c.Lineage<<lineageTermBits)
+	if floor := c.Lineage << lineageTermBits; floor > t.lastTerm { // any range may have moved on in the entries that were lost
+		clear(t.holdings)
+		t.lastTerm, reshuffle = floor, true
+	}
 	for _, e := range c.Expiries {
 		if s := t.sessions[e.Session]; s != nil && s.Seq == e.Seq {
 			delete(t.sessions, e.Session)
