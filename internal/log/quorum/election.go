@@ -29,6 +29,8 @@ const (
 	// A unanimous election opens an era: the next multiple of this many terms.
 	// The electors may have forgotten terms that an entry somewhere still bears.
 	eraTerms = 1 << 24
+	// No replica gets to this term; one that was told of it could not count on.
+	maxTerm = 1<<63 + 1<<62
 )
 
 // election is the part of a Group that stands in unanimous elections.
@@ -157,6 +159,9 @@ func (g *Group) pledge(term, candidate uint64) {
 }
 
 func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Millis) {
+	if !validID(p.GetId()) || p.GetId() == g.id || p.GetTerm() > maxTerm {
+		return
+	}
 	if c := g.campaign; c != nil && p.GetRound() == c.round && slices.Contains(c.electors, from) && c.answers[from] == nil {
 		c.clocks = append(c.clocks, clock)
 		if c.answers[from] = p; !p.GetGranted() && c.term != 0 {

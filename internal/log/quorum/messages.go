@@ -35,7 +35,7 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 
 func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	m := new(raftpb.Message)
-	if proto.Unmarshal(data, m) != nil || m.GetTo() != g.id || raft.IsLocalMsgTarget(m.GetFrom()) || m.GetTerm() == 0 {
+	if proto.Unmarshal(data, m) != nil || m.GetTo() != g.id || !g.plausible(m) {
 		return
 	}
 	now := g.env.Uptime()
@@ -63,6 +63,33 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 		}
 	}
 	g.raft.Step(m)
+}
+
+// plausible reports whether another replica could have sent m. Raft trusts its
+// peers, and panics at much that none of them would say.
+func (g *Group) plausible(m *raftpb.Message) bool {
+	if !validID(m.GetFrom()) || m.GetFrom() == g.id || m.GetTerm() == 0 || m.GetTerm() > maxTerm {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		for i, e := range m.Entries {
+			if e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() == 0 || e.GetTerm() > m.GetTerm() {
+				return false
+			}
+		}
+		return true
+	case raftpb.MsgAppResp:
+		return m.GetIndex() <= g.log.Last().Index
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return m.GetCommit() <= g.log.Last().Index && len(m.Context) == 0
+	case raftpb.MsgSnap:
+		base := m.Snapshot.GetMetadata()
+		return base.GetTerm() != 0 && base.GetTerm() <= m.GetTerm() && base.GetIndex() != 0 && base.GetIndex() < 1<<62
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		return true
+	}
+	return false
 }
 
 func (g *Group) peer(id uint64, node string) *peer {

@@ -39,6 +39,8 @@ type roster []member
 // nobody is the ID of no replica. Raft wants a voter in every configuration.
 const nobody = 1
 
+func validID(id uint64) bool { return id > nobody && !raft.IsLocalMsgTarget(id) }
+
 // placeholder is a configuration in which no one can be elected.
 func placeholder(learner uint64) roster {
 	if learner == raft.None {
@@ -98,6 +100,9 @@ func parseRoster(data []byte) (r roster, err error) {
 		return nil, err
 	}
 	for _, m := range pb.Members {
+		if !validID(m.Id) || r.find(m.Id) != nil {
+			return nil, errors.New("a roster has a member without an ID of its own")
+		}
 		r = append(r, member{m.Id, m.Node, m.Voter})
 	}
 	if len(r) > 0 && len(r.nodes(true)) == 0 {
@@ -181,7 +186,7 @@ func (g *Group) others(lists ...[]string) []string {
 }
 
 func (g *Group) receiveHello(from string, id uint64) {
-	if !g.leading || id <= nobody || raft.IsLocalMsgTarget(id) || g.roster.find(id) != nil {
+	if !g.leading || !validID(id) || g.roster.find(id) != nil {
 		return
 	}
 	if slices.Contains(g.wish.Nodes, from) || slices.Contains(g.roster.nodes(true), from) {

@@ -155,7 +155,9 @@ func (w *twins) entries(region event.Region, after event.Millis, fn func([]event
 		var events []event.Event
 		for _, b := range batches {
 			first := len(events)
-			events, _ = event.DecodeBlock(events, b.Block)
+			if events, err = event.DecodeBlock(events, b.Block); err != nil {
+				w.t.Fatal(err)
+			}
 			for i := first; i < len(events); i++ {
 				events[i].Origin = b.Origin
 			}

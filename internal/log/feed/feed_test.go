@@ -1,0 +1,192 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const (
+	ranges      = 4
+	incarnation = 7
+	entryEvery  = 50
+)
+
+// ticker is a log that has an entry every 50 ms. Each has the same cells, and its commit time as their time.
+type ticker struct {
+	*actortest.World
+	trimmed event.Millis
+}
+
+func (l *ticker) Extent() Extent {
+	return Extent{Trimmed: l.trimmed, Head: Position{Incarnation: incarnation, Closed: l.Now() / entryEvery * entryEvery}}
+}
+
+func (l *ticker) Next(after event.Millis) (Position, bool) {
+	next := max(after/entryEvery*entryEvery+entryEvery, actortest.Epoch)
+	return Position{Incarnation: incarnation, Closed: next}, after >= l.trimmed && next <= l.Now()
+}
+
+func (l *ticker) Batches(closed event.Millis) ([]Batch, error) {
+	return []Batch{{Block: event.AppendBlock(nil, eventsAt(closed))}}, nil
+}
+
+func eventsAt(closed event.Millis) (events []event.Event) {
+	for cell := range event.Cell(10) {
+		events = append(events, event.Event{Time: closed, Cell: cell})
+	}
+	return events
+}
+
+// stage is a node that follows every range, and three replicas of the log.
+type stage struct {
+	ticker
+	follower *Follower
+	server   *Server
+	got      [ranges][]event.Event
+	at       [ranges]Position
+	stranded []event.Range
+}
+
+func (s *stage) Apply(f Frame) {
+	for _, part := range f.Parts {
+		s.got[part.Range], s.at[part.Range] = append(s.got[part.Range], slices.Concat(part.Events...)...), f.Through
+	}
+}
+
+func (s *stage) Stranded(r event.Range, _ bool) { s.stranded = append(s.stranded, r) }
+
+func newStage(seed uint64) *stage {
+	s, cluster := &stage{ticker: ticker{World: actortest.NewWorld(seed)}}, &settings.Cluster{Shards: 1, Ranges: ranges}
+	replicas := []string{"a", "b", "c"}
+	for _, node := range replicas {
+		s.Start(actor.Addr{Node: node, Service: actor.Feed}, func(env actor.Env) actor.Actor {
+			s.server = NewServer(env, cluster, &s.ticker)
+			return s.server
+		})
+	}
+	s.Start(actor.Addr{Node: "reader", Service: actor.State}, func(env actor.Env) actor.Actor {
+		s.follower = NewFollower(env, cluster, s)
+		env.Send(env.Self(), &plan.View{Local: &plan.Plan{Shards: []plan.Shard{{Nodes: replicas}}}})
+		return s.follower
+	})
+	for r := range event.Range(ranges) {
+		s.follower.Follow(r, make([]Position, 1))
+	}
+	return s
+}
+
+// Answers are lost, or come twice and late, while ranges start again from where they were.
+func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newStage(seed)
+		s.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+			if to.Service == actor.State && s.Rand.IntN(2) == 0 {
+				s.After(time.Duration(s.Rand.IntN(1000))*time.Millisecond, func() { s.follower.Receive(from, msg) })
+			}
+			return s.Rand.IntN(4) == 0
+		}
+		for range 20 {
+			r := event.Range(s.Rand.IntN(ranges))
+			s.follower.Unfollow(r)
+			s.Run(time.Duration(s.Rand.IntN(2000)) * time.Millisecond)
+			s.follower.Follow(r, []Position{s.at[r]})
+			s.Run(time.Duration(s.Rand.IntN(300)) * time.Millisecond)
+		}
+		s.Lose = nil
+		s.Run(3 * time.Second)
+		for r := range event.Range(ranges) {
+			var want []event.Event
+			for closed := actortest.Epoch; closed <= s.at[r].Closed; closed += entryEvery {
+				want = append(want, slices.DeleteFunc(eventsAt(closed), func(e event.Event) bool { return e.Cell.Range(ranges) != r })...)
+			}
+			if lag := s.Now() - s.at[r].Closed; !slices.Equal(s.got[r], want) || lag > LagNoticed {
+				t.Fatalf("seed %d: range %d got %d events, not %d, and lags by %d ms", seed, r, len(s.got[r]), len(want), lag)
+			}
+		}
+	}
+}
+
+func TestARangeBehindTheTrimOrOfAnotherLogIsStranded(t *testing.T) {
+	s := newStage(1)
+	s.Run(2 * time.Second)
+	s.trimmed = actortest.Epoch + 1000
+	s.follower.Follow(1, []Position{{Incarnation: incarnation, Closed: s.trimmed - entryEvery}})
+	s.follower.Follow(2, []Position{{Incarnation: incarnation + 1, Closed: s.at[2].Closed}})
+	s.Run(time.Second)
+	if slices.Sort(s.stranded); !slices.Equal(s.stranded, []event.Range{1, 2}) {
+		t.Fatalf("stranded: %v", s.stranded)
+	}
+}
+
+func TestTheLogIsNeededUntilThreeNodesHaveSavedEveryRange(t *testing.T) {
+	tracker := NewTracker(&settings.Cluster{Ranges: 2})
+	for _, step := range []struct {
+		node     string
+		ranges   []uint32
+		at, want event.Millis
+	}{
+		{"a", []uint32{0, 0, 0, 1, 1, 1}, 300, 0},
+		{"b", []uint32{0, 1}, 200, 0},
+		{"c", []uint32{0}, 400, 0},
+		{"d", []uint32{1}, 100, 100},
+	} {
+		saved := []*feedpb.Cursor{{At: Position{Incarnation: incarnation, Closed: step.at}.proto(), Ranges: step.ranges}}
+		tracker.Observe(step.node, &feedpb.Progress{ValidForMs: 1000, Saved: saved}, 500, 0)
+		if _, got := tracker.Assess(incarnation, 0); got != step.want {
+			t.Fatalf("after %s's report the log may go up to %d, not %d", step.node, got, step.want)
+		}
+	}
+}
+
+func marshal(m proto.Message) []byte {
+	data, _ := proto.Marshal(m)
+	return data
+}
+
+var someCursors = []*feedpb.Cursor{{At: Position{incarnation, actortest.Epoch, 1}.proto(), Ranges: []uint32{0, 3, 3, ranges}}, {Ranges: []uint32{1}}}
+
+func FuzzPull(f *testing.F) {
+	f.Add(marshal(&feedpb.Pull{Id: 1, Cursors: someCursors}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, pull := newStage(1), new(feedpb.Pull); proto.Unmarshal(data, pull) == nil {
+			s.Run(200 * time.Millisecond)
+			s.server.Receive(actor.Addr{Node: "other"}, pull)
+		}
+	})
+}
+
+// FuzzStretch changes any fields of a true answer to a pull.
+func FuzzStretch(f *testing.F) {
+	f.Add(marshal(&feedpb.Stretch{Through: Position{1, 2, 3}.proto(), Ranges: []uint32{0, ranges}, Counts: []uint32{4, 6},
+		Blocks: [][]byte{event.AppendBlock(nil, eventsAt(1))}, Stranded: []uint32{1, 1, ranges}, Leader: "x"}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s := newStage(1)
+		s.Lose = func(_, _ actor.Addr, msg proto.Message) bool {
+			answer, ok := msg.(*feedpb.Stretch)
+			return ok && proto.UnmarshalOptions{Merge: true}.Unmarshal(data, answer) != nil
+		}
+		s.Run(150 * time.Millisecond)
+	})
+}
+
+func FuzzProgress(f *testing.F) {
+	f.Add(marshal(&feedpb.Progress{ValidForMs: 1, Applied: someCursors, Saved: someCursors}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if tracker, p := NewTracker(&settings.Cluster{Ranges: ranges}), new(feedpb.Progress); proto.Unmarshal(data, p) == nil {
+			tracker.Observe("a", p, actortest.Epoch, 0)
+			if _, checkpointed := tracker.Assess(incarnation, 0); checkpointed > 0 {
+				t.Fatalf("one node's word lets the log go up to %d", checkpointed)
+			}
+		}
+	})
+}

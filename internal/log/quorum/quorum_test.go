@@ -1,0 +1,174 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+)
+
+// diary is a replica whose state is the list of its entries.
+type diary struct {
+	*Group  // nil while it is down
+	name    string
+	disk    *vfs.MemFS
+	entries []string
+}
+
+func (d *diary) Receive(from actor.Addr, msg any) {
+	d.Group.Receive(from.Node, msg.(*quorumpb.Envelope))
+}
+func (d *diary) Lead(bool)     {}
+func (d *diary) Follow()       {}
+func (d *diary) Witness() bool { return false }
+func (d *diary) Failed(error)  {}
+
+func (d *diary) Restore([]byte) error {
+	d.entries = nil
+	return nil
+}
+
+func (d *diary) Apply(c Committed) error {
+	d.entries = append(d.entries, string(c.Data))
+	return nil
+}
+
+// synced returns a copy of what a power cut would leave on the disk.
+func (d *diary) synced() *vfs.MemFS { return d.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+type trio struct {
+	*actortest.World
+	t       testing.TB
+	a, b, c *diary
+}
+
+func newTrio(t testing.TB, seed uint64) *trio {
+	fresh := func(name string) *diary { return &diary{name: name, disk: vfs.NewCrashableMem()} }
+	w := &trio{actortest.NewWorld(seed), t, fresh("a"), fresh("b"), fresh("c")}
+	w.start(w.a, w.b, w.c)
+	w.write("first")
+	w.wantEverywhere("first")
+	return w
+}
+
+func (w *trio) running() []*diary {
+	return slices.DeleteFunc([]*diary{w.a, w.b, w.c}, func(d *diary) bool { return d.Group == nil })
+}
+
+func (w *trio) start(diaries ...*diary) {
+	for _, d := range diaries {
+		log, snapshot, err := wal.Open(d.disk, "/log/0", wal.Limits{SegmentBytes: 512})
+		if err == nil {
+			d.Group, err = Replay(log, snapshot, d)
+		}
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		w.World.Start(actor.Addr{Node: d.name}, func(env actor.Env) actor.Actor {
+			names := []string{"a", "b", "c"}
+			d.Start(env, d, plan.Shard{Nodes: names, Founders: names})
+			actor.Every(env, TickInterval, d.Tick)
+			return d
+		})
+	}
+}
+
+// cutPower stops replicas, and drops what they had not synced.
+func (w *trio) cutPower(diaries ...*diary) {
+	for _, d := range diaries {
+		w.Kill(actor.Addr{Node: d.name})
+		d.Group, d.disk = nil, d.synced()
+	}
+}
+
+func (w *trio) leader() *diary {
+	for _, d := range w.running() {
+		if d.CanPropose() {
+			return d
+		}
+	}
+	return nil
+}
+
+// write returns the moment that an entry is committed.
+func (w *trio) write(entry string) {
+	w.t.Helper()
+	if !w.RunUntil(time.Minute, func() bool { return w.leader() != nil }) {
+		w.t.Fatalf("no leader to write %q", entry)
+	}
+	d := w.leader()
+	d.Propose([]byte(entry))
+	if !w.RunUntil(time.Minute, func() bool { return slices.Contains(d.entries, entry) }) {
+		w.t.Fatalf("%q was not committed", entry)
+	}
+}
+
+func (w *trio) wantEverywhere(entries ...string) {
+	w.t.Helper()
+	amiss := func(d *diary) bool {
+		return !slices.Equal(d.entries, entries) || !d.Status().Voter || len(d.roster) != plan.Copies || d.Leader() == ""
+	}
+	if !w.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(w.running(), amiss) }) {
+		w.t.Fatalf("a has %q, b %q and c %q, not %q", w.a.entries, w.b.entries, w.c.entries, entries)
+	}
+}
+
+func eachSeed(t *testing.T, script func(*trio)) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { script(newTrio(t, seed)) })
+	}
+}
+
+// strandMajority leaves b and c running, neither with the entry that a and b acknowledged.
+func (w *trio) strandMajority() {
+	w.cutPower(w.c)
+	old := w.b.synced()
+	w.write("acknowledged")
+	w.cutPower(w.a, w.b)
+	w.b.disk = old
+	w.start(w.b, w.c)
+	if w.RunUntil(30*time.Second, func() bool { return w.leader() != nil }) {
+		w.t.Fatal("b and c elected a leader")
+	}
+}
+
+func TestAStaleMajorityWaitsForTheMissingDisk(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.strandMajority()
+		if !slices.Contains(slices.Concat(w.b.Status().WaitingFor, w.c.Status().WaitingFor), "a") {
+			w.t.Fatalf("nobody says that a is awaited: %+v, %+v", w.b.Status(), w.c.Status())
+		}
+		w.start(w.a)
+		w.wantEverywhere("first", "acknowledged")
+	})
+}
+
+func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.strandMajority()
+		w.b.Abandon([]string{"a"})
+		w.c.Abandon([]string{"a"})
+		w.write("after")
+		w.start(w.a)
+		w.wantEverywhere("first", "after")
+	})
+}
+
+func TestPowerLossEverywhereAndOneEmptyDiskLoseNothing(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.write("acknowledged")
+		leader := w.leader()
+		w.cutPower(w.a, w.b, w.c)
+		leader.disk = vfs.NewCrashableMem()
+		w.start(w.a, w.b, w.c)
+		w.wantEverywhere("first", "acknowledged")
+	})
+}
