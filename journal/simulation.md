@@ -1,0 +1,79 @@
+# Simulation
+
+**The problem.** The faults that lose data need three or four things to go wrong within a few milliseconds. Real
+processes meet a few hundred faults an hour, and never the same way twice. So the protocol code does no I/O of its
+own, and `internal/harness/sim` runs it, unchanged, on a simulated clock, network and disk.
+
+    scripts/simulate 1000                  # what CI runs; 100000 works the same way
+    go test ./internal/harness/sim -run Seeds -first 129 -seeds 1 -transcript
+    go test -tags planted -v ./internal/harness/planted
+
+A seed draws a small cluster (3 to 5 nodes a region, 1 to 3 shards), a network, and a few of some thirty kinds of
+fault. Clients send, resend with other bounds to either region, reuse identities, and read from every node. Then all
+is mended. The cluster must recover, its replicas must agree, and every read that was ever made must lie between a
+recount of what its watermarks owed and one of what had been sent. A seed costs about 0.3 s of CPU for 35 simulated seconds.
+A seed replays on the same commit; a change to the code or the faults gives it another story, which is why
+each bug below is also kept as a script in `scenario_test.go`.
+
+## Choices
+
+- **Background work runs in one step**, with a simulated wait on either side, and the disk can be told to cut the
+  power at its n-th next change. Coroutines that yield at each disk call would interleave more finely, but the log holds a mutex across
+  such calls, and one thread would deadlock on it. Races inside the work are left to the race detector.
+- **Our own file system**, not Pebble's `MemFS`. We needed power loss to replay, unsynced names to vanish, and a failed sync to
+  leave pages that read back well until the power goes.
+- **Power fails just before a write.** At first it failed at a random moment, and only 3 seeds of 30 ever tore anything.
+  Waiting up to 40 ms for the next write made it 247 of 800.
+- **Reads are judged at the end**, since a watermark also answers for acknowledgements given after the read.
+- **One bad disk at a time** in a region, and another only once the region has been whole again. Beyond that the contract promises nothing.
+- **Raft's timeouts come from `crypto/rand`**, which a test can pin only for its whole process. Hence a script that starts many.
+
+## What it found
+
+| bug | how it showed | seeds |
+|---|---|---|
+| Each takeover added 16 to the zone terms, so they ran ahead of the clock, and the other region's later takeover came out lower. | an epoch went back | 2 of the first 30 |
+| The data directory's own name was never synced. | a region lost its logs in a power cut | 1 of the first 30 |
+| Electors took up an override's lineage on pledging. If the candidate then failed to win, it heard of that lineage and deleted the best log there was. | acknowledged events lost | 2 of 800 |
+| Two candidates refused each other, timed out together, and did it again, for minutes. | no recovery | 2 of 600 |
+| A rebuilt region counted Raft terms from the same number as the lost one, so a disk from before the loss matched the new log. | an endless flood of appends | a script, after related failures in 3 of 200 seeds with overrides |
+| After an override that lost data, the *other* region's log stopped in a loop, looking for a copy that it had trimmed. | no recovery | 1 of about 10,000 |
+
+None was in Raft's normal path, dedupe, shipping or checkpoints. Four are in code that runs only after a disaster.
+
+RUNS
+
+## Planted bugs
+
+Each is one edit, given to the compiler as an overlay. It counts as caught only if the expected check says so: a crash isn't enough.
+
+| planted | caught by | first seed |
+|---|---|---|
+PLANTED
+
+Three went uncaught at first, in two minutes of seeds each, and the simulator was at fault every time. The hard case of the restart rule
+picked its three nodes at random, and was over before anyone could be elected. No node was ever cut off at the moment of a handover. And no
+cut lasted until a whole chunk of identities was due to be forgotten.
+
+## 1,000 nodes, simulated
+
+    go test ./internal/harness/sim -v -run Scale -nodes 500 -shards 16 -ranges 1024
+
+This is the real planner and actors with their real periods, but hardly any events, and no limit on a node's CPU. It counts
+the actors' messages, in and out, and not those of the coordinator or the gateways. Every answer is checked as in any other seed.
+
+| nodes in all | shards, ranges | messages a second: median node | busiest | healthy after a tenth are added | after a tenth are removed |
+|---|---|---|---|---|---|
+| 20 | 4, 128 | 282 | 414 | 13.5 s | 5 s |
+| 100 | 4, 128 | 103 | 550 | 13.25 s | 15 s |
+| 1,000 | 16, 1,024 | 102 | 1,280 | 14.25 s | 22.25 s |
+
+The busiest of the 1,000 reached 2,023 while 2% of a region was down. Every node pulls from every shard, so a log replica's rate grows with the region,
+and at this size is past the 1,000 a second that a one-core machine has room for.
+
+## What it doesn't cover
+
+- The gateway, the mesh, etcd, the clock filter and the client library. The plan reaches nodes through a stand-in. `twinsurge chaos` runs all of these.
+- Volume. No queue fills, and a seed sends about a thousand events.
+- Counts after an override that gives up acknowledged data: only recovery and unique epochs are checked. Epochs stay unique only if a survivor knows of the previous override.
+- Recovery after most of a region's clocks jump, since commit time may be an hour ahead: only answers are checked.
