@@ -100,7 +100,8 @@ type peer struct {
 	heard    time.Duration
 	acked    time.Duration // when it last accepted entries
 	replied  time.Duration // when its answer to a heartbeat was last used
-	clock    event.Millis  // its time of day, as of heard
+	clock    event.Millis  // its time of day, less our Uptime
+	uptimeMs int64         // its own, when it said so
 	diskLow  bool
 	snapshot time.Duration // if one is on its way: when to give up on it
 }
@@ -286,7 +287,7 @@ func (g *Group) Time() event.Millis {
 	own, uptime := g.env.Now(), g.env.Uptime()
 	clocks := append(make([]event.Millis, 0, 4), own)
 	for _, p := range g.voterPeers() {
-		clocks = append(clocks, p.clock+event.Millis((uptime-p.heard).Milliseconds()))
+		clocks = append(clocks, p.clock+event.Millis(uptime.Milliseconds()))
 	}
 	slices.Sort(clocks)
 	if median := clocks[(len(clocks)-1)/2]; max(median-own, own-median) > tolerance || len(clocks) == 1 {
@@ -338,6 +339,6 @@ func (g *Group) nodeOf(id uint64) string {
 func (g *Group) send(node string, e *quorumpb.Envelope) {
 	l := g.log.State().Lineage
 	e.Lineage = &quorumpb.Lineage{Term: l.Term, Parent: l.Parent, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index, Overrides: l.Overrides}
-	e.ClockMs, e.DiskLow = int64(g.env.Now()), g.diskLow
+	e.ClockMs, e.UptimeMs, e.DiskLow = int64(g.env.Now()), g.env.Uptime().Milliseconds(), g.diskLow
 	g.env.Send(g.env.Self().At(node), e)
 }

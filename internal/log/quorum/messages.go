@@ -40,7 +40,9 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	}
 	now := g.env.Uptime()
 	p := g.peer(m.GetFrom(), from)
-	p.heard, p.clock, p.diskLow = now, event.Millis(e.ClockMs), e.DiskLow
+	if p.heard = now; e.UptimeMs >= p.uptimeMs {
+		p.uptimeMs, p.clock, p.diskLow = e.UptimeMs, event.Millis(e.ClockMs-now.Milliseconds()), e.DiskLow
+	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {

@@ -27,6 +27,8 @@ type Envelope struct {
 	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	DiskLow bool                   `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	// The sender's, so that a message that was overtaken doesn't speak for its clock or disk.
+	UptimeMs int64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -88,6 +90,13 @@ func (x *Envelope) GetDiskLow() bool {
 		return x.DiskLow
 	}
 	return false
+}
+
+func (x *Envelope) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -631,11 +640,12 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xec\x02\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x89\x03\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
-	"\bdisk_low\x18\x03 \x01(\bR\adiskLow\x12\x14\n" +
+	"\bdisk_low\x18\x03 \x01(\bR\adiskLow\x12\x1b\n" +
+	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
