@@ -14,6 +14,7 @@ import (
 type writer struct {
 	busy      bool
 	roundAt   time.Duration
+	lastRound time.Duration // when it began
 	hurryAt   time.Duration // the earliest time for an extra round
 	flushAt   time.Duration // when finished transfers stop waiting for the others; zero if none has
 	slow      bool          // the last round took so long that the next does no upkeep
@@ -56,7 +57,7 @@ func (c *Custodian) write() {
 	w.busy, w.flushAt = true, 0
 	if round {
 		// A little early, so that a round slower than the last still ends within the interval.
-		w.roundAt = start + c.cfg.Interval*14/15
+		w.lastRound, w.roundAt = start, start+c.cfg.Interval*14/15
 	}
 	if round || hurry {
 		w.hurryAt = start + c.cfg.Interval/5

@@ -77,6 +77,7 @@ type Host struct {
 	loading int
 
 	ticking   bool
+	warnedAt  time.Duration // of strain
 	candidacy candidacy
 	audience  audience
 

@@ -63,6 +63,7 @@ func (h *Host) tick() {
 	h.stand(uptime)
 	h.publish()
 	h.boundUnsaved()
+	h.warnOfStrain(now, uptime)
 }
 
 // takeTurn reports whether r is to be priced now. Steps are a second apart, and

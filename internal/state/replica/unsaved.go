@@ -2,9 +2,23 @@ package replica
 
 import (
 	"slices"
+	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
+
+// strainedBy is how far behind the clock a serving range is when its node is overloaded.
+const strainedBy event.Millis = 750
+
+// warnOfStrain has checkpoints start early enough to end on time.
+func (h *Host) warnOfStrain(now event.Millis, uptime time.Duration) {
+	behind := func(r *running) bool { return r.board != nil && now-r.at.Least() > strainedBy }
+	if uptime-h.warnedAt >= time.Second && slices.ContainsFunc(h.running, behind) {
+		h.warnedAt = uptime
+		h.tellCustodian(checkpoint.Strained{})
+	}
+}
 
 // boundUnsaved limits the events that ranges keep in memory until a checkpoint
 // holds them. At half the limit it asks for one early, which is all that a
