@@ -73,11 +73,10 @@ type Gateway struct {
 	routing  atomic.Pointer[routing] // nil until the first view
 	viewing  sync.Mutex              // orders calls to SetView
 	requests *budget
-	// Each kind of work has its own line, so that a flood of one leaves the others their share.
-	writes, reads, recounts *line
-	damper                  damper
-	watches                 *hub
-	handler                 http.Handler
+	lines
+	damper  damper
+	watches *hub
+	handler http.Handler
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.
@@ -91,7 +90,7 @@ func New(c Config) *Gateway {
 	}
 	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, requests: newBudget(c.MaxBytesInFlight)}
 	cores := runtime.GOMAXPROCS(0)
-	g.writes, g.reads, g.recounts, g.damper.cores = newLine(cores), newLine(cores), newLine(cores), cores
+	g.lines, g.damper.cores = newLines(cores), cores
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
 	g.handler = g.newHandler()

@@ -205,7 +205,6 @@ func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark ev
 	return readings
 }
 
-// turnToRead keeps reads that may wait for the disk out of the others' way.
 func (g *Gateway) turnToRead(ctx context.Context, queries []query, admitted bool) (turn, bool) {
 	recent := g.Clock.Now().Second() - 1
 	switch {
@@ -214,7 +213,7 @@ func (g *Gateway) turnToRead(ctx context.Context, queries []query, admitted bool
 	case admitted:
 		return g.reads.rejoin(), true
 	}
-	return g.reads.join(ctx)
+	return g.relayedReads.join(ctx)
 }
 
 // cellMessage holds the thirteen messages of an apiv1.Cell in one allocation.

@@ -42,7 +42,7 @@ func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.AppendRe
 	if len(req.Msg.Parts) > r.g.Cluster.Shards {
 		return nil, errMalformed
 	}
-	turn, ok := r.g.writes.join(ctx)
+	turn, ok := r.g.relayedWrites.join(ctx)
 	if !ok {
 		return refuse(errBusy)
 	}

@@ -40,6 +40,19 @@ func newLine(cores int) *line {
 	return l
 }
 
+// lines keeps each kind of work apart, so that a flood of one leaves the others
+// their share. Work from peers is a kind of its own: it was let in there, and
+// refusing it for a newcomer would waste what it has cost.
+type lines struct {
+	writes, relayedWrites *line
+	reads, relayedReads   *line
+	recounts              *line // reads that may wait for the disk
+}
+
+func newLines(cores int) lines {
+	return lines{newLine(cores), newLine(cores), newLine(cores), newLine(cores), newLine(cores)}
+}
+
 // turn is the right to compute. The zero value is none.
 type turn struct {
 	line  *line
