@@ -116,7 +116,11 @@ func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
 	if got := asker.cell(t, 0); got.WatermarkMs != int64(testNow-100) {
 		t.Errorf("got %v", got)
 	}
-	eventually(t, "later reads go around it", asker.placement(event.East).peers[sleeper.Node].suspect)
+	frozen := asker.placement(event.East).peers[sleeper.Node]
+	if !frozen.probing.Load() {
+		t.Error("the hedge raised no doubt, so reads would wait for the frozen node until a call to it timed out")
+	}
+	eventually(t, "later reads go around it", frozen.suspect)
 	sleeper.frozen.Store(false)
 	eventually(t, "it is asked again", func() bool { return asker.cell(t, 0).WatermarkMs == int64(testNow-7) })
 }
