@@ -20,6 +20,7 @@ import (
 const (
 	maxPollRecords = 50_000
 	maxRunsAtOnce  = 256
+	stalledAfter   = 10 * time.Second
 	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
 )
 
@@ -87,6 +88,10 @@ func (s *Source) sourceOf(partition int32) string {
 
 // deliver returns nil once each record is stored, as an event or as a dead letter.
 func (s *Source) deliver(ctx context.Context, kafka *kgo.Client, records []*kgo.Record) error {
+	stalled := time.AfterFunc(stalledAfter, func() {
+		s.Logger.Warn("still waiting for acknowledgements, and retrying; see 'twinsurge status'", "records", len(records))
+	})
+	defer stalled.Stop()
 	runs, dead := s.decode(records)
 	refused := make([][]*kgo.Record, len(runs))
 	sends, sending := errgroup.WithContext(ctx)

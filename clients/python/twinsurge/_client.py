@@ -99,11 +99,14 @@ class Client:
         It reconnects for as long as it is iterated, and may then repeat a publication or skip some.
         """
         path = "/v1/multipliers:watch" + (f"?zone={quote(zone, safe='')}" if zone else "")
+        served = time.monotonic()
         while True:
             self._refresh_routes()
-            nodes = [node for region in self._regions(0) for node in by_standing(self._nodes[region])]
+            nodes = [node for region in self._regions(time.monotonic() - served) for node in by_standing(self._nodes[region])]
             try:
-                yield from filter(self._admit, min(nodes or self._seeds, key=Node.suspect).stream(path, _QUIET_STREAM))
+                if nodes:
+                    yield from filter(self._admit, min(nodes, key=Node.suspect).stream(path, _QUIET_STREAM))
+                served = time.monotonic()
             except Error as error:
                 if not _worth_retrying(error):
                     raise
