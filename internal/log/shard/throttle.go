@@ -4,12 +4,16 @@ import "time"
 
 const (
 	// The delay is how far the commits or the ranges are behind. Up to calmDelay
-	// intake may grow fast; from there it falls, to nothing at overloadDelay.
+	// intake may grow fast, and up to easeFrom slowly; at easeTo it has stopped.
+	// From overloadDelay, new requests don't even join the queue.
 	calmDelay, overloadDelay = 250 * time.Millisecond, time.Second
-	calmGain, strainedGain   = 4, 2
+	easeFrom, easeTo         = 400 * time.Millisecond, 1200 * time.Millisecond
+	boldGain, waryGain       = 3, 1.5
+	// For this long after an overload, a calm is taken for a lull in it.
+	warySpan = 10 * time.Second
 
 	// The usual rate is that of the last usualSpan, but at least leastUsualRate bytes a second.
-	usualSpan      = 2 * time.Second
+	usualSpan      = 4 * time.Second
 	leastUsualRate = 1 << 20
 	burstSpan      = 100 * time.Millisecond // how much of the rate may be saved up
 
@@ -30,14 +34,18 @@ type throttle struct {
 	rate     float64       // bytes a second
 	credit   float64       // bytes; the last request taken may overdraw it
 	standing time.Duration // for how long there has been both a queue and a delay
+	wary     time.Duration // what is left of warySpan
 }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
 func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bool) {
-	gain := float64(calmGain)
-	if delay > calmDelay {
-		gain = strainedGain * max(0, float64(overloadDelay-delay)) / float64(overloadDelay-calmDelay)
+	if t.wary -= period; t.standing >= standingAfter || delay > overloadDelay {
+		t.wary = warySpan
+	}
+	gain := float64(boldGain)
+	if delay > calmDelay || t.wary > 0 {
+		gain = waryGain * min(1, max(0, float64(easeTo-delay))/float64(easeTo-easeFrom))
 	}
 	t.rate = gain * max(float64(usualBytes)/usualSpan.Seconds(), leastUsualRate)
 	t.credit = min(t.credit+t.rate*period.Seconds(), t.rate*max(burstSpan, period).Seconds())

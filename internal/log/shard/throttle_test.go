@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+)
+
+// plant is a throttled shard and its ranges, as fluids, in made-up time.
+type plant struct {
+	throttle
+	capacity         int // bytes a second that the ranges apply
+	waiting          int
+	accepted         []int // in all, by the end of each beat
+	lags             []time.Duration
+	applied, refused int
+}
+
+const (
+	beatsPerSecond = int(time.Second / quorum.TickInterval)
+	newsBeats      = beatsPerSecond / 2 // until the shard hears of a lag
+)
+
+func newPlant(capacity int) *plant {
+	past := int(usualSpan / quorum.TickInterval)
+	return &plant{capacity: capacity, accepted: make([]int, past+1), lags: make([]time.Duration, past)}
+}
+
+// run offers so many bytes a second, and returns the rate applied and the worst lag.
+func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration) {
+	before := p.applied
+	for range d / quorum.TickInterval {
+		last := len(p.accepted) - 1
+		total := p.accepted[last]
+		p.beat(quorum.TickInterval, p.lags[len(p.lags)-newsBeats], int64(total-p.accepted[last-int(usualSpan/quorum.TickInterval)]), p.waiting > 0)
+		p.waiting += offered / beatsPerSecond
+		excess := max(0, p.waiting-p.room())
+		taken := min(p.waiting-excess, max(0, int(p.credit)))
+		p.spend(taken)
+		p.waiting, p.refused, p.accepted = p.waiting-excess-taken, p.refused+excess, append(p.accepted, total+taken)
+		p.applied = min(p.applied+p.capacity/beatsPerSecond, total+taken)
+		var lag time.Duration
+		for i := last + 1; p.accepted[i] > p.applied; i-- {
+			lag += quorum.TickInterval
+		}
+		p.lags, worst = append(p.lags, lag), max(worst, lag)
+	}
+	return (p.applied - before) / int(d/time.Second), worst
+}
+
+func TestAnOverloadIsTakenAtCapacityAndEnds(t *testing.T) {
+	for _, capacity := range []int{1 << 20, 4 << 20, 32 << 20} {
+		for _, factor := range []int{3, 30} {
+			p := newPlant(capacity)
+			for load := min(capacity/2, 4<<20); load < capacity; load *= 2 { // from cold, and doubling
+				p.run(5*time.Second, load)
+			}
+			if p.refused > 0 {
+				t.Errorf("capacity %d: refused %d bytes on the way to half load", capacity, p.refused)
+			}
+			rate, lag := p.run(time.Minute, factor*capacity)
+			if rate < capacity*85/100 || lag > 3*time.Second || p.refused == 0 {
+				t.Errorf("capacity %d, times %d: took %d a second, lagged by %v, refused %d", capacity, factor, rate, lag, p.refused)
+			}
+			p.run(10*time.Second, capacity/2)
+			p.refused = 0
+			if _, lag := p.run(time.Minute, capacity/2); lag > calmDelay || p.refused+p.waiting > 0 {
+				t.Errorf("capacity %d, after times %d: lagged by %v, refused %d, held %d", capacity, factor, lag, p.refused, p.waiting)
+			}
+		}
+	}
+}
+
+func TestAHiccupRefusesNothing(t *testing.T) {
+	const capacity = 8 << 20
+	p := newPlant(capacity)
+	for range 10 {
+		p.run(5*time.Second, capacity/2)
+		p.waiting += capacity / 2 // a second's requests, all at once
+	}
+	if p.refused > 0 {
+		t.Errorf("refused %d bytes", p.refused)
+	}
+}
