@@ -36,9 +36,8 @@ func (c *Checker) checkInputs(call *record.Call, got record.Multiplier) {
 		watermarkMS = min(from.Add(-c.setup.ClockSlack).MS(), got.WatermarkMS)
 	}
 	earliest := max(c.timeline.faultySince(published), published.Add(-longestLag))
-	v := vantageOf(min(published.Add(time.Second), call.End), watermarkMS)
-	// published_ms may be taken up to a second before or after the counts.
-	for at := published.Add(time.Second); at >= earliest; at = at.Add(-time.Second) {
+	v := vantageOf(published.Add(time.Millisecond), watermarkMS)
+	for at := published; at >= earliest; at = at.Add(-time.Second) {
 		demand, supply := c.inputs(got.Cell, v, at.Add(-time.Second), at)
 		if demand.least <= got.Demand && got.Demand <= demand.most && supply.least <= got.Supply && got.Supply <= supply.most {
 			return

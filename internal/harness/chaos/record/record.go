@@ -162,7 +162,7 @@ func (f *File) Add(entry Entry) {
 // Close finishes the file.
 func (f *File) Close() error { return errors.Join(f.err, f.compressor.Close(), f.file.Close()) }
 
-// Replay hands each entry of a record file to add.
+// Replay hands each entry of a record file to add. The file may have been cut short.
 func Replay(path string, add func(Entry)) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -176,7 +176,7 @@ func Replay(path string, add func(Entry)) error {
 	defer decompressor.Close()
 	for decoder := json.NewDecoder(decompressor); ; {
 		var entry Entry
-		if err := decoder.Decode(&entry); err == io.EOF {
+		if err := decoder.Decode(&entry); err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil
 		} else if err != nil {
 			return err

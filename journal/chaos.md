@@ -1,0 +1,50 @@
+# Checking every read from outside
+
+## The problem
+
+A recount at the end shows that the regions converge. It says nothing of the reads on the way, and those are what a rider is
+charged by. While faults go on, the right answer to a read isn't even known: sends are in flight, and some never get an answer.
+
+## What we chose
+
+**Two recounts for each read.** The watermark makes this possible. A read must hold every event acknowledged up to its watermarks, and may
+hold only events sent before it returned. Counts, fares and distinct counts all grow with the set of events, so recounting those two sets bounds every figure.
+No search over orders is needed, as a linearizability checker would do. The bounds were a single value in 15 to 48% of the cell reads of
+runs at the default rate. A lost or doubled event stays in the totals, so a later read catches it even if the first doesn't.
+
+**Judge behind a horizon.** An ack may arrive after a read that should have held it. So a call is judged only once every call that began before
+its end has been recorded. That is a few seconds behind, so an hour-long run reports a violation when it happens.
+
+**Recount by brute force.** Each read walks its cell's events. An incremental structure would be a second implementation of the windows, with bugs of its
+own. The price is the rate: at the default one, load and checker together took 0.6 of a core after 7 minutes. At 12,000 events a second an 8-minute
+record took 500 CPU-seconds to check, and the run fell behind.
+
+**Keep doubt on the fringe.** An event that is never settled widens its cell's bounds for good. Ordinary senders resend until they get an ack. The ones that give up,
+reuse identities or flirt with the age limit use six cells of their own.
+
+**Say what is owed.** Pauses and staleness are violations only while nothing else is broken. The harness writes that into the record, lowering the claim
+before each fault and raising it only after every node has called itself healthy.
+
+**Power loss by a ledger.** SIGKILL loses nothing that was written. The node's file system wrapper notes each file's synced length and each unsynced name in a
+folder beside the data, and the harness cuts the files back after the kill. It needs no root and no FUSE, and a node's files stay ordinary files.
+To see that it bites, we made the wrapper forget the log's fsyncs, as if acks came before them. One region power loss then gave 1,479 `lost` and 386 `diverged`.
+
+## What it found
+
+No wrong count, and no epoch or owner out of order. All four bugs were in prices and freshness:
+
+| rule | what was wrong |
+|---|---|
+| `price_reset` | A node that woke from a freeze took its leases back at once, with its own old prices. Clients saw 5.0, 2.0, 5.0 while the target stayed at 5.0. |
+| `stale` | A planned change of a log's leader stalled the twin's watermark for up to a second. A multiplier's watermark was refreshed only once a second, and the two together passed 2 s. |
+| `price_stale` | The fix for that vouched for 1.0 in a cell whose first events were still waiting to be counted. |
+| `price_inputs` | A late pricing step was stamped with the time it was due, so its inputs were newer than its `published_ms`. |
+
+## Where the checker was wrong
+
+- It took a 409 to mean that nothing was stored. The contract says that only of the reused identities, and the run had a new one in the same batch.
+  Now an event is ruled out exactly when the region was known to have another version, whatever the status.
+- It wanted a price's inputs to come from the windows open at `published_ms`. After its log had stalled, an owner published from windows that ended where the log did, marked
+  partial. The contract allows that. In a fault the inputs must now fit some one moment since the fault began.
+- We first suspected the cluster when three of them turned `stale` in the same second. The machine had a load average of 194. A run now times a sleep and an fsync
+  of its own and reports stalls. They excuse nothing, but they say where to look.
