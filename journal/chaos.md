@@ -46,5 +46,7 @@ No wrong count, and no epoch or owner out of order. All four bugs were in prices
   Now an event is ruled out exactly when the region was known to have another version, whatever the status.
 - It wanted a price's inputs to come from the windows open at `published_ms`. After its log had stalled, an owner published from windows that ended where the log did, marked
   partial. The contract allows that. In a fault the inputs must now fit some one moment since the fault began.
+- It killed a leaving node for good while a second replica of one log restarted, and called the wait that followed `stuck`. A restarted disk proves nothing, so the
+  log was right to wait. Now it starts the node if status asks for it, and only if another fault overlapped.
 - We first suspected the cluster when three of them turned `stale` in the same second. The machine had a load average of 194. A run now times a sleep and an fsync
   of its own and reports stalls. They excuse nothing, but they say where to look.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
@@ -58,16 +59,38 @@ func (n *nemesis) removeNode() (func() error, error) {
 			return nothing, err
 		}
 	}
-	if dies {
-		n.say("  which dies after %v", after)
-		n.alone = false
+	remove := func() error { return n.remove(node) }
+	if !dies {
+		return n.rescale(remove), nil
 	}
-	await := n.rescale(func() error { return n.remove(node) })
-	if dies {
-		time.Sleep(after)
-		_ = n.cluster.Kill(node.Name) // It may have gone by then.
+	n.say("  which dies after %v", after)
+	alone := n.alone
+	n.alone = false
+	await := n.rescale(remove)
+	time.Sleep(after)
+	_ = n.cluster.Kill(node.Name) // It may have gone by then.
+	if alone {
+		return await, nil
 	}
-	return await, nil
+	return func() error {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go n.reviveIfAwaited(ctx, node)
+		return await()
+	}, nil
+}
+
+// reviveIfAwaited does what status tells an operator to. If a second replica
+// restarted while the leaving node was dead, their log may rightly wait for it.
+func (n *nemesis) reviveIfAwaited(ctx context.Context, node local.Node) {
+	for load.Sleep(ctx, 5*time.Second) {
+		for _, url := range n.cluster.URLs(node.Region) {
+			if s, err := n.status(ctx, url); err == nil && s.waitsFor(node.Name) == nil {
+				n.say("  a log waits for %s; starting it: %v", node.Name, n.cluster.Start(node.Name))
+				return
+			}
+		}
+	}
 }
 
 // moveZone starts a handover, which the round's other faults then interrupt.
