@@ -12,6 +12,8 @@ import (
 const (
 	wideGap   = 0.3
 	narrowGap = 0.1
+	// A group of this many times the mean weight is hot.
+	hotWeight = 16
 )
 
 // A tier is one kind of duty, such as publishing a range, that is to be shared
@@ -32,6 +34,7 @@ type balancer struct {
 	held     [][]*group // by node index; may list groups that have since moved
 	lightest []*node    // the open nodes, in order of load
 	mean     float64
+	hot      []bool  // by node index: it holds a hot group
 	gap      float64 // the least difference worth a move, as a share of the mean
 }
 
@@ -69,6 +72,11 @@ func (r *round) newBalancer(t tier) *balancer {
 				b.held[n.index] = append(b.held[n.index], g)
 			}
 		}
+	}
+	b.hot = make([]bool, len(r.nodes))
+	for i, groups := range b.held {
+		limit := hotWeight * total / float64(len(t.groups)*(t.to-t.from))
+		b.hot[i] = slices.ContainsFunc(groups, func(g *group) bool { return g.weight > limit })
 	}
 	for _, n := range r.open {
 		cores += n.cores
@@ -141,7 +149,7 @@ func (b *balancer) separate() {
 func (b *balancer) level() (moved bool) {
 	donors := slices.Clone(b.lightest)
 	for _, donor := range slices.Backward(donors) {
-		if b.load[donor.index]-b.load[b.lightest[0].index] <= b.gap*b.mean {
+		if b.load[donor.index]-b.load[b.lightest[0].index] <= b.leastGap(donor) {
 			continue
 		}
 		if g, n := b.bestMove(donor); g != nil {
@@ -150,6 +158,16 @@ func (b *balancer) level() (moved bool) {
 		}
 	}
 	return moved
+}
+
+// leastGap returns the least difference in load that is worth a move from a node.
+// A hot range's rate is averaged, so it creeps up, and would leave its node
+// overloaded by anything short of the wide gap.
+func (b *balancer) leastGap(donor *node) float64 {
+	if b.hot[donor.index] {
+		return narrowGap * b.mean
+	}
+	return b.gap * b.mean
 }
 
 // bestMove finds the move that most lowers the heavier of its two nodes. It
@@ -167,7 +185,7 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 			continue
 		}
 		from, onto, shed := b.load[donor.index], b.load[n.index], g.weight/donor.cores
-		if from-onto <= b.gap*b.mean || b.budget != nil && onto >= b.mean {
+		if from-onto <= b.leastGap(donor) || b.budget != nil && onto >= b.mean {
 			continue
 		}
 		if gain := min(shed, from-onto-g.weight/n.cores); gain > shed/2 && gain > bestGain {

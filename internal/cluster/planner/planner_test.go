@@ -33,6 +33,26 @@ func (w *region) wantEven(slack int) {
 	}
 }
 
+// wantEvenDuties is wantEven where logs can't be shared out equally. It counts a
+// log replica and a coordinator as the range replicas that they stand for.
+func (w *region) wantEvenDuties(slack float64) {
+	w.t.Helper()
+	all, duties := float64(replicas*w.cfg.Ranges), map[string]float64{}
+	for _, m := range w.plan.Members {
+		if duties[m.Name] = float64(w.shares()[m.Name]); m.Coordinator {
+			duties[m.Name] += 2 * all / fullTimeCoordinator
+		}
+	}
+	for _, s := range w.plan.Shards {
+		for _, name := range s.Nodes {
+			duties[name] += logShare * all / float64(plan.Copies*w.cfg.Shards)
+		}
+	}
+	if loads := slices.Collect(maps.Values(duties)); slices.Max(loads)-slices.Min(loads) > slack {
+		w.t.Fatalf("duties are spread as %v", duties)
+	}
+}
+
 func TestFirstPlanWaitsForTheExpectedNodes(t *testing.T) {
 	pl := New(Config{Shards: 4, Ranges: 8, Expect: 4}, 0)
 	for i := range 4 {
@@ -126,7 +146,7 @@ func TestOnlyALongSilenceMovesAnything(t *testing.T) {
 	}
 	w.machines[name(1)].dead = false
 	w.settle(time.Minute)
-	w.wantEven(22) // a node with a third log has 11 replicas fewer
+	w.wantEvenDuties(9)
 }
 
 func TestAnOutageMovesNothing(t *testing.T) {
@@ -187,16 +207,18 @@ func TestSteadyLoadMovesNothing(t *testing.T) {
 }
 
 func TestAHotRangeEndsUpNearlyAlone(t *testing.T) {
-	w := newRegion(t, 8, 4, 128)
-	for i := range w.rates {
-		w.rates[i] = 300
-	}
-	w.run(30 * time.Second)
-	w.rates[7] = 50_000
-	w.run(90 * time.Second)
-	for _, name := range w.plan.Ranges[7].Replicas {
-		if n := w.shares()[name]; n > 3 {
-			t.Errorf("%s has the hot range and %d others", name, n-1)
+	for _, background := range []float64{300, 500} {
+		w := newRegion(t, 8, 4, 128)
+		for i := range w.rates {
+			w.rates[i] = background
+		}
+		w.run(30 * time.Second)
+		w.rates[7] = 50_000
+		w.run(90 * time.Second)
+		for _, name := range w.plan.Ranges[7].Replicas {
+			if n := w.shares()[name]; n > 3 {
+				t.Errorf("beside ranges of %v events/s, %s has the hot range and %d others", background, name, n-1)
+			}
 		}
 	}
 }
