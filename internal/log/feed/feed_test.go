@@ -148,6 +148,13 @@ func TestTheLogIsNeededUntilThreeNodesHaveSavedEveryRange(t *testing.T) {
 	}
 }
 
+func TestAStretchOfAFewBytesCannotClaimMuchMemory(t *testing.T) {
+	block := event.AppendBlock(nil, make([]event.Event, blockEvents))
+	if _, buf, err := unmarshalStretch(&feedpb.Stretch{Blocks: slices.Repeat([][]byte{block}, 5000)}, nil); err == nil {
+		t.Fatalf("%d bytes became %d events", 5000*len(block), len(buf))
+	}
+}
+
 func marshal(m proto.Message) []byte {
 	data, _ := proto.Marshal(m)
 	return data

@@ -50,13 +50,19 @@ func (s *stretch) marshal() *feedpb.Stretch {
 // blockEvents keeps a block's columns in the processor's cache.
 const blockEvents = 2048
 
+// maxUnpacked is far more events than a stretch and its last entry can hold. It
+// keeps a few bytes from claiming much memory.
+const maxUnpacked = 8 << 20
+
 var errBadStretch = errors.New("malformed stretch of log")
 
 // unmarshalStretch unpacks the events into buf, and returns that too.
 func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.Event, error) {
 	s := &stretch{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
 		rebuilding: pb.Rebuilding, leader: pb.Leader}
-	buf = buf[:0]
+	if buf = buf[:0]; len(pb.Blocks) > maxUnpacked/blockEvents {
+		return nil, buf, errBadStretch
+	}
 	for _, block := range pb.Blocks {
 		n, err := event.BlockLen(block)
 		if err != nil || n > blockEvents {
