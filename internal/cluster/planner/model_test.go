@@ -235,7 +235,7 @@ func (w *region) check(previous *plan.Plan) {
 					served++
 				}
 				// No planner can know of a death before a report is overdue.
-				unmissed := c.servingAt != 0 && m.reported >= c.servingAt && w.now-m.reported <= Interval(len(w.machines))*3/2
+				unmissed := c.servingAt != 0 && m.reported >= c.servingAt && w.now-m.reported <= Pace(len(w.machines))+500*time.Millisecond
 				if (w.serves(name, i) || unmissed) && slices.Contains(g.Replicas, name) {
 					stillServed++
 				}

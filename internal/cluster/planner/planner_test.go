@@ -149,6 +149,28 @@ func TestOnlyALongSilenceMovesAnything(t *testing.T) {
 	w.wantEvenDuties(9)
 }
 
+// The node that is to replace a replica said that it was ready, and has been silent since.
+func TestAnOverdueReportFinishesNoMove(t *testing.T) {
+	w := newRegion(t, 4, 1, 1)
+	before := w.plan.Ranges[0]
+	goal := []string{before.Replicas[0], without(slices.Sorted(maps.Keys(w.machines)), w.plan.Holders(0)...)[0], before.Keepers[0]}
+	moving := w.plan.Successor()
+	moving.Ranges[0] = plan.Range{Replicas: union(before.Replicas, goal[:replicas]), Keepers: before.Keepers, Goal: goal}
+	for silence, finishes := range map[time.Duration]bool{Pace(4): true, time.Second: false} {
+		pl := New(w.cfg, 0)
+		for _, m := range moving.Members {
+			at := time.Minute
+			if m.Name == goal[1] {
+				at -= silence
+			}
+			pl.Observe(Report{Member: m, Version: moving.Version, Ranges: []*apiv1.RangeCopy{{State: serving, CheckpointMs: 1}}}, at)
+		}
+		if next, _ := pl.Next(moving, time.Minute); slices.Contains(next.Ranges[0].Replicas, before.Replicas[1]) == finishes {
+			t.Errorf("after %v of silence the range is %+v", silence, next.Ranges[0])
+		}
+	}
+}
+
 func TestAnOutageMovesNothing(t *testing.T) {
 	w := newRegion(t, 9, 4, 64)
 	for i := 1; i <= 4; i++ {

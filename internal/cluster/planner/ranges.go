@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -20,6 +21,9 @@ const (
 	// A node takes in this many ranges at once, or this many bytes if that is less.
 	maxIncomingRanges = 16
 	maxIncomingBytes  = 256 << 20
+
+	// A report is overdue once it is this late.
+	reportSlack = 500 * time.Millisecond
 )
 
 // A range moves in three steps, each of which waits for reports that were made
@@ -84,8 +88,9 @@ func (r *round) unready(i int) []string {
 
 // vouches reports whether a copy may be dropped on the word of this report. A
 // node that has missed a report may be dead, though it is not yet marked down.
+// During a move, nodes report at the Pace.
 func (r *round) vouches(h *heard, asked uint64) bool {
-	return !h.Stopping && h.Version >= asked && r.now-h.at <= Interval(len(r.nodes))*3/2
+	return !h.Stopping && h.Version >= asked && r.now-h.at <= Pace(len(r.nodes))+reportSlack
 }
 
 // relievePublisher takes the lease from a node that is about to stop.
