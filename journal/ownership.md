@@ -1,0 +1,24 @@
+# Leases live in the log, not in etcd
+
+**The problem.** One node must publish each range's prices, a successor must start within 3 s, and no epoch may be used twice, even when disks come back old.
+
+The plan was a lease in etcd, renewed by a committed write. We didn't build that, for three reasons.
+
+1. **Old disks.** Publisher terms would come from a counter in etcd, whose Raft has no hook for our restart rule. One rolled-back member could repeat a term. The log has the rule already.
+2. **Load.** 500 nodes renewing every 400 ms are 1,250 synced writes a second into one leader; a one-core node has room for about 1,000 messages. In the log they spread over the shards, and ride in entries that are written anyway.
+3. **Simulation.** etcd can't run from a seed. With leases in the log, everything that safety depends on does.
+
+What is left in etcd may then be lost or stale, which made the control plane simpler too ([control-plane.md](control-plane.md)). The rules are unchanged: a holder counts from before it asked and checks before and
+after reading a price; an expiry names the renewal that it watched. [models/](../models/README.md) checks them, and fails without the fence. A killed or frozen publisher's prices are back in about 2.1 s with a 2 s lease.
+
+The leader counts a lease from when it first *stored* the renewal, not from when it applied it. Otherwise a dead node's last renewal, committed by the next leader, would add an election to the wait.
+
+## Zones
+
+A zone's owner is the parity of its term, and tables of terms merge by maximum. So the regions just tell each other their tables, in every message, and a handover needs no protocol across the link: it survives a
+cut at any step because there is only one step, the local commit of the next term. Each shard hands over its own ranges' cells, so for a moment a zone is split, though no cell is.
+
+## Every replica prices
+
+A successor needs the last price. Streaming publications to the standby and the twin is a second replicated stream that still lags in a cut. Instead all four replicas run the same rule over the same windows, and only the
+holder speaks. That was too simple once: a node woken from a freeze took its lease back at once and showed 2.0 in the middle of a 5.0 surge. `twinsurge chaos` caught it. A replica now bids last until it has priced ten seconds in step.

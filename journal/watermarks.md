@@ -1,0 +1,34 @@
+# Watermarks, and commit time as position
+
+**The problem.** A read must say which acknowledged events it holds, for each region, and that figure must move when nothing is sent.
+
+| option | why not |
+|---|---|
+| Event time, less an allowance | A guess. Late events are allowed for an hour. |
+| A token of log positions | Exact, but grows with shards, and says nothing about age. |
+| **Closed commit time** | |
+
+Each entry has a commit time greater than the last, and a leader writes an empty entry after 100 ms without one. An ack carries its entry's time.
+
+## One number for three jobs
+
+The first sketch had Raft indexes as positions and times beside them. But commit times are unique within a shard, so they can *be* the positions. A range's version vector is
+then its watermark; what the twin has merged is its watermark for us; and nothing outside `quorum` knows an index. It also made the rebuild of a region simple: the new log
+copies its twin's entries with the same times, so every checkpoint of the twin is already a checkpoint of the new log.
+
+The cost is that a shard commits at most once a millisecond, and that time can't go back.
+
+## Time can't go back, so it must not go forward wrongly
+
+A leader whose clock jumped an hour ahead would refuse every real event as too old for an hour. Making it step down needs a judge and an election. Instead it stamps with the median of
+its voters' clocks, so one wrong clock is outvoted where it stands; with two voters left it takes the earlier, since a stall heals and a leap doesn't. Below that, `platform/clock` ignores a
+jump of the machine's clock unless most peers have agreed with it for ten minutes.
+
+The simulator beat the median once: a late copy of an old message made two clocks that were wrong at *different* times look like a majority.
+
+**Not covered:** a region that *starts* with most clocks ahead, while cut off from its twin, commits in the future. Counts stay right, but it takes no events until real time catches up.
+
+## Pull, not push
+
+Ranges pull from any replica of each shard every 100 ms. A push would save about 50 ms, which nobody needs, and would give the log per-reader state, flow control and a failover protocol.
+With a pull, a reader that is slow, dead or new is the same as any other. Measured from an event being due until the other region shows it, p99 is 250-350 ms at 80 ms between regions.
