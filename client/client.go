@@ -16,7 +16,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -171,52 +170,4 @@ func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(c.life, cancel)
 	return ctx, func() { stop(); cancel() }
-}
-
-// newCallClient speaks HTTP/1.1. Calls are gathered into a few, for which a node
-// spends a third less than under HTTP/2, and no read waits behind a large write.
-func newCallClient(cfg Config) *http.Client {
-	transport := newTransport(cfg)
-	transport.Protocols.SetHTTP1(true)
-	transport.MaxIdleConnsPerHost, transport.WriteBufferSize = 32, 32<<10
-	return withToken(transport, cfg.Token)
-}
-
-// newStreamClient speaks HTTP/2 and pings often, because a quiet stream and a
-// frozen node look alike.
-func newStreamClient(cfg Config) *http.Client {
-	transport := newTransport(cfg)
-	transport.Protocols.SetHTTP2(true)
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
-	return withToken(transport, cfg.Token)
-}
-
-func newTransport(cfg Config) *http.Transport {
-	return &http.Transport{
-		Protocols:           new(http.Protocols),
-		TLSClientConfig:     cfg.TLS.Clone(),
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 3 * time.Second,
-		DisableCompression:  true,
-		IdleConnTimeout:     90 * time.Second,
-	}
-}
-
-func withToken(transport *http.Transport, token string) *http.Client {
-	if token == "" {
-		return &http.Client{Transport: transport}
-	}
-	return &http.Client{Transport: bearer{transport, "Bearer " + token}}
-}
-
-type bearer struct {
-	*http.Transport
-	header string
-}
-
-func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.Header.Set("Authorization", b.header)
-	return b.Transport.RoundTrip(r)
 }

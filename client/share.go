@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,8 @@ const (
 	// How long a node may hold a shared request for one multiplier. The second is
 	// enough for it to find out that it is cut off.
 	ownPatienceMs, foreignPatienceMs = 100, 750
+
+	maxStragglers = 16
 )
 
 // sharedReads turns single reads that overlap, and go to the same node, into
@@ -25,6 +28,7 @@ type sharedReads struct {
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
 	ownPrices, foreignPrices gather.Queue[string, portion[apiv1.Multiplier]]
+	stragglers               chan struct{}
 }
 
 // portion is one cell's part of a shared answer. If it is empty, the cell must be asked for alone.
@@ -35,6 +39,7 @@ type portion[T any] struct {
 
 func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
+	s.stragglers = make(chan struct{}, maxStragglers)
 	s.cells.Gap, s.ownPrices.Gap, s.foreignPrices.Gap = c.cfg.GatherReads, c.cfg.GatherReads, foreignGathers*c.cfg.GatherReads
 	s.cells.Max, s.ownPrices.Max, s.foreignPrices.Max = maxRequestCells, maxRequestCells, maxRequestCells
 	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
@@ -100,9 +105,24 @@ func share[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[
 	select {
 	case p := <-shared:
 		if p.value == nil && p.err == nil {
-			return alone()
+			return straggle(ctx, n, alone)
 		}
 		return p.value, p.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// straggle asks for a cell that a shared request failed to bring. Only a few do
+// so at a time, or one slow answer would turn into thousands of calls; the rest
+// give up, to be tried again in company.
+func straggle[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T, error) {
+	select {
+	case n.shared.stragglers <- struct{}{}:
+		defer func() { <-n.shared.stragglers }()
+		return alone()
+	case <-time.After(ownPatienceMs * time.Millisecond):
+		return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the node is not keeping up with reads"}
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

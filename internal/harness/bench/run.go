@@ -145,6 +145,8 @@ func (r *run) measure(ctx context.Context) {
 	if r.StartAt.IsZero() {
 		r.filling.Wait()
 		r.phase.Store("settling")
+	} else {
+		sleepUntil(ctx, r.StartAt.Add(-r.Settle)) // reads would only slow the fill
 	}
 	r.startReaders(ctx)
 	r.startWatchers(ctx)

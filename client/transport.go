@@ -1,0 +1,93 @@
+package client
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxPlainCalls is how many calls to one node may each have a connection.
+const maxPlainCalls = 24
+
+// newCallClient speaks HTTP/1.1 while it can. Calls are gathered into a few, for
+// which a node spends less than under HTTP/2, and no read waits behind a large
+// write. But a slow node makes calls pile up, and a connection for each would
+// finish off both sides, so those spill over to HTTP/2.
+func newCallClient(cfg Config) *http.Client {
+	t := &spillway{plain: newTransport(cfg), shared: newSharedTransport(cfg, 30*time.Second)}
+	t.plain.Protocols.SetHTTP1(true)
+	t.plain.MaxIdleConnsPerHost, t.plain.WriteBufferSize = maxPlainCalls, 32<<10
+	return withToken(t, cfg.Token)
+}
+
+type spillway struct {
+	plain, shared *http.Transport
+	open          sync.Map // from host to *atomic.Int32
+}
+
+func (s *spillway) RoundTrip(r *http.Request) (*http.Response, error) {
+	open, ok := s.open.Load(r.URL.Host)
+	if !ok {
+		open, _ = s.open.LoadOrStore(r.URL.Host, new(atomic.Int32))
+	}
+	defer open.(*atomic.Int32).Add(-1)
+	if open.(*atomic.Int32).Add(1) > maxPlainCalls {
+		return s.shared.RoundTrip(r)
+	}
+	return s.plain.RoundTrip(r)
+}
+
+func (s *spillway) CloseIdleConnections() {
+	s.plain.CloseIdleConnections()
+	s.shared.CloseIdleConnections()
+}
+
+// newStreamClient pings often, because a quiet stream and a frozen node look alike.
+func newStreamClient(cfg Config) *http.Client {
+	return withToken(newSharedTransport(cfg, time.Second), cfg.Token)
+}
+
+// newSharedTransport speaks HTTP/2 only, with TLS or without.
+func newSharedTransport(cfg Config, pingAfter time.Duration) *http.Transport {
+	transport := newTransport(cfg)
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: max(pingAfter/2, 2*time.Second)}
+	return transport
+}
+
+func newTransport(cfg Config) *http.Transport {
+	return &http.Transport{
+		Protocols:           new(http.Protocols),
+		TLSClientConfig:     cfg.TLS.Clone(),
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 3 * time.Second,
+		DisableCompression:  true,
+		IdleConnTimeout:     90 * time.Second,
+	}
+}
+
+type transport interface {
+	http.RoundTripper
+	CloseIdleConnections()
+}
+
+func withToken(transport transport, token string) *http.Client {
+	if token == "" {
+		return &http.Client{Transport: transport}
+	}
+	return &http.Client{Transport: bearer{transport, "Bearer " + token}}
+}
+
+type bearer struct {
+	transport
+	header string
+}
+
+func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", b.header)
+	return b.transport.RoundTrip(r)
+}
