@@ -24,6 +24,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/metrics"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
+	"github.com/twinsurge/twinsurge/internal/platform/cores"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
 	"github.com/twinsurge/twinsurge/internal/security"
@@ -42,6 +43,7 @@ type node struct {
 	credentials *security.Credentials // nil without --certs
 	faults      *faults.Injector      // nil outside tests
 	clock       *clock.Steady
+	cores       *cores.Governor
 	view        atomic.Pointer[plan.View]
 	wan         wanMeter
 	disk        diskMeter
@@ -67,7 +69,7 @@ func Run(ctx context.Context, cfg *Config, logger *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
-	n := &node{Config: cfg, logger: logger, credentials: credentials}
+	n := &node{Config: cfg, logger: logger, credentials: credentials, cores: cores.NewGovernor()}
 	if cfg.Faults != "" {
 		if n.faults, err = faults.Open(cfg.Faults); err != nil {
 			return err
@@ -85,7 +87,7 @@ func (n *node) build() (err error) {
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
-	n.actors = Assemble(&n.Core, n.runtime.Spawn)
+	n.actors = Assemble(&n.Core, n.spawn)
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
@@ -101,6 +103,28 @@ func (n *node) build() (err error) {
 		Logger:     n.logger, Report: n.report, OnView: n.setView,
 	})
 	return err
+}
+
+// spawn adds an actor. The background work of most is to wait for a disk, but
+// that of these two is to encode, verify and load checkpoints.
+func (n *node) spawn(self actor.Addr, build func(actor.Env) actor.Actor) {
+	n.runtime.Spawn(self, func(env actor.Env) actor.Actor {
+		if self.Service == actor.Checkpoints || self.Service == actor.State {
+			env = computing{env, n.cores}
+		}
+		return build(env)
+	})
+}
+
+// computing is the Env of an actor whose background work needs a core to itself.
+type computing struct {
+	actor.Env
+	cores *cores.Governor
+}
+
+func (c computing) Go(work, done func()) {
+	c.cores.Widen()
+	c.Env.Go(work, done)
 }
 
 func (n *node) serve(ctx context.Context) error {
@@ -126,6 +150,7 @@ func (n *node) serve(ctx context.Context) error {
 	tasks, running := errgroup.WithContext(context.Background())
 	tasks.Go(func() error { return serveOn(clientServer, clients) })
 	tasks.Go(func() error { return serveOn(peerServer, peers) })
+	go n.cores.Run(running, n.clock)
 	go n.credentials.Refresh(running, n.logger)
 	tasks.Go(func() error { return n.coordinator.Run(running) })
 	tasks.Go(func() error { return n.keepTime(ctx, running) })
