@@ -50,7 +50,8 @@ type lines struct {
 }
 
 func newLines(cores int) lines {
-	return lines{newLine(cores), newLine(cores), newLine(cores), newLine(cores), newLine(cores)}
+	// A recount of a hot cell computes for 100 ms on end, so they get only half of the cores.
+	return lines{newLine(cores), newLine(cores), newLine(cores), newLine(cores), newLine(max(cores/2, 1))}
 }
 
 // turn is the right to compute. The zero value is none.
