@@ -25,7 +25,7 @@ const (
 	loadsAtOnce = 4
 	// linger is how long a range that has moved is still served, while routes catch up.
 	linger = 2 * time.Second
-	// parallelEvents is the amount of work that repays waking other cores.
+	// parallelEvents is the amount of work that repays waking another core.
 	parallelEvents = 16 << 10
 
 	endOfTime = event.Millis(math.MaxInt64)
@@ -206,15 +206,15 @@ func (h *Host) drop(r *running) {
 	r.stop()
 }
 
-// each calls fn for n ranges, on several cores if that many events are at stake.
+// each calls fn for n ranges, on a core for each parallelEvents at stake. So
+// catching up takes all of them, and keeping up leaves some free for reads.
 func (h *Host) each(n, events int, fn func(i int)) {
-	if events >= parallelEvents {
-		h.env.Parallel(n, fn)
-		return
-	}
-	for i := range n {
-		fn(i)
-	}
+	var next atomic.Int64
+	h.env.Parallel(min(n, 1+events/parallelEvents), func(int) {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			fn(i)
+		}
+	})
 }
 
 // sink is the Host as its Follower sees it.

@@ -40,7 +40,7 @@ const maxPending = 4096
 func (r *Range) Apply(events ...[]event.Event) {
 	defer runtime.KeepAlive(r)
 	for _, events := range events {
-		if len(r.pending)+len(events) < maxPending {
+		if r.applied += len(events); len(r.pending)+len(events) < maxPending {
 			r.pending = append(r.pending, events...)
 		} else {
 			r.catchUp()

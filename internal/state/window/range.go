@@ -24,6 +24,7 @@ type Range struct {
 	cleanup runtime.Cleanup // frees live if the owner never calls Close; hence the KeepAlives
 	due     event.Second    // the present, which live reaches when it is next used
 	pending []event.Event   // applied, and counted in live when it is next used
+	applied int             // events since the present last moved
 	closed  event.Second
 	history event.Second
 	floor   event.Second // earlier seconds may be gone from the record
@@ -47,9 +48,19 @@ func newRange(disk Disk, history event.Second) *Range {
 
 // Advance moves the present, which says what is kept ready in memory, and the
 // closed time, which alone says what may be forgotten. Neither moves back.
-// The work is left to the next call that needs it.
+//
+// A quiet range leaves the work to the next call that needs it. A busy one does
+// it now: all ranges come due together, and the first reads of each second would
+// otherwise pay for every one of them.
 func (r *Range) Advance(present, closed event.Second) {
-	r.due = max(r.due, event.Second(storedSecond(present)))
+	defer runtime.KeepAlive(r)
+	if due := event.Second(storedSecond(present)); due > r.due {
+		busy := r.applied >= maxPending
+		if r.due, r.applied = due, 0; busy {
+			r.catchUp()
+			r.live.tidy()
+		}
+	}
 	r.closed = max(r.closed, event.Second(storedSecond(closed)))
 	r.floor = max(r.floor, r.closed-r.history-grace-longest)
 }

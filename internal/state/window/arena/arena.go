@@ -27,6 +27,7 @@ const (
 	slabUnits   = slabBytes / blockBytes
 	regionUnits = regionBytes / blockBytes
 	spareSlabs  = 8 // empty slabs kept resident, so that churn doesn't fault
+	readySlabs  = 2 // with fewer of those, more are made resident in the background
 )
 
 // ref is an address in units of blockBytes. Unlike a pointer, a slice of them
@@ -64,6 +65,7 @@ var (
 		sync.Mutex
 		slabs           []*slab
 		spare, released []*slab
+		preparing       bool
 	}
 )
 
@@ -128,9 +130,38 @@ func pop(slabs *[]*slab) *slab {
 }
 
 func emptySlab() *slab {
+	if len(heap.spare) <= readySlabs && !heap.preparing {
+		heap.preparing = true
+		go prepareSlabs()
+	}
 	if len(heap.spare) > 0 {
 		return pop(&heap.spare)
 	}
+	return absentSlab()
+}
+
+// prepareSlabs takes the page faults that a range would otherwise take with its
+// lock held. In a virtual machine, one on a huge page can last milliseconds.
+func prepareSlabs() {
+	const smallestPage = 4 << 10
+	heap.Lock()
+	defer heap.Unlock()
+	for len(heap.spare) < readySlabs {
+		s := absentSlab()
+		heap.Unlock()
+		for memory, i := s.bytes(), 0; i < slabBytes; i += smallestPage {
+			memory[i] = 0
+		}
+		heap.Lock()
+		heap.spare = append(heap.spare, s)
+	}
+	heap.preparing = false
+}
+
+func (s *slab) bytes() []byte { return unsafe.Slice((*byte)(s.start.pointer()), slabBytes) }
+
+// absentSlab returns an empty slab that the system has yet to back.
+func absentSlab() *slab {
 	if len(heap.released) > 0 {
 		return pop(&heap.released)
 	}
@@ -148,7 +179,7 @@ func retire(s *slab) {
 		heap.spare = append(heap.spare, s)
 		return
 	}
-	release(unsafe.Slice((*byte)(s.start.pointer()), slabBytes))
+	release(s.bytes())
 	heap.released = append(heap.released, s)
 }
 

@@ -2,6 +2,7 @@ package arena
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -57,6 +58,11 @@ func TestContainersKeepTheirContentsAndReturnTheirMemory(t *testing.T) {
 		})
 	}
 	owners.Wait()
+	for heap.Lock(); heap.preparing; heap.Lock() {
+		heap.Unlock()
+		runtime.Gosched()
+	}
+	defer heap.Unlock()
 	if len(heap.spare)+len(heap.released) != len(heap.slabs) || len(heap.released) == 0 {
 		t.Errorf("of %d slabs, %d are spare and %d released", len(heap.slabs), len(heap.spare), len(heap.released))
 	}
