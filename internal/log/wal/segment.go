@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -114,8 +115,16 @@ func (t *tail) record(kind byte, fields any, data []byte) {
 	le.PutUint32(head, uint32(len(head)-recordHead+len(data)))
 	le.PutUint32(head[4:], crc32.Update(crc32.Checksum(head[8:], castagnoli), castagnoli, data))
 	t.out.Write(head)
-	t.out.Write(data)
+	writeCopy(t.out, data)
 	t.size.Add(int64(len(head) + len(data)))
+}
+
+// writeCopy writes bytes that others are reading. A vfs.File may change what it
+// is given, and a bufio.Writer hands on a long slice as it is.
+func writeCopy(out *bufio.Writer, data []byte) {
+	for part := range slices.Chunk(data, out.Size()) {
+		out.Write(part)
+	}
 }
 
 func (l *Log) writeEntry(s *slot) error {

@@ -50,7 +50,7 @@ func (l *Log) writeRestart(base ID, snapshot []byte, state State) error {
 	}
 	state.Commit = base.Index
 	return l.writeSnapshot(snapshotHead{Base: base, State: state, Segment: l.nextSegment()}, func(w io.Writer) error {
-		_, err := w.Write(snapshot)
+		_, err := w.Write(slices.Clone(snapshot)) // see writeCopy
 		return err
 	})
 }
@@ -63,7 +63,7 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 	}
 	size, err := l.publish(l.fs.PathJoin(l.dir, snapshotName), func(file io.Writer) error {
 		sum := crc32.New(castagnoli)
-		out := bufio.NewWriterSize(io.MultiWriter(file, sum), 256<<10)
+		out := bufio.NewWriterSize(io.MultiWriter(sum, file), 256<<10)
 		out.WriteString(snapshotMagic)
 		if err := errors.Join(binary.Write(out, le, head), encode(out), out.Flush()); err != nil {
 			return err
