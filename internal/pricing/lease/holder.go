@@ -90,7 +90,9 @@ type tenancy struct {
 	answered uint64                        // the seq of the last grant
 	stamp    int64
 	bids     map[event.Range]bid
-	yield    []uint32
+	// yield is left out of every renewal until one is answered. A bid that shared an
+	// entry with the release would hide it, and the range would never change hands.
+	yield []uint32
 }
 
 type bid struct {
@@ -177,7 +179,7 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 		bids[r] = b
 		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.load, Rank: h.rank(r)})
 	}
-	t.bids, t.yield = bids, nil
+	t.bids = bids
 	held := *t.standing.Load()
 	h.install(t, held, slices.Collect(maps.Values(held.holdings)), t.answered)
 
