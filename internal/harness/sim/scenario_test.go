@@ -151,6 +151,26 @@ func TestOverrideThatLosesDataSparesTheTwin(t *testing.T) {
 	})
 }
 
+// A holder that was asked to yield used to bid again at once. When both renewals
+// fell in one entry it kept the range, was asked again, and never published.
+func TestLeaseGoesBackToThePreferredReplica(t *testing.T) {
+	scenario(t, 6, func(s *shape) {
+		s.cluster.Lease, s.cluster.Ranges, s.sendEvery, s.tuning.CloseEvery = time.Second, 1, time.Minute, 200*ms
+	}, func(r *run, east, _ *region) {
+		for range 4 {
+			preferred := east.find(east.plan.Ranges[0].Replicas[0])
+			preferred.Freeze(2 * time.Second)
+			r.pass(2 * time.Second)
+			r.await(func() error {
+				if r.expect(time.Second, r.unpriced); preferred.State.Status()[0].PublisherTerm == 0 {
+					return errors.New("the preferred replica has no lease")
+				}
+				return nil
+			})
+		}
+	})
+}
+
 func TestCutOutlastsTheAgeLimitAndEveryWindow(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates 17 minutes")
