@@ -70,3 +70,12 @@ checks taken out of the planner (has a checkpoint, is serving, has let go of the
 Under random deaths it found that the planner would finish a move on a report up to 2.5 s old, from a node that had since died, and drop a
 live replica for it. A report now vouches for a copy only until the next is overdue. That narrows the gap and can't close it, since a node
 can die just after any report. The model allows for exactly that much, and it is why nodes check for themselves before they delete a checkpoint.
+
+## Tests that were loosened, and a second look at them
+
+| the change | was the old test wrong? | now |
+|---|---|---|
+| The model excuses a death until a report is overdue | Yes: no planner can know sooner. But "overdue" was 1.5 s, seven reports during a move, and the model then passed with the planner's check taken out | 0.7 s in both. The model fails at 1.5 s, and a test of its own holds the rule |
+| The model ignores an unlisted replica on a revived node | Yes: it was dropped while the node was dead, so no plan drops it now. Its checkpoint still counts | Kept |
+| Replica counts may differ by 22, not 12 | Yes: a third log and a coordinator are worth 17 replicas. But 22 would also pass a real imbalance between like nodes | Duties, with those counted in, may differ by 9 |
+| Ranges beside the hot one take 300 events/s, not 500 | No. At 500 the hot range kept four neighbours, as its averaged rate crept up within the 30% gap | Both rates. A hot range's node sheds down to the 10% gap |

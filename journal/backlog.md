@@ -1,0 +1,90 @@
+# Draining a backlog: replay, or per-cell deltas
+
+## The problem
+
+After a ten-minute cut at full load each region owes the other 600 million events. They must arrive within five minutes, without
+starving live traffic, and each must count once even if both regions took it. A driver pings from the same cell some thirty
+times a minute, so most of a backlog is repetition, and merging it by cell before sending should save a great deal.
+
+## The two ways
+
+**Replay** (`internal/log/shard/ship.go`) sends the log's own bytes, exactly as it does for live traffic.
+
+**Deltas** (commit 1f73e95, `internal/log/shard/backlog_trial_test.go`; removed in 54b4fec) merge a stretch of one shard's log into
+checkpoint pieces: for each cell its totals, its counts by second, and each actor's first and last sighting. To stay exact it needs three things more:
+
+1. **Every span's identity**, about 15 bytes, or the receiver would take a later resend for new.
+2. **The receiver's identities, first.** A delta can't give an event back: take away one sighting, and nothing says whether the
+   actor had another. So the sender must know, before it merges, which spans the other region took too.
+3. **Those spans as they are**, to be compared event by event. That is what keeps `both` and clashes exact, so replay stays in any case.
+
+## What was run, and what wasn't
+
+Replay was run end to end, on real processes. **Deltas were not.** Both ways were run in one process, on one thread, on the benchmark's
+traffic, through the real span, dedupe, piece and window code, with no Raft, disk, network or live traffic. One batch in a thousand had also
+gone to the other region, cut in two. Both ways gave the same 870 or so readings (windows, distinct counts and all three shards).
+So bytes and CPU are measured for both; **time to drain and harm to live traffic only for replay**.
+
+The machine was shared and busy. Bytes repeat exactly; CPU is the range over all runs.
+
+    git checkout 1f73e95
+    GOMAXPROCS=1 go test -tags trial ./internal/log/shard -run Backlog -v -cut 10m -scale 0.05
+
+## Bytes and CPU, for each event of the backlog
+
+The receiver is one copy of the state, with the check of what came. "Packing" is the part of the sender's time that no implementation
+could avoid: the trial borrows a whole `window.Range` to gather events, which also counts windows that nobody reads.
+
+| 1-minute cut, scale 0.05 (3M events, three runs) | bytes | sender, ns | of it packing | receiver, ns |
+|---|---|---|---|---|
+| **Replay** | 9.49 | 8–9 | | 264–314 |
+| Deltas of 1 s | 5.68 | 333–424 | 122–161 | 295–353 |
+| Deltas of 10 s | 2.70 | 184–234 | 48–57 | 154–173 |
+| Deltas of 1 minute | 1.79 | 194–232 | 44–57 | 117–136 |
+| The same, all four shards merged together | 1.13 | 224–268 | 61–77 | 89–95 |
+
+| 10-minute cut, scale 0.05 (30M events, two runs) | bytes | sender, ns | of it packing | receiver, ns |
+|---|---|---|---|---|
+| **Replay** | 9.49 | 7–8 | | 290–309 |
+| Deltas of 10 s | 2.75 | 305–318 | 66–68 | 149–152 |
+| Deltas of 1 minute | 1.80 | 234–253 | 48–50 | 114–131 |
+| One delta of 10 minutes | 1.43 | 235–249 | 51–52 | 106–115 |
+
+| 1-minute cut, one run each | replay: bytes, receiver ns | deltas of 1 minute: bytes, sender ns, receiver ns |
+|---|---|---|
+| Scale 1 (60M events) | 10.01, 278 | 1.71, 286, 136 |
+| Flat popularity | 9.49, 357 | 3.07, 292, 227 |
+| Sparse 64-bit ids | 14.79, 291 | 2.89, 252, 146 |
+| Half of all batches sent to both regions | 9.49, 381 | 5.80, 92, 229 |
+
+Identities are 0.03 bytes of those, with batches of 500; they grow as batches shrink, which wasn't measured. The receiver's figure flatters
+deltas: they were loaded into an empty range, newest first, as a checkpoint is. Nothing exists to add one to a range that is serving.
+
+## Replay, end to end
+
+`twinsurge bench --scenario long-cut --cut 10m --scale 0.02 --sources 20 --fill 2m --seed 1`, six nodes on one machine, one run each.
+This was before intake was throttled and the backlog's allowance doubled.
+
+| cut | events merged | drained in | wrong | ack p99 | read p99 | server cores |
+|---|---|---|---|---|---|---|
+| 1 minute | 2.4M | 1.5 s | 0 | 43 → 42 ms | 17 → 14 ms | 2.2 → 2.5 |
+| 10 minutes | 24M | 5.3 s | 0 | 45 → 174 ms | 20 → 81 ms | 2.4 → 4.9 |
+
+An arrow leads from the ten seconds before the heal to the ten after. **The longer drain missed the gates for acks (100 ms) and reads (20 ms)
+while it lasted**; no event was shed. It cost about 1 µs of CPU an event, over all nodes.
+
+## The choice
+
+We expected deltas to save bytes and cost CPU. They save five sixths of the bytes, and with two copies of the state they cost a little
+*less*: about 0.5 µs an event against 0.6, or 0.3 with a sender that only packed. On these numbers alone they win.
+
+We kept replay all the same.
+
+- It is well inside the 16 bytes allowed, and the CPU to be saved is at most half of a cost that is paid for a minute, rarely.
+- Deltas don't replace it, they come on top: an exchange of identities before each drain, a second kind of entry in the log and the feed,
+  and a second way into the windows. All of it would run only after a cut, which is the worst time to run code that is seldom run.
+- They pay only in stretches of ten seconds and more. At full load that is 2.5 million events of a shard, to be counted in one step
+  if the watermark is to stay true. Replay goes in steps as small as the ranges can take.
+
+**When to think again: a thin link.** Replay needs 6 GB each way after ten minutes at full load. By arithmetic that is 160 Mbit/s to drain in five
+minutes, on top of 80 for live traffic. Below that, deltas of a minute are the answer, and would need 27.
