@@ -11,7 +11,7 @@ awaited at `/readyz`. The one-node gate asks for a fresh p99 under 2 s, and no m
 | 120 s | 618 ms | not printed | not printed | 787 ms | 1,523 ms | 235 ms | 229 ms | 0 |
 | 90 s | 662 ms | 138 ms | 717 ms | 790 ms | 1,818 ms | 73 ms | 17 ms | 0 |
 
-The first run's worst acks and reads came in its last 20 s, after the restarts, when a compiler started beside it. Each restart lifts the fresh p99 from about 300 ms to
+The first run's worst acks and reads came in its last 25 s, after the restarts, when a compiler started beside it. Each restart lifts the fresh p99 from about 300 ms to
 600 to 770 ms for one 5 s interval, which is over the steady gate. A region's first node stopped in about 4 s, and the next two in 12 s, as each waits for the node before it to have the same prices.
 Each was ready 1 to 3 s after its start.
 
