@@ -45,8 +45,9 @@ No wrong count, and no epoch or owner out of order. All four bugs were in prices
 - It took a 409 to mean that nothing was stored. The contract says that only of the reused identities, and the run had a new one in the same batch.
   Now an event is ruled out exactly when the region was known to have another version, whatever the status.
 - It wanted a price's inputs to come from the windows open at `published_ms`. After its log had stalled, an owner published from windows that ended where the log did, marked
-  partial. The contract allows that. In a fault the inputs must now fit some one moment since the fault began.
+  partial. The contract allows that. In a fault the inputs must now fit some one moment since the fault began. That let an owner lag without saying so, so a
+  publication seen promptly on a stream must also fit its own watermark.
 - It killed a leaving node for good while a second replica of one log restarted, and called the wait that followed `stuck`. A restarted disk proves nothing, so the
-  log was right to wait. Now it starts the node if status asks for it, and only if another fault overlapped.
+  log was right to wait. Now it starts the node if status asks for it, and only if another node of that region has restarted.
 - We first suspected the cluster when three of them turned `stale` in the same second. The machine had a load average of 194. A run now times a sleep and an fsync
   of its own and reports stalls. They excuse nothing, but they say where to look.

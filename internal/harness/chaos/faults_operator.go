@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
@@ -64,20 +65,27 @@ func (n *nemesis) removeNode() (func() error, error) {
 		return n.rescale(remove), nil
 	}
 	n.say("  which dies after %v", after)
-	alone := n.alone
 	n.alone = false
 	await := n.rescale(remove)
 	time.Sleep(after)
 	_ = n.cluster.Kill(node.Name) // It may have gone by then.
-	if alone {
-		return await, nil
-	}
 	return func() error {
+		if !n.restartedBeside(node) {
+			return await()
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		go n.reviveIfAwaited(ctx, node)
 		return await()
 	}, nil
+}
+
+// restartedBeside reports whether another node of its region has restarted in this round.
+func (n *nemesis) restartedBeside(node local.Node) bool {
+	return slices.ContainsFunc(n.nodesOf(node.Region), func(other local.Node) bool {
+		pid, veteran := n.veterans[other.Name]
+		return veteran && other.Name != node.Name && other.PID != pid
+	})
 }
 
 // reviveIfAwaited does what status tells an operator to. If a second replica

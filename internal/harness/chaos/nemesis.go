@@ -86,8 +86,9 @@ type nemesis struct {
 	region string // where most of its faults fall
 	alone  bool   // it has one fault only
 	// Victims are nodes that were there when it began, and that no other fault has.
-	veterans, busy map[string]bool
-	hold           time.Duration
+	veterans map[string]int // their process IDs then
+	busy     map[string]bool
+	hold     time.Duration
 }
 
 func newNemesis(r *run, cluster *local.Cluster) *nemesis {
@@ -147,9 +148,9 @@ func (n *nemesis) shuffle() {
 
 func (n *nemesis) round(names []string) {
 	n.region, n.alone, n.busy = record.Regions[n.random.IntN(2)], len(names) == 1, map[string]bool{}
-	n.hold, n.veterans = n.between(time.Second, 9*time.Second), map[string]bool{}
+	n.hold, n.veterans = n.between(time.Second, 9*time.Second), map[string]int{}
 	for _, node := range n.cluster.Nodes() {
-		n.veterans[node.Name] = true
+		n.veterans[node.Name] = node.PID
 	}
 	destroys := slices.ContainsFunc(names, func(name string) bool { return kinds[name].claims&goodCopies != 0 })
 	if destroys && !n.awaitCheckpoints() {
@@ -292,7 +293,7 @@ func (n *nemesis) victim() local.Node {
 
 // victimIn always finds one, since a region has as many nodes as a round has faults.
 func (n *nemesis) victimIn(region string) local.Node {
-	free := slices.DeleteFunc(n.nodesOf(region), func(node local.Node) bool { return n.busy[node.Name] || !n.veterans[node.Name] })
+	free := slices.DeleteFunc(n.nodesOf(region), func(node local.Node) bool { return n.busy[node.Name] || n.veterans[node.Name] == 0 })
 	node := free[n.random.IntN(len(free))]
 	n.busy[node.Name] = true
 	n.now.Note += " " + node.Name

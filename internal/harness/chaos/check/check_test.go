@@ -55,6 +55,7 @@ var doctorings = []struct {
 		countBusyDriver(s.finalEast, 1)
 		countBusyDriver(s.finalWest, 1)
 	}},
+	{"an owner admits that its windows lag", kept, func(s *story) { s.streamFromOldWindows(50_000) }},
 	{"a clash is reported", kept, func(s *story) { s.clash(); s.clashes = 1 }},
 
 	{"an acknowledged event is missing", Lost, func(s *story) { cellOf(s.read).Totals.RideRequest--; cellOf(s.read).Shards.East.RideRequest-- }},
@@ -121,6 +122,8 @@ var doctorings = []struct {
 	{"demand is invented", PriceInputs, func(s *story) { priceOf(s.settled).Demand++ }},
 	{"demand is from a window long gone", PriceInputs, func(s *story) { s.readPrice(east, 90_000, 3, 4, 45, 89_900) }},
 	{"demand is invented in a fault", PriceInputs, func(s *story) { s.under(record.Conditions{Mode: record.Faulty}); priceOf(s.settled).Demand++ }},
+	{"an owner hides that its windows lag", PriceInputs, func(s *story) { s.streamFromOldWindows(89_800) }},
+	{"demand is short on a stream in a fault", PriceInputs, func(s *story) { priceOf(s.streamFromOldWindows(50_000)).Demand = 59 }},
 	{"demand is short", PriceInputs, func(s *story) { priceOf(s.handedOver).Demand-- }},
 	{"a price stops short of its target", PriceStale, func(s *story) { priceOf(s.settled).Multiplier = 4.9 }},
 	{"a new owner starts from scratch", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 1, 15, 14_900) }},

@@ -150,3 +150,12 @@ func (s *story) drop(calls ...*record.Call) {
 
 func cellOf(call *record.Call) *record.Cell        { return &call.Read.Answers[0] }
 func priceOf(call *record.Call) *record.Multiplier { return &call.Price.Answers[0] }
+
+// streamFromOldWindows publishes, 90 s into a fault, a demand that was right for the first minute.
+func (s *story) streamFromOldWindows(watermarkMS int64) *record.Call {
+	s.under(record.Conditions{Mode: record.Faulty})
+	line := s.readPrice(east, 90_000, 4, 1, 50, 89_900)
+	line.Price.Stream = 1
+	priceOf(line).WatermarkMS, priceOf(line).Partial = t0+watermarkMS, watermarkMS < 88_000
+	return line
+}

@@ -11,6 +11,8 @@ const (
 	standbyLead = 5 * time.Second
 	// longestLag is how far behind an owner may be in a fault, and still publish.
 	longestLag = 2 * time.Minute
+	// promptly is so soon after a publication that its owner has not priced the cell again.
+	promptly = 500 * time.Millisecond
 )
 
 func vantageOf(by record.Time, watermarkMS int64) vantage {
@@ -26,16 +28,20 @@ func (c *Checker) inputs(cell string, v vantage, from, to record.Time) (demand, 
 	return bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)}
 }
 
-// checkInputs recounts a publication's demand and supply. Its own watermark is
-// not given, so a least value is known only if it was owed a fresh one. In a
+// checkInputs recounts a publication's demand and supply. A read doesn't give its
+// own watermark, so a least value is known only if it was owed a fresh one. In a
 // fault the owner's windows may lag, but they must be those of one moment since
-// the fault began.
+// the fault began. A prompt line on a stream does give it, and is held to it.
 func (c *Checker) checkInputs(call *record.Call, got record.Multiplier) {
 	published, watermarkMS := record.FromMS(got.PublishedMS), int64(0)
 	if from := published.Add(-partialAge); c.timeline.throughout(from, published, connected) {
 		watermarkMS = min(from.Add(-c.setup.ClockSlack).MS(), got.WatermarkMS)
 	}
 	earliest := max(c.timeline.faultySince(published), published.Add(-longestLag))
+	if isStream(call) && call.End.Sub(published) < promptly {
+		watermarkMS = got.WatermarkMS
+		earliest = max(earliest, min(record.FromMS(watermarkMS), published))
+	}
 	v := vantageOf(published.Add(time.Millisecond), watermarkMS)
 	for at := published; at >= earliest; at = at.Add(-time.Second) {
 		demand, supply := c.inputs(got.Cell, v, at.Add(-time.Second), at)
