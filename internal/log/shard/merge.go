@@ -29,9 +29,10 @@ const (
 
 // inbox holds the twin's entries that have come and are not merged yet.
 //
-// The twin's live traffic has the same standing as our own: its log is always
-// merged a little faster than time passes. A backlog gets an allowance on top,
-// which grows while the log and the ranges keep up and shrinks when they don't.
+// The twin's live traffic has the same standing as our own: short of an overload
+// (see throttle), its log is merged a little faster than time passes. A backlog
+// gets an allowance on top, which grows while the log and the ranges keep up and
+// shrinks when they don't.
 type inbox struct {
 	queue       []*shardpb.Shipped // one without spans only moves the twin's closed time
 	queuedBytes int
@@ -83,6 +84,10 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
 		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && bytes+len(next.Spans)/2 > l.allowance {
+			break
+		}
+		if !l.throttle.merge(len(l.queue[0].Spans)) {
+			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
 		}
 		bytes += weighAll(l.queue[0].Spans)

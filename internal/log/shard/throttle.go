@@ -17,6 +17,12 @@ const (
 	leastUsualRate = 1 << 20
 	burstSpan      = 100 * time.Millisecond // how much of the rate may be saved up
 
+	// In an overload the twin's events are sure of twinShare times our own rate. Beyond
+	// that they are paced like ours, but ease off sooner, so that ours gain on them.
+	twinShare    = 2
+	twinHandicap = 300 * time.Millisecond
+	twinMemory   = usualSpan / 2 // of the moving average that is their usual rate
+
 	// A queue that has stood for standingAfter is cut to what standingWait will take.
 	standingAfter, standingWait = time.Second, 300 * time.Millisecond
 )
@@ -30,31 +36,66 @@ const (
 //
 // What must wait is not refused for that. A burst, or the end of a stall, makes
 // a queue that goes away; only one that stands is an overload.
+//
+// The twin's events load the ranges like our own. If they were always merged at
+// once, a flood there would leave nothing for senders here. So in an overload
+// they are rationed, and the rest stays in the twin's log as a backlog.
 type throttle struct {
 	rate     float64       // bytes a second
 	credit   float64       // bytes; the last request taken may overdraw it
 	standing time.Duration // for how long there has been both a queue and a delay
 	wary     time.Duration // what is left of warySpan
+	strained bool          // the delay is past calmDelay
+
+	twinUsual, twinCredit float64
 }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
 func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bool) {
+	t.strained = delay > calmDelay
 	if t.wary -= period; t.standing >= standingAfter || delay > overloadDelay {
 		t.wary = warySpan
 	}
-	gain := float64(boldGain)
-	if delay > calmDelay || t.wary > 0 {
-		gain = waryGain * min(1, max(0, float64(easeTo-delay))/float64(easeTo-easeFrom))
+	gain, usual := float64(boldGain), float64(usualBytes)/usualSpan.Seconds()
+	if t.strained || t.wary > 0 {
+		gain = eased(delay)
 	}
-	t.rate = gain * max(float64(usualBytes)/usualSpan.Seconds(), leastUsualRate)
-	t.credit = min(t.credit+t.rate*period.Seconds(), t.rate*max(burstSpan, period).Seconds())
+	t.rate = gain * max(usual, leastUsualRate)
+	t.credit = earn(t.credit, t.rate, period)
+
+	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
+	t.twinCredit = earn(t.twinCredit, max(twinShare*gain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
+
 	switch {
 	case !queued:
 		t.standing = 0
-	case delay > calmDelay:
+	case t.strained:
 		t.standing += period
 	}
+}
+
+func eased(delay time.Duration) (gain float64) {
+	return waryGain * min(1, max(0, float64(easeTo-delay))/float64(easeTo-easeFrom))
+}
+
+func earn(credit, rate float64, period time.Duration) float64 {
+	return min(credit+rate*period.Seconds(), rate*burstSpan.Seconds())
+}
+
+// merge reports whether so many of the twin's bytes may be merged now, and if so counts them.
+func (t *throttle) merge(bytes int) bool {
+	if t.wary > 0 && bytes > 0 {
+		if t.twinCredit <= 0 {
+			if t.strained { // the flood goes on
+				t.wary = warySpan
+			}
+			return false
+		}
+		t.twinCredit -= float64(bytes)
+	}
+	t.twinUsual += float64(bytes) / twinMemory.Seconds()
+	return true
 }
 
 func (t *throttle) allows() bool { return t.credit > 0 }

@@ -11,8 +11,11 @@ import (
 type plant struct {
 	throttle
 	capacity         int // bytes a second that the ranges apply
+	flood            int // bytes a second that the twin offers
+	merged           int
 	waiting          int
 	accepted         []int // in all, by the end of each beat
+	entered          []int // the same, with what was merged
 	lags             []time.Duration
 	applied, refused int
 }
@@ -24,7 +27,7 @@ const (
 
 func newPlant(capacity int) *plant {
 	past := int(usualSpan / quorum.TickInterval)
-	return &plant{capacity: capacity, accepted: make([]int, past+1), lags: make([]time.Duration, past)}
+	return &plant{capacity: capacity, accepted: make([]int, past+1), entered: make([]int, past+1), lags: make([]time.Duration, past)}
 }
 
 // run offers so many bytes a second, and returns the rate applied and the worst lag.
@@ -39,9 +42,13 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
 		p.spend(taken)
 		p.waiting, p.refused, p.accepted = p.waiting-excess-taken, p.refused+excess, append(p.accepted, total+taken)
-		p.applied = min(p.applied+p.capacity/beatsPerSecond, total+taken)
+		if p.merge(p.flood / beatsPerSecond) {
+			p.merged += p.flood / beatsPerSecond
+		}
+		p.entered = append(p.entered, total+taken+p.merged)
+		p.applied = min(p.applied+p.capacity/beatsPerSecond, total+taken+p.merged)
 		var lag time.Duration
-		for i := last + 1; p.accepted[i] > p.applied; i-- {
+		for i := last + 1; p.entered[i] > p.applied; i-- {
 			lag += quorum.TickInterval
 		}
 		p.lags, worst = append(p.lags, lag), max(worst, lag)
@@ -67,6 +74,20 @@ func TestAnOverloadIsTakenAtCapacityAndEnds(t *testing.T) {
 			p.refused = 0
 			if _, lag := p.run(time.Minute, capacity/2); lag > calmDelay || p.refused+p.waiting > 0 {
 				t.Errorf("capacity %d, after times %d: lagged by %v, refused %d, held %d", capacity, factor, lag, p.refused, p.waiting)
+			}
+		}
+	}
+}
+
+func TestAFloodInTheTwinLeavesRoomForOurOwnSenders(t *testing.T) {
+	for _, capacity := range []int{1 << 20, 16 << 20} {
+		for _, flood := range []int{capacity * 5 / 4, capacity * 3} {
+			p := newPlant(capacity)
+			p.flood = flood
+			p.run(20*time.Second, capacity/8)
+			p.refused = 0
+			if rate, lag := p.run(time.Minute, capacity/8); p.refused > 0 || rate < capacity*3/4 || lag > overloadDelay {
+				t.Errorf("capacity %d, flood %d: refused %d bytes, applied %d a second, lagged by %v", capacity, flood, p.refused, rate, lag)
 			}
 		}
 	}
