@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -54,7 +56,7 @@ func public(r *refusal.Error) *refusal.Error {
 	if _, known := outcomes[reason]; !known {
 		reason = refusal.Unavailable
 	}
-	return &refusal.Error{Reason: reason, Message: printable(r.Message)}
+	return &refusal.Error{Reason: reason, Message: printable(r.Message), Wait: r.Wait}
 }
 
 // printable makes a message that quotes bad input fit for a protobuf string.
@@ -63,11 +65,11 @@ func printable(message string) string {
 	return strings.ToValidUTF8(message[:min(len(message), longest)], "?")
 }
 
-func setRefusalHeaders(h http.Header, reason refusal.Reason) {
-	h.Set(reasonHeader, string(reason))
-	switch reason {
+func setRefusalHeaders(h http.Header, r *refusal.Error) {
+	h.Set(reasonHeader, string(r.Reason))
+	switch r.Reason {
 	case refusal.Overloaded:
-		h.Set("Retry-After", "1")
+		h.Set("Retry-After", strconv.Itoa(1+int(r.Wait/time.Second)))
 	case refusal.DiskFull:
 		h.Set("Retry-After", "5")
 	case refusal.Unauthenticated:
@@ -78,7 +80,7 @@ func setRefusalHeaders(h http.Header, reason refusal.Reason) {
 func connectError(r *refusal.Error) *connect.Error {
 	r = public(r)
 	err := connect.NewError(outcomes[r.Reason].code, r)
-	setRefusalHeaders(err.Meta(), r.Reason)
+	setRefusalHeaders(err.Meta(), r)
 	return err
 }
 
@@ -89,7 +91,7 @@ func writeRefusal(w http.ResponseWriter, r *refusal.Error) {
 }
 
 func writeError(w http.ResponseWriter, status int, r *refusal.Error) {
-	setRefusalHeaders(w.Header(), r.Reason)
+	setRefusalHeaders(w.Header(), r)
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	json.NewEncoder(w).Encode(map[string]string{"reason": string(r.Reason), "message": r.Message})

@@ -15,6 +15,7 @@ import (
 
 // crowd sends requests through a line, in made-up time.
 type crowd struct {
+	cores                    int64
 	line                     *line
 	running                  sync.WaitGroup
 	served, refused, working atomic.Int64
@@ -28,7 +29,7 @@ func (c *crowd) send(t *testing.T, work time.Duration) {
 			return
 		}
 		defer turn.end()
-		if working := c.working.Add(1); working > int64(cap(c.line.turns)) {
+		if working := c.working.Add(1); working > c.cores {
 			t.Errorf("%d requests work at once", working)
 		}
 		time.Sleep(work)
@@ -48,12 +49,13 @@ func (c *crowd) offer(t *testing.T, perSecond, seconds int) (served, refused int
 func TestALineServesAtCapacityAndRefusesTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 2000
-		c := crowd{line: newLine(2)}
+		c := crowd{cores: 2, line: newLine(2)}
 		defer c.running.Wait()
 		if served, refused := c.offer(t, 3*capacity, 5); served < 5*capacity*99/100 || refused < 5*capacity {
 			t.Errorf("in the overload, served %d and refused %d", served, refused)
 		}
-		if waiting := c.line.waiting.Load(); waiting > 3*capacity/4 {
+		synctest.Wait()
+		if waiting := len(c.line.newcomers); waiting > 3*capacity/4 {
 			t.Errorf("%d are waiting", waiting)
 		}
 		c.offer(t, capacity/2, 1)
@@ -65,7 +67,7 @@ func TestALineServesAtCapacityAndRefusesTheRest(t *testing.T) {
 
 func TestAStallRefusesNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := crowd{line: newLine(1)}
+		c := crowd{cores: 1, line: newLine(1)}
 		defer c.running.Wait()
 		c.send(t, time.Second)
 		synctest.Wait()

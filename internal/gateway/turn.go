@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -12,9 +12,10 @@ const (
 	turnSlice = 10 * time.Millisecond
 	// turnOverhead is about what a request costs outside its turn, in HTTP and system calls.
 	turnOverhead = 100 * time.Microsecond
-	// A line that hasn't emptied in this many slices of each turn is an overload, not a burst.
-	standingSlices = 50
-	// Those who have waited turnPatience leave such a line; nobody waits longer than turnLimit.
+	// A line that hasn't emptied for standingAfter is an overload, not a burst. No
+	// one gap between turns counts for more than longestGap, so a stall isn't either.
+	standingAfter, longestGap = time.Second, 100 * time.Millisecond
+	// Those who have waited turnPatience are sent away from such a line, and after turnLimit from any.
 	turnPatience, turnLimit = 200 * time.Millisecond, 3 * time.Second
 )
 
@@ -22,23 +23,25 @@ const (
 //
 // Go shares the CPU equally among goroutines, so a thousand handlers would leave
 // a log's actor a thousandth, and it would miss its heartbeats. Parked in a line
-// they cost nothing, and together weigh as much as one goroutine a core.
+// they cost nothing, and together weigh as much as one goroutine a core. They
+// have no timers, whose firing would be a flood of its own.
 //
 // A turn is for computing. Nobody holds one while waiting for a client, a peer or a log.
 type line struct {
-	turns   chan time.Duration // the free ones, each with how much of its slice is used
-	front   chan struct{}      // held by the one newcomer that is next
-	waiting atomic.Int64       // newcomers
-	slices  atomic.Int64       // ended since there were none
+	mu        sync.Mutex
+	free      []time.Duration // turns, each as how much of its slice is used
+	returning []*waiter       // work that was let in before, and goes first
+	newcomers []*waiter
+	stood     time.Duration // since there were no newcomers
+	movedAt   time.Time     // when a turn last ended
 }
 
-func newLine(cores int) *line {
-	l := &line{turns: make(chan time.Duration, cores), front: make(chan struct{}, 1)}
-	for range cores {
-		l.turns <- 0
-	}
-	return l
+type waiter struct {
+	since time.Time
+	turn  chan time.Duration // closed to send the waiter away
 }
+
+func newLine(cores int) *line { return &line{free: make([]time.Duration, cores)} }
 
 // lines keeps each kind of work apart, so that a flood of one leaves the others
 // their share. Work from peers is a kind of its own: it was let in there, and
@@ -61,76 +64,92 @@ type turn struct {
 	used  time.Duration
 }
 
-// join waits for a turn. It reports false if the line is overloaded, or ctx has ended.
+// join waits for a turn. It reports false if the line is overloaded, or ctx has ended meanwhile.
 func (l *line) join(ctx context.Context) (turn, bool) {
-	if l.waiting.Load() == 0 {
-		select {
-		case used := <-l.turns:
-			return l.begin(used + turnOverhead), true
-		default:
-		}
-	}
-	l.waiting.Add(1)
-	defer func() {
-		if l.waiting.Add(-1) == 0 {
-			l.slices.Store(0)
-		}
-	}()
-	if !l.reachFront(ctx) {
+	t, ok := l.wait(&l.newcomers)
+	if t.used += turnOverhead; ctx.Err() != nil {
+		t.end()
 		return turn{}, false
 	}
-	used := <-l.turns
-	<-l.front
-	return l.begin(used + turnOverhead), true
+	return t, ok
 }
 
-func (l *line) reachFront(ctx context.Context) bool {
-	// The sender that a channel has kept longest goes first, so giving up is decided aside.
-	giveUp := make(chan struct{})
-	start, left := time.Now(), atomic.Bool{}
-	defer left.Store(true)
-	var review func()
-	review = func() {
-		switch {
-		case left.Load():
-		case l.standing() || time.Since(start) >= turnLimit:
-			close(giveUp)
-		default:
-			time.AfterFunc(turnPatience, review)
-		}
-	}
-	defer time.AfterFunc(turnPatience, review).Stop()
-	select {
-	case l.front <- struct{}{}:
-		return true
-	case <-giveUp:
-	case <-ctx.Done():
-	}
-	return false
+// rejoin waits for a turn ahead of the newcomers.
+func (l *line) rejoin() turn {
+	t, _ := l.wait(&l.returning)
+	return t
 }
 
-// standing counts work done and not time passed, so a stall of the machine refuses nobody.
-func (l *line) standing() bool { return l.slices.Load() >= int64(standingSlices*cap(l.turns)) }
+func (l *line) wait(queue *[]*waiter) (turn, bool) {
+	l.mu.Lock()
+	if last := len(l.free) - 1; last >= 0 {
+		used := l.free[last]
+		l.free = l.free[:last]
+		l.mu.Unlock()
+		return l.begin(used), true
+	}
+	w := &waiter{time.Now(), make(chan time.Duration, 1)}
+	l.review(w.since)
+	*queue = append(*queue, w)
+	l.mu.Unlock()
+	used, ok := <-w.turn
+	if !ok {
+		return turn{}, false
+	}
+	return l.begin(used), true
+}
 
-// rejoin waits for a turn ahead of the newcomers, for work that was let in before.
-func (l *line) rejoin() turn { return l.begin(<-l.turns) }
+// review sends away those who have waited too long.
+func (l *line) review(now time.Time) {
+	if len(l.newcomers) == 0 {
+		l.stood = 0
+	}
+	patience := turnLimit
+	if l.stood >= standingAfter {
+		patience = turnPatience
+	}
+	for len(l.newcomers) > 0 && now.Sub(l.newcomers[0].since) > patience {
+		close(pop(&l.newcomers).turn)
+	}
+}
+
+func pop(queue *[]*waiter) *waiter {
+	w := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return w
+}
 
 // begin yields, turn in hand, if its slice is used up. On one core that is also
 // what forms a line at all: handlers would otherwise queue in Go's scheduler.
 func (l *line) begin(used time.Duration) turn {
 	if used >= turnSlice {
 		runtime.Gosched()
-		if used = 0; l.waiting.Load() > 0 {
-			l.slices.Add(1)
-		}
+		used = 0
 	}
 	return turn{l, time.Now(), used}
 }
 
 // end passes the turn on, unless it has been already.
 func (t *turn) end() {
-	if t.line != nil {
-		t.line.turns <- t.used + time.Since(t.start)
-		t.line = nil
+	l := t.line
+	if l == nil {
+		return
+	}
+	t.line = nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	used := t.used + now.Sub(t.start)
+	if len(l.newcomers) > 0 {
+		l.stood += min(now.Sub(l.movedAt), now.Sub(l.newcomers[0].since), longestGap)
+	}
+	l.movedAt = now
+	switch l.review(now); {
+	case len(l.returning) > 0:
+		pop(&l.returning).turn <- used
+	case len(l.newcomers) > 0:
+		pop(&l.newcomers).turn <- used
+	default:
+		l.free = append(l.free, used)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	bodyCopies = 3
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5
+	// One sent away from a line is told to stay away for waitFactor times as long as it waited there.
+	waitFactor, longestWait = 4, 9 * time.Second
 )
 
 var (
@@ -77,12 +79,15 @@ func (v *visit) awaitTurn() error {
 	if v.line == nil || v.queued {
 		return nil
 	}
-	var ok bool
 	v.queued = true
-	if v.turn, ok = v.line.join(v); !ok || v.Err() != nil {
-		return errBusy
+	joined, ok := time.Now(), false
+	if v.turn, ok = v.line.join(v); ok {
+		return nil
 	}
-	return nil
+	// A node that is slow even to refuse must be asked less often, or refusing is all that it will do.
+	busy := *errBusy
+	busy.Wait = min(waitFactor*time.Since(joined), longestWait)
+	return &busy
 }
 
 // endTurn is called before waiting. Work that no request asked for has no turn to end.

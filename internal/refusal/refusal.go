@@ -5,6 +5,7 @@ package refusal
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Reason is the value of the Twinsurge-Reason header.
@@ -34,7 +35,8 @@ const Elsewhere Reason = "elsewhere"
 type Error struct {
 	Reason  Reason
 	Message string
-	TryNode string // with Elsewhere: the node to ask instead, if known
+	TryNode string        // with Elsewhere: the node to ask instead, if known
+	Wait    time.Duration // with Overloaded: how long to stay away, if more than a moment
 }
 
 // New formats a refusal.
