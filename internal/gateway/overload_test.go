@@ -111,7 +111,6 @@ func countedWorld(t *testing.T) (*world, *atomic.Int64) {
 }
 
 func TestWaitingForALeaderCostsNoMoreForACrowd(t *testing.T) {
-	t.Parallel()
 	const senders, replicas = 200, 3
 	w, appends := countedWorld(t)
 	w.set(func() { w.leader[0] = -1 })
@@ -140,7 +139,6 @@ func TestWaitingForALeaderCostsNoMoreForACrowd(t *testing.T) {
 }
 
 func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
-	t.Parallel()
 	w, appends := countedWorld(t)
 	s := event.ShardOf("a", 0, w.cluster.Shards)
 	w.set(func() { w.refusing[s] = refusal.New(refusal.Overloaded, "no") })
