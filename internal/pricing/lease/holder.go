@@ -153,7 +153,7 @@ func (h *Holder) check() {
 		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
 			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].load != h.candidacy[r].Load })
-		if overdue {
+		if overdue || t.seq-t.answered > 1 { // renewals that keep changing never grow old
 			t.leader = ""
 		}
 		if overdue || changed || age >= h.cluster.Lease/renewalsPerLease-h.cluster.Lease/checksPerLease/2 {
