@@ -35,7 +35,7 @@ func (r *round) advanceShards() {
 	}
 	r.eachReplica(func(i int, status *apiv1.ShardStatus) {
 		if leaders[i] == nil {
-			r.listStrays(&r.next.Shards[i], status.GetWaitingFor())
+			r.listStrays(&r.next.Shards[i], union(status.GetWaitingFor(), status.GetVoters()))
 		}
 	})
 }
