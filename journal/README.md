@@ -1,0 +1,36 @@
+# Journal
+
+Why each part is as it is: the problem, the options with their numbers, and the wrong guesses.
+[ARCHITECTURE.md](../ARCHITECTURE.md) says what the parts are.
+
+| | the question |
+|---|---|
+| **The log** | |
+| [log](log.md) | Which engine replicates it, and why it has segment files of its own |
+| [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
+| [identity](identity.md) | What is remembered so that an event counts once |
+| [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
+| [backlog](backlog.md) | Whether to drain a cut by replay or by per-cell deltas |
+| **State and prices** | |
+| [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |
+| [past-seconds](past-seconds.md) | Whether past seconds go in Pebble or in immutable pieces |
+| [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
+| [ownership](ownership.md) | Why leases live in the log and not in etcd |
+| **The cluster** | |
+| [control-plane](control-plane.md) | How little etcd can be trusted with |
+| [placement](placement.md) | How one function places 3 nodes or 500 |
+| [compare](compare.md) | How to compare the regions without stopping traffic |
+| [operating](operating.md) | What a rolling restart costs; how the console and the Kafka connectors were chosen |
+| **Requests** | |
+| [api-transport](api-transport.md) | What a request costs, and what carries it |
+| [client-overload](client-overload.md) | Why an overload waits in the client |
+| **Checking and measuring** | |
+| [simulation](simulation.md) | How the real protocol code runs from a seed |
+| [chaos](chaos.md) | How every read is judged from outside while nodes fail |
+| [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |
+| [benchmark](benchmark.md) | How the benchmark knows the right answer |
+| [baseline](baseline.md) | The first commit that did the whole job, and its figures |
+| [link](link.md) | How one machine gets an 80 ms link that can be cut |
+
+The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
+[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary.

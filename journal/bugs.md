@@ -1,0 +1,67 @@
+# Bugs, and what found them
+
+Each was in committed code. "Review" is reading by someone who had not written it, or reading it against a measurement.
+`git show` on a hash has the fix, and most often the test that now holds it.
+
+## Counts and logs
+
+| where | what was wrong | found by | fix |
+|---|---|---|---|
+| log/shard | After `region abandon`, a region took a resend of events that it had lost, but had shipped, for new; its twin counted them twice. | `TestOperatorCanAbandonThatReplica` | d2a6018 |
+| log/quorum | Electors took an override's lineage on pledging. If the candidate then lost, it deleted its own log, the most advanced one, with acknowledged events. | simulator, 2 of 800 seeds | ff5716a |
+| log/quorum | A unanimous election could add up pledges that were never true together. | Spin, `restart.pml` | ff5716a |
+| log/quorum | Two candidates with equal logs refused each other, timed out together and tried again, for minutes. | simulator, 3 of about 1,500 | ac0f4ab |
+| log/quorum | A rebuilt region counted terms from the same number as the lost one, so a disk from before the loss passed its entries off as the new log's. Two overrides could share a term likewise. | simulator | 99a0494 |
+| log/quorum | A Raft message that no replica sends, or a roster with a repeated ID, panicked the node. | `FuzzRaftMessage`, `FuzzRoster` | 44169bc |
+| node | A new data directory's own name was never synced, so a power cut could take a region's logs. | simulator | 304c056 |
+| log/wal | Entries that the cache still served were handed to a file's `Write`, which may change them. Harmless with real files. | the shard's tests under `-race` | 30ffa54 |
+| log/shard | After an override lost data in one region, the other's log stopped in a loop, looking for its trimmed copy of an event. | simulator, 1 of about 10,000 | afbf215 |
+| log/shard | Merging a resend that both regions had taken was quadratic in its batches, so one shipment would depose each leader in turn. | review | c67cf94 |
+| log/shard | Entries were bounded only by bytes, and 50,000 equal events pack into about 30, so a client could make an entry that no reader could unpack. | review | c67cf94 |
+| log/shard | A twin's entry of over 2 MiB that followed a leap in its commit time waited nearly as long as the leap. | review | c67cf94 |
+| log/feed | A peer's stretch could unpack to 4,000 times its size. | review | 068b981 |
+| log/quorum | A late copy of an old message replaced a peer's newer reading, so clocks that were wrong at different times made a majority, and commit time jumped an hour. | simulator | f25c9a5 |
+| state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
+| state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
+
+## Prices
+
+| where | what was wrong | found by | fix |
+|---|---|---|---|
+| pricing/zone | Each takeover ran the terms ahead of the clock, so a later one by the other region came out lower, and an epoch went back. | simulator | f9f0b1e |
+| pricing/lease | After an override, a holder still in the stale table kept a term below one given out in the lost entries. | review | 238a74a |
+| pricing/lease | A holder asked to yield a range bid for it again at once, kept it and was asked again, so nobody published it for minutes. | simulator, 4 of 3,000 | dd8ac6f |
+| state/replica | A node that woke from a freeze took its leases back at once, with its own old prices: 5.0, 2.0, 5.0. | chaos, `price_reset` | d04d8b1 |
+| state/replica | A first or late step was stamped with its slot's time, so a quote had inputs newer than its `published_ms`. | chaos, `price_inputs` | 6e57d1b |
+| pricing/price | A read vouched for 1.0 in a cell whose first events were still waiting to be counted. | chaos, `price_stale` | 8bbc1c2 |
+
+## Gateway and client
+
+| where | what was wrong | found by | fix |
+|---|---|---|---|
+| gateway | A replica 5 s behind gave its stale answer whenever the fresh one took over 150 ms. | `TestAStaleReplicaYieldsToTheFresher` | ae45a91 |
+| gateway | `too_old` became `unavailable` while a hedged append was out, and a hedge that had stored the events could go unnoticed. | `TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer` | 68b2ce8 |
+| gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | review | 1ce0406 |
+| gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
+| client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |
+| client | A call whose context had already ended returned a nil `*Error`, and the caller crashed. | `bench` on separate machines | 06b7aa7 |
+| client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
+
+## Control plane
+
+| where | what was wrong | found by | fix |
+|---|---|---|---|
+| cluster/coordinator | The embedded etcd refused `--etcd-listen :PORT`, so no region formed. | the first run on separate machines | cc94065 |
+| cluster/coordinator | With every coordinator dead, nodes sought a planner at random, and connections grew as nodes squared. | `BenchmarkRegionOf500` | 0c126a9 |
+| cluster/coordinator | A wiped node that was its own only seed founded an etcd and drew others out of theirs: 10.8 s without a planner. | the log of `TestEachNodeCanLoseItsDisk` | 1a2ebb9 |
+| node | SIGTERM gave up after 4 s, but a restarted standby takes a lease only after 10, so a rolling restart stopped nodes that still published. | `TestARollingRestartHandsEverythingOver` | 905e7b9 |
+| operator | `cluster add` waited for ever for nodes that a large region keeps for logs only. | growing a region from 3 to 100 | 905e7b9 |
+| cluster/planner | A hot range's node stopped shedding inside the dead band. The test's background rate had been lowered to pass. | a check of the changed test | ec1d5a4 |
+| cluster/planner | A move could finish on a report seven reports old, and the loosened model passed even without the age check. | mutating the planner | 4cbff6a |
+
+## Harnesses
+
+| where | what was wrong | found by | fix |
+|---|---|---|---|
+| harness/local | `cluster up` could not resume once a node had been drained, and `--nodes 1` or `2` waited for ever. | the commands, by hand | 643d833 |
+| harness/bench | The fill never ended if acks took over 50 ms. | `bench --scenario concert` | 5868bb2 |
