@@ -241,3 +241,24 @@ func TestAnOverloadWaitsInTheClient(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallWritesBehindUnansweredOnesBecomeLarge(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: time.Minute, GatherWrites: time.Microsecond})
+	f.mu.Lock() // no write is answered
+	acks := make(chan error, 200)
+	for range cap(acks) {
+		if err := c.SendAsync(ctx, client.Batch{Source: "s", Events: someEvents(1)}, func(_ client.Ack, err error) { acks <- err }); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	f.mu.Unlock()
+	for range cap(acks) {
+		if err := <-acks; err != nil {
+			t.Error(err)
+		}
+	}
+	if sends := f.sends(0); sends == 0 || sends > 40 {
+		t.Errorf("%d batches took %d requests", cap(acks), sends)
+	}
+}

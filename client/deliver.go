@@ -40,9 +40,9 @@ func (c *Client) deliver(pieces []piece, b backoff) {
 
 func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
 	req := &apiv1.SendRequest{Batches: make([]*apiv1.Batch, len(pieces))}
-	sent, events := time.Now(), 0
+	sent, weight := time.Now(), 0
 	for i, p := range pieces {
-		req.Batches[i], events = p.packed, events+p.events
+		req.Batches[i], weight = p.packed, weight+p.weight()
 	}
 	detour := &c.detours[pieces[0].shard%len(c.detours)]
 	if failing < twinAfter && detour.taken() {
@@ -52,7 +52,7 @@ func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
 	resp, from, err := race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
 		return n.api().Send(ctx, connect.NewRequest(req))
 	})
-	pieces[0].lane.adapt(sent, events, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
+	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
 	if err != nil {
 		return Ack{}, err
 	}

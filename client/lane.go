@@ -8,6 +8,9 @@ import (
 // A lane's load is measured in events, and each piece counts for some more.
 const (
 	pieceWeight = 16
+	// A request counts for at least this. Many small ones, each being refused and
+	// sent again, would swamp a node; held back, they become a few large ones.
+	leastRequestWeight = maxRequestEvents / 8
 	// The bounds of the window. The least lets one full request out at a time.
 	leastWindow, firstWindow, greatestWindow = maxRequestEvents, 2 * maxRequestEvents, 32 * maxRequestEvents
 )
@@ -34,7 +37,7 @@ type lane struct {
 	timed  bool      // a timer will call dispatch
 }
 
-func (p piece) weight() int { return p.events + pieceWeight }
+func (p piece) weight() int { return p.events + pieceWeight + p.surcharge }
 
 func (c *Client) enqueue(n *node, p piece) {
 	l := &n.lane
@@ -77,7 +80,8 @@ func (l *lane) take() []piece {
 		weight += l.pieces[n].weight()
 	}
 	taken := l.pieces[:n:n]
-	l.pieces, l.queued, l.out, l.left = l.pieces[n:], l.queued-weight, l.out+weight, time.Now()
+	taken[0].surcharge = max(0, leastRequestWeight-weight)
+	l.pieces, l.queued, l.out, l.left = l.pieces[n:], l.queued-weight, l.out+weight+taken[0].surcharge, time.Now()
 	return taken
 }
 
@@ -97,13 +101,13 @@ func (c *Client) settle(pieces []piece, ack Ack, err error) {
 
 // adapt moves the window after a request that left at sent. Requests that were
 // out together halve it only once.
-func (l *lane) adapt(sent time.Time, events int, congested bool) {
+func (l *lane) adapt(sent time.Time, weight int, congested bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case congested && sent.After(l.shrunk):
 		l.window, l.shrunk = max(leastWindow, l.window/2), time.Now()
 	case !congested && 2*l.out >= l.window: // a window that isn't used has proved nothing
-		l.window = min(greatestWindow, l.window+events/4)
+		l.window = min(greatestWindow, l.window+weight/4)
 	}
 }

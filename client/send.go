@@ -126,10 +126,11 @@ type delivery struct {
 // piece is the part of a batch that one shard takes in one request.
 type piece struct {
 	*delivery
-	packed *apiv1.Batch
-	events int
-	shard  int
-	lane   *lane // once it is queued
+	packed    *apiv1.Batch
+	events    int
+	shard     int
+	lane      *lane // once it is queued
+	surcharge int   // what the first piece of a small request weighs on its behalf
 }
 
 func (d *delivery) split(b Batch, shards int) []piece {
