@@ -65,6 +65,15 @@ type split struct {
 // splitPool holds the splits that one node's own ranges have finished with.
 var splitPool = sync.Pool{New: func() any { return new(split) }}
 
+// unsorted is an entry's events on their way into a split.
+type unsorted struct {
+	events []event.Event
+	ranges []event.Range
+}
+
+// unsortedPool is shared by a node's Servers, which run one after another and so find it in the cache.
+var unsortedPool = sync.Pool{New: func() any { return new(unsorted) }}
+
 // Server is the actor that answers Pulls from one log replica. It is apart from
 // the replica's own actor so that reading old entries delays no heartbeat.
 type Server struct {
@@ -75,8 +84,6 @@ type Server struct {
 	incarnation  uint64
 	cache        []*split // oldest first
 	cachedEvents int
-	decoded      []event.Event
-	rangeOf      []event.Range
 	scratch      []reader
 }
 
@@ -215,27 +222,30 @@ func (s *Server) entry(closed event.Millis, keep bool) (_ *split, shared bool, _
 func (s *Server) split(batches []Batch) *split {
 	entry := splitPool.Get().(*split)
 	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+2)...)}
-	s.decoded, s.rangeOf = s.decoded[:0], s.rangeOf[:0]
+	loan := unsortedPool.Get().(*unsorted)
+	defer unsortedPool.Put(loan)
+	decoded, ranges, starts := loan.events[:0], loan.ranges[:0], entry.starts
 	for _, b := range batches {
-		start := len(s.decoded)
+		start := len(decoded)
 		var err error
-		if s.decoded, err = event.DecodeBlock(s.decoded, b.Block); err != nil {
+		if decoded, err = event.DecodeBlock(decoded, b.Block); err != nil {
 			panic("feed: a committed block is malformed") // it was checked on the way in, and has been checksummed since
 		}
-		for i := start; i < len(s.decoded); i++ {
-			r := s.decoded[i].Cell.Range(s.cluster.Ranges)
-			s.decoded[i].Origin, s.rangeOf = b.Origin, append(s.rangeOf, r)
-			entry.starts[r+2]++
+		for i := start; i < len(decoded); i++ {
+			r := decoded[i].Cell.Range(s.cluster.Ranges)
+			decoded[i].Origin, ranges = b.Origin, append(ranges, r)
+			starts[r+2]++
 		}
 		entry.firstTwin = cmp.Or(entry.firstTwin, b.TwinClosed)
 	}
-	for r := 2; r < len(entry.starts); r++ {
-		entry.starts[r] += entry.starts[r-1]
+	for r := 2; r < len(starts); r++ {
+		starts[r] += starts[r-1]
 	}
-	entry.events = slices.Grow(entry.events[:0], len(s.decoded))[:len(s.decoded)]
-	for i, r := range s.rangeOf {
-		entry.events[entry.starts[r+1]] = s.decoded[i]
-		entry.starts[r+1]++
+	events := slices.Grow(entry.events[:0], len(decoded))[:len(decoded)]
+	for i, r := range ranges {
+		events[starts[r+1]] = decoded[i]
+		starts[r+1]++
 	}
+	entry.events, loan.events, loan.ranges = events, decoded, ranges
 	return entry
 }

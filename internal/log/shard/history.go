@@ -25,7 +25,12 @@ type History struct {
 	lines    []line
 	accepted int64 // bytes of accepted spans in every line ever added
 	damage   error
+
+	// The latest entries, by index, which the feed would otherwise parse again. They are never changed.
+	recent [recentEntries]*shardpb.Entry
 }
+
+const recentEntries = 4 // two pulls' worth
 
 // line locates one entry.
 type line struct {
@@ -39,12 +44,14 @@ func (h *History) attach(log *wal.Log) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.log, h.extent, h.lines, h.damage = log, feed.Extent{}, nil, nil
+	clear(h.recent[:])
 }
 
 func (h *History) reset(at *frontier) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.extent, h.lines = feed.Extent{Trimmed: at.closed}, nil
+	clear(h.recent[:])
 	h.moveHead(at)
 }
 
@@ -53,6 +60,7 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	defer h.mu.Unlock()
 	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(e.Accepted)+len(e.Merged) == 0})
 	h.accepted += int64(len(e.Accepted))
+	h.recent[index%recentEntries] = e
 	h.moveHead(at)
 }
 
@@ -129,8 +137,11 @@ func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
 		return nil, wal.ErrTrimmed
 	}
 	line := h.lines[i]
+	recent := h.recent[line.index%recentEntries]
 	h.mu.Unlock()
-
+	if event.Millis(recent.GetClosed()) == closed {
+		return recent, nil
+	}
 	e := new(shardpb.Entry)
 	if line.empty {
 		return e, nil
