@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -114,7 +115,7 @@ func (c *Config) member(scheme string) plan.Member {
 // claimDir locks the data directory, and makes sure that it is this node's.
 // Under another region or number of ranges, its contents would be misread.
 func claimDir(c *Config) (io.Closer, error) {
-	if err := makeDurableDir(c.Dir); err != nil {
+	if err := durable.MakeDir(vfs.Default, c.Dir); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(c.Dir, "lock"))
@@ -133,21 +134,4 @@ func claimDir(c *Config) (io.Closer, error) {
 		return nil, err
 	}
 	return lock, nil
-}
-
-// makeDurableDir syncs the name of each directory that it makes. Without that,
-// a power cut could take a new data directory with all that was synced inside it.
-func makeDurableDir(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	path = filepath.Clean(path)
-	if err := errors.Join(makeDurableDir(filepath.Dir(path)), os.MkdirAll(path, 0o755)); err != nil {
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }

@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // The format is described in docs/formats/view.md.
@@ -92,20 +93,12 @@ func (c *Coordinator) saveCache(local, twin edition) error {
 	if err := disk.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return syncDir(disk, c.cfg.Dir)
+	return durable.SyncDir(disk, c.cfg.Dir)
 }
 
 func makeDir(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return syncDir(disk, disk.PathDir(dir))
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(disk, disk.PathDir(dir))
 }

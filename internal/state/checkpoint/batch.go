@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -96,7 +97,7 @@ func (b *batch) commit() error {
 		withCatalog, err = b.writeCatalog()
 	}
 	if err == nil && (p != nil || withCatalog) {
-		err = syncDir(s.fs, s.dir)
+		err = durable.SyncDir(s.fs, s.dir)
 	}
 	if err != nil {
 		if p != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -67,7 +68,7 @@ func openStore(fs vfs.FS, dir string, cluster *settings.Cluster, onDamage func()
 		return nil, err
 	}
 	// The last process may have died between a rename and the sync that follows it.
-	if err := errors.Join(syncDir(fs, fs.PathDir(dir)), syncDir(fs, dir)); err != nil {
+	if err := errors.Join(durable.SyncDir(fs, fs.PathDir(dir)), durable.SyncDir(fs, dir)); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(dir)
@@ -166,14 +167,6 @@ func (s *store) path(number uint64, suffix string) string {
 
 // remove deletes a file that nothing needs. If that fails, the next start finds it.
 func (s *store) remove(number uint64, suffix string) { _ = s.fs.Remove(s.path(number, suffix)) }
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
 
 // add makes a pack's pieces readable, in place of any older copies.
 func (s *store) add(p *pack) {
