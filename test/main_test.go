@@ -144,10 +144,10 @@ func tool(t *testing.T, name string) string {
 	return path
 }
 
-// lacking skips a test for want of something, except in CI, which has installed everything.
+// lacking skips a test for want of something, except under .ci/run, which has installed everything.
 func lacking(t *testing.T, what string) {
 	t.Helper()
-	if os.Getenv("CI") == "true" {
+	if os.Getenv("TWINSURGE_TEST_SKIP_NOTHING") != "" {
 		t.Fatalf("%s is missing, though .ci/run should have installed it", what)
 	}
 	t.Skipf("this needs %s; .ci/run installs it", what)

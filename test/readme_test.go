@@ -12,9 +12,7 @@ import (
 // The README's two make commands are TestDemo and this suite. This runs the rest.
 func TestTheReadmesCommands(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("needs curl")
-	}
+	tool(t, "curl")
 	readme, err := os.ReadFile("../README.md")
 	if err != nil {
 		t.Fatal(err)
