@@ -11,9 +11,9 @@ own, and `internal/harness/sim` runs it, unchanged, on a simulated clock, networ
 A seed draws a small cluster (3 to 5 nodes a region, 1 to 3 shards), a network, and a few of some thirty kinds of
 fault. Clients send, resend with other bounds to either region, reuse identities, and read from every node. Then all
 is mended. The cluster must recover, its replicas must agree, and every read that was ever made must lie between a
-recount of what its watermarks owed and one of what had been sent. A seed costs about 0.3 s of CPU for 35 simulated seconds.
+recount of what its watermarks owed and one of what had been sent. A seed costs about 0.3 to 0.4 s of CPU for 35 to 40 simulated seconds.
 A seed replays on the same commit; a change to the code or the faults gives it another story, which is why
-each bug below is also kept as a script in `scenario_test.go`.
+six of the bugs below are also kept as scripts in `scenario_test.go`.
 
 ## Choices
 
@@ -38,10 +38,16 @@ each bug below is also kept as a script in `scenario_test.go`.
 | Two candidates refused each other, timed out together, and did it again, for minutes. | no recovery | 2 of 600 |
 | A rebuilt region counted Raft terms from the same number as the lost one, so a disk from before the loss matched the new log. | an endless flood of appends | a script, after related failures in 3 of 200 seeds with overrides |
 | After an override that lost data, the *other* region's log stopped in a loop, looking for a copy that it had trimmed. | no recovery | 1 of about 10,000 |
+| A late copy of a message replaced a peer's newer clock reading, so two clocks that were wrong at different times outvoted the third. | commit time an hour ahead | 1 of over 1,000, with 30% of messages straggling |
+| A holder that was asked to yield bid again at once. If both renewals fell in one entry, it was asked again, and nobody published. | no recovery | 4 of 3,000, once the commit cadence had changed |
+| The fix for that kept renewing at a shard's former leader. | a move never ended | 2 of 4,000 |
+| After a return to an old plan, an override never reached the replica with the best log. | no recovery | 1 of 4,000 |
 
-None was in Raft's normal path, dedupe, shipping or checkpoints. Four are in code that runs only after a disaster.
+None was in Raft's normal path, the dedupe table, the windows or the checkpoints. Half are in code that runs only after a disaster.
 
-RUNS
+**The 100,000 seeds have not been run.** About 25,000 were, on the code as it changed, and the last bugs were still turning up once in a few
+thousand, so more seeds will probably find more. On d0733f8, the commit of the last fix, seeds 1 to 4,000 pass: 57,212 faults, 774 regions
+rebuilt, 886,339 reads of cells and 1,336,079 of multipliers, in 155,855 simulated seconds. `scripts/simulate` prints how many seeds reached each fault.
 
 ## Planted bugs
 
@@ -49,7 +55,19 @@ Each is one edit, given to the compiler as an overlay. It counts as caught only 
 
 | planted | caught by | first seed |
 |---|---|---|
-PLANTED
+| ack before fsync | recount: lost | 1 |
+| no cross-region dedupe | recount: invented | 2 |
+| distinct counts summed | recount: drivers or riders | 3 |
+| no lease check | an epoch went back | 5 |
+| voting on an old disk | recount: lost | 47 |
+| closing time too early | recount: lost | 1 |
+| trimming too early | a range never serves again | 13 |
+| a majority of pledges is enough | recount: lost | 54 |
+| trimming what the twin needs | a watermark never moves again | 1 |
+| identities forgotten during a cut | recount: invented | 107 |
+| a deposed leader keeps its proposals' identities | recount: lost | 8 |
+| a zone is handed over before its publishers stop | an epoch went back | 256 |
+| a region that was down publishes at once | an epoch went back | 161 |
 
 Three went uncaught at first, in two minutes of seeds each, and the simulator was at fault every time. The hard case of the restart rule
 picked its three nodes at random, and was over before anyone could be elected. No node was ever cut off at the moment of a handover. And no
