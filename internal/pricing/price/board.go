@@ -30,9 +30,9 @@ type Board struct {
 	// Both are by slot. Most changes leave the price alone, and touch only values.
 	values []Tenths
 	quotes []Quote // version 0 where the cell has none
-	// forgotten is the greatest version of any quote dropped with its idle cell.
-	// It stands in for the version of every cell without a quote, so none falls.
-	forgotten uint64
+	// idle holds the last quote of each cell that surged and has since left
+	// memory. Within an epoch its version may neither fall nor rise unpublished.
+	idle map[event.Cell]Quote
 
 	moves     []move // scratch
 	addresses []unsafe.Pointer
@@ -48,7 +48,7 @@ type move struct {
 // NewBoard prices a range that has just caught up. Each cell starts at its
 // target, where the previous publisher would have brought it. The policy is valid.
 func NewBoard(policy Policy, r *window.Range, now event.Millis) *Board {
-	b := &Board{policy: policy, cells: r}
+	b := &Board{policy: policy, cells: r, idle: map[event.Cell]Quote{}}
 	r.Watch(b.release)
 	b.policy.MaxStep = policy.Max
 	b.Step(now, func(Quote) {})
@@ -70,7 +70,9 @@ func (b *Board) Step(now event.Millis, publish func(Quote)) {
 		for _, m := range b.decide(changes) {
 			q := &b.quotes[m.slot]
 			if q.Version == 0 {
-				q.Cell, q.Version = b.cells.Cell(m.slot), b.forgotten
+				q.Cell = b.cells.Cell(m.slot)
+				q.Version = b.idle[q.Cell].Version
+				delete(b.idle, q.Cell)
 			}
 			q.Version++
 			q.Value, q.Previous, q.Demand, q.Supply, q.Published = m.value, b.values[m.slot], m.demand, m.supply, now
@@ -99,13 +101,15 @@ func (b *Board) decide(changes []window.Change) []move {
 	return b.moves
 }
 
-// Quote returns a cell's current quote. A cell that never surged has version 0,
-// until the Board first forgets an idle cell.
+// Quote returns a cell's current quote. A cell that never surged has version 0.
 func (b *Board) Quote(cell event.Cell) Quote {
 	if slot := int(b.cells.Slot(cell)); slot < len(b.quotes) && b.quotes[slot].Version != 0 {
 		return b.quotes[slot]
 	}
-	return Quote{Cell: cell, Value: par, Previous: par, Version: b.forgotten}
+	if q, ok := b.idle[cell]; ok {
+		return q
+	}
+	return Quote{Cell: cell, Value: par, Previous: par}
 }
 
 // AtRest reports whether a Step now would leave a cell's price as it is.
@@ -133,7 +137,7 @@ func (b *Board) isNews(q *Quote) bool {
 	return q.Version != 0 && (q.Value != par || b.now-q.Published < recently)
 }
 
-// release forgets an idle cell, unless its price has yet to come to rest.
+// release gives up an idle cell's slot, unless its price has yet to come to rest.
 func (b *Board) release(slot window.Slot) bool {
 	if int(slot) >= len(b.quotes) {
 		return true
@@ -142,6 +146,8 @@ func (b *Board) release(slot window.Slot) bool {
 	if b.isNews(q) {
 		return false
 	}
-	b.forgotten, *q = max(b.forgotten, q.Version), Quote{}
+	if q.Version != 0 {
+		b.idle[q.Cell], *q = *q, Quote{}
+	}
 	return true
 }

@@ -100,6 +100,7 @@ func TestBoardFollowsTheRuleEverySecond(t *testing.T) {
 	board := NewBoard(Default(), r, start.Millis())
 	var events [8][]event.Event
 	var last [len(events)]Quote
+	forgot := false
 	for now := start; now < start+15_000; now++ {
 		r.Advance(now, now)
 		if cell := random.IntN(2500); cell < len(events) {
@@ -116,7 +117,7 @@ func TestBoardFollowsTheRuleEverySecond(t *testing.T) {
 			want := Quote{cell, Tenths(value), Tenths(previous), demand, supply, got.Version, now.Millis()}
 			q, ok := published[cell]
 			if ok != (value != previous) || ok && (q != want || got != want || q.Version <= last[cell].Version) ||
-				got.Value != want.Value || got.Version < last[cell].Version {
+				got.Value != want.Value || !ok && now > start && got != last[cell] {
 				t.Fatalf("second %d: after %+v\npublished %+v\nquoted %+v\nwant %+v", now-start, last[cell], q, got, want)
 			}
 			last[cell] = got
@@ -124,8 +125,9 @@ func TestBoardFollowsTheRuleEverySecond(t *testing.T) {
 		if now%15 == 0 {
 			disk.save(t, r)
 		}
+		forgot = forgot || len(board.idle) > 0
 	}
-	if board.forgotten == 0 {
+	if !forgot {
 		t.Error("no cell was ever forgotten")
 	}
 }
