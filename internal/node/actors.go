@@ -28,6 +28,7 @@ type Core struct {
 	Dir             string
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
+	Loaders         int // ranges loaded at once
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.
@@ -65,7 +66,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		return a.Checkpoints
 	})
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
-		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: c.Policy, Leases: a.Leases})
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: c.Policy, Leases: a.Leases, Loaders: c.Loaders})
 		return a.State
 	})
 	return a

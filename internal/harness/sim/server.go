@@ -58,7 +58,7 @@ func (n *server) boot() {
 	n.lives++
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
 	n.life = l
-	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Policy: price.Default(),
+	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Policy: price.Default(), Loaders: 4,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
 	l.OnExit = l.Close
 	if r.Chance(0.5) {

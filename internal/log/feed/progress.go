@@ -20,6 +20,9 @@ const (
 	urgentEvery = 200 * time.Millisecond
 
 	nodesPerReportPeriod = 50
+	// Intake stops long before a range lags this much, so one that does is replaying
+	// the log after a load. Senders shouldn't wait for every such range in turn.
+	replayingFrom event.Millis = 8000
 	// A range that lags more than this no longer keeps the log from being trimmed.
 	waitForLaggard event.Millis = 5 * 60 * 1000
 )
@@ -133,7 +136,7 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 		})
 	}
 	for r := range t.ranges {
-		if checkpointed = min(checkpointed, best[r][0]); lags[r] != unknown {
+		if checkpointed = min(checkpointed, best[r][0]); lags[r] < replayingFrom {
 			lag = max(lag, lags[r])
 		}
 	}

@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	loadsAtOnce = 4
 	// linger is how long a range that has moved is still served, while routes catch up.
 	linger = 2 * time.Second
 	// parallelEvents is the amount of work that repays waking another core.
@@ -45,6 +44,8 @@ type Config struct {
 	Leases  Leases
 	// MaxUnsaved bounds the memory of events that no checkpoint holds yet; 1 GiB if zero.
 	MaxUnsaved int64
+	// Loaders is how many ranges may be loading at once; 1 if zero.
+	Loaders int
 }
 
 // follower is a *feed.Follower.
@@ -148,11 +149,17 @@ func (h *Host) load(m checkpoint.Load) {
 	h.loadNext()
 }
 
+func (h *Host) preferredFor(id event.Range) bool {
+	return h.plan != nil && slices.Index(h.plan.Ranges[id].Replicas, h.env.Self().Node) == 0
+}
+
 func (h *Host) loadNext() {
 	history := event.Second(h.cfg.Cluster.History / time.Second)
-	for h.loading < loadsAtOnce && len(h.queued) > 0 {
-		m := h.queued[0]
-		if h.queued = h.queued[1:]; h.wanted[m.Range] != m.Attempt {
+	for h.loading < max(h.cfg.Loaders, 1) && len(h.queued) > 0 {
+		// When a whole region starts, this has every range served in half the time.
+		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.preferredFor(m.Range) }), 0)
+		m := h.queued[next]
+		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] != m.Attempt {
 			continue
 		}
 		var windows *window.Range
