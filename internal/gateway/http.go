@@ -34,6 +34,7 @@ func (g *Gateway) Server() *http.Server {
 		Handler:           g.Handler(),
 		TLSConfig:         g.Credentials.ForClients(),
 		Protocols:         protocols,
+		ConnContext:       g.damper.paceAccepting,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       slowClientLimit,
 		WriteTimeout:      2 * slowClientLimit,

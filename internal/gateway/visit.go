@@ -60,6 +60,9 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Requ
 	v := &visit{Context: r.Context(), ReadCloser: r.Body, door: d, writer: w, authorization: r.Header.Get("Authorization"), start: time.Now()}
 	r = r.WithContext(v)
 	r.Body = v
+	if d.line != nil {
+		d.gateway.damper.inFlight.Add(1)
+	}
 	if err := v.authorize(); err != nil {
 		return v, r, err
 	}
@@ -158,6 +161,9 @@ func (v *visit) tooLarge() *refusal.Error {
 }
 
 func (v *visit) end() {
+	if v.line != nil {
+		v.gateway.damper.inFlight.Add(-1)
+	}
 	v.release()
 	v.observe(v.start, v.refused)
 }
