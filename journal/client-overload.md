@@ -16,5 +16,5 @@ One run each, with the same nodes (`taskset` to two cores of a busy machine), of
 | window | 730k to 1.2M | 9 | steady; `wrong` = 0 |
 
 **What it doesn't do.** It protects a cluster only from this library, and the least window times a great many clients is
-still a lot. The nodes should refuse earlier by themselves. It also softens the benchmark's `paused-owner`, whose overload now
+still a lot. The nodes [defend themselves](overload.md) too. It also softens the benchmark's `paused-owner`, whose overload now
 mostly waits in the clients: the cluster is saturated, but not flooded.

@@ -1,0 +1,69 @@
+# Refusing before it is too late
+
+**The problem.** Six nodes on two shared cores, offered 1.5M events/s for 30 s, fell to almost no acks and stayed there:
+22 leaderships given up, checkpoints 46 s old, and no recovery 35 s after the load had dropped to 100k.
+
+Every figure is from one run on a 32-core machine with a load average of 50 to 150. A node "on one core" was pinned
+to its own with `GOMAXPROCS=1`, but other programs took a fifth to a half of it.
+
+## Four causes
+
+| cause | what answers it |
+|---|---|
+| A shard took all that came until it heard of a lag of 1 s, by when it had taken many seconds of work. | `shard/throttle.go` accepts a multiple of the recent rate, which falls as the delay grows. |
+| Go shares the CPU equally among goroutines, so thousands of handlers starved the logs' heartbeats. | `gateway/turn.go` parks requests in lines, with one turn a core. A line that stands for a second sends away whoever has waited 200 ms, before the body is decoded. |
+| With no leader, each waiting request carried its events to all three replicas ten times a second, which kept there from being one. This is why it didn't end. | `gateway/rebuff.go` lets one refusal answer for all requests for 50 ms. |
+| Refusing a small request costs about as much as serving it, so quick retries are a load of their own. | `gateway/damper.go` holds refusals when they are many, and slows new connections. `Retry-After` grows when even refusing is slow. The client keeps few requests out ([its window](client-overload.md)). |
+
+A stall of the machine is not an overload, so both queues measure how long they have stood in beats and turns, not by the clock.
+
+## What it does now
+
+| nodes | load | taken | leaderships lost | oldest checkpoint |
+|---|---|---|---|---|
+| one core each | 8M events/s offered by 12 clients a region | 2.6M to 3.7M/s | 0 | 8 s |
+| one core each | 1,500 JSON senders of 1,000 events that ignore `Retry-After` | 670k to 850k/s | 0 | 12 s |
+| one core each | 3,000 readers of single cells | 12k to 19k/s | 0 | 8 s |
+| one core each | 1,500 readers of 300 cells | 280k to 300k cells/s (330k with 9 readers) | 0 | 6 s |
+| two cores for all six | 1.5M/s offered by 12 clients a region | 480k to 780k/s | 8 | 10 s |
+
+No answer was wrong. In the first row, freshness and ack times were back to what they had been within 20 s, and the largest node
+held 1.8 GiB. Checkpoint ages are from a sample every 5 s, so up to that much too low. A drain after a cut of 40 s at scale 0.1 refused nothing.
+
+## The throttle's numbers
+
+They come from a fluid model, in which news of a lag takes 500 ms; `throttle_test.go` is one like it. At 32 MB/s of capacity and three times that offered:
+
+| multiple when calm | averaged over | after an overload | share of capacity taken | worst lag |
+|---|---|---|---|---|
+| 4 (the first version, e015e2b) | 2 s | the same | 0.80 | 3.5 s |
+| 3 | 4 s | the same | 0.90 | 2.5 s |
+| 3, easing from 250 ms | 4 s | 1.5 for 10 s | 0.97 | 1.2 s |
+| **3, easing from 400 ms** | **4 s** | **1.5 for 10 s** | 0.92 | 1.4 s |
+
+The third is best in the model, but holds senders back from a delay of 500 ms, which a draining backlog or slow disks can cause
+without any overload. The chosen one does so from 670 ms. The price of any of them is a ramp: a cold shard starts at 3 MB/s, about 300k events/s.
+In the model a jump from nothing to 16 MB/s has 22 MB refused on the way; 4 MB/s, doubling every 5 s, has none.
+
+## Wrong guesses
+
+- **That peers' reads could share the clients' line.** A read that one node had let in was refused by the next, and its work
+  wasted: 45k to 95k cells/s under a flood, and a leadership lost. With a line of their own, 340k to 500k.
+- **That a timer for each waiter is cheap.** On a starved node 781 of them were waiting to run at once.
+- **That bounding events bounds requests.** With 12 clients a region the two-core cluster still collapsed, to no acks at all, and
+  only after the load had dropped: the batches were small again, so a window held many more requests, each retried by itself. A request now counts as at least 4,096 events.
+- **That the twin's traffic could always go first.** A flood in the west starved the east's own senders. A fixed ration didn't help
+  a region whose capacity was below it (21k to 32k of 40k events/s acknowledged; 20k of those were the west's). Pacing the twin like our own
+  senders, but easing off 300 ms sooner, gave 39k to 43k. The weaker region is partial until the flood's backlog has drained.
+- **That the last round of checkpoints predicts the next.** As an overload began, a copy reached 23 s. A node that is 750 ms behind now starts them after half the interval.
+- **That slowing new connections after any refusal would do.** By the first refusal they were all open. It now goes by the requests in flight.
+
+## What it doesn't do
+
+- A sender of tiny requests that never waits for an answer can still take a node's whole core in being refused. 12,000 single-event
+  requests a second, at a one-core node that serves 2,600, got 830 to 2,100 through (5 to 1,000 before connections were slowed) and cost
+  5 leaderships; it was over 10 s after the flood. The client as it was before its window still collapses the two-core cluster, where
+  a node has a third of a core, and it didn't recover within the run. Such senders need a limit in a proxy.
+- Refusals fall on all senders alike, so a polite one waits seconds while another floods.
+- Intake follows each range's better replica. The other may fall 3 s behind, and then hands over its leases; a few moved in most runs.
+- The watermark passes 2 s at times during an overload, and reads then say that they are partial.
