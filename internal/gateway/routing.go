@@ -76,7 +76,7 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 	}
 	down := map[*peer]bool{}
 	for _, m := range p.Members {
-		down[next.peers[m.Name]] = m.Down && next.peers[m.Name] != g.self
+		down[next.peers[m.Name]] = (m.Down || m.Warming) && next.peers[m.Name] != g.self
 	}
 	fill := func(choices, old []choice, i int, names []string) {
 		for _, wantDown := range []bool{false, true} {

@@ -31,6 +31,7 @@ type Member struct {
 	WANAddr  string // where the other region reaches it
 	Domain   string // its failure domain, if it names one
 	Down     bool   // not heard from lately: ask it last
+	Warming  bool   // busy loading its ranges after a restart: ask it last, and don't let it lead
 	Draining bool   // being removed
 
 	Coordinator bool // one of the few that run etcd, and may be the planner

@@ -50,6 +50,9 @@ func (r *round) balance(t tier) {
 	if r.listening() && r.current.Version > 0 && len(r.heard) < len(r.nodes) {
 		return
 	}
+	if slices.ContainsFunc(r.open, func(n *node) bool { return n.Warming }) {
+		return // it has better things to do, and the loads that it reports are not its real ones
+	}
 	if t.budget != nil {
 		b.separate()
 	}

@@ -89,9 +89,23 @@ func (r *round) refresh(n *node) {
 	}
 	said := n.report.Member
 	n.URL, n.PeerAddr, n.WANAddr, n.Domain = said.URL, said.PeerAddr, said.WANAddr, said.Domain
-	n.Down = n.report.Stopping
+	n.Down, n.Warming = n.report.Stopping, r.warming(n)
 	n.cores = float64(max(n.report.Cores, 1))
 	n.open = !n.Down && !n.Draining
+}
+
+// warming reports whether a node has come back without most of the ranges that
+// it should be serving, and has yet to load the last of them.
+func (r *round) warming(n *node) bool {
+	var absent, all int
+	for _, c := range n.report.Ranges {
+		if id := int(c.GetRange()); id < len(r.current.Ranges) && r.current.Ranges[id].Goal == nil && slices.Contains(r.current.Ranges[id].Replicas, n.Name) {
+			if all++; c.GetState() != serving && c.GetCheckpointBytes() > 0 {
+				absent++
+			}
+		}
+	}
+	return 2*absent > all || n.Warming && absent > 0
 }
 
 // outage reports whether so many nodes are down that the likelier cause is the

@@ -156,7 +156,20 @@ func (s *Shard) notLeading() error {
 	return err
 }
 
-func (s *Shard) wish() plan.Shard { return s.view.Local.Shards[s.env.Self().Shard] }
+// wish returns the plan's placement, with nodes that are too busy to lead put last.
+func (s *Shard) wish() plan.Shard {
+	wish := s.view.Local.Shards[s.env.Self().Shard]
+	var fit, unfit []string
+	for _, node := range wish.Nodes {
+		if m, _ := s.view.Local.Member(node); m.Warming {
+			unfit = append(unfit, node)
+		} else {
+			fit = append(fit, node)
+		}
+	}
+	wish.Nodes = append(fit, unfit...)
+	return wish
+}
 
 func (s *Shard) setView(view *plan.View) {
 	first := s.view == nil

@@ -75,7 +75,8 @@ type Host struct {
 	heads   []event.Millis            // the latest commit time heard of, by shard
 	queued  []checkpoint.Load
 	wanted  map[event.Range]uint64 // the attempt being loaded, if it is still wanted
-	loading int
+	loading [2]int                 // by turn
+	parked  []parked
 
 	ticking   bool
 	warnedAt  time.Duration // of strain
@@ -103,7 +104,10 @@ func (h *Host) Close() {
 		h.slots[r.id].Store(nil)
 		r.stop()
 	}
-	h.running = nil
+	for _, p := range h.parked {
+		p.windows.Close()
+	}
+	h.running, h.parked = nil, nil
 }
 
 // Receive implements actor.Actor.
@@ -149,28 +153,51 @@ func (h *Host) load(m checkpoint.Load) {
 	h.loadNext()
 }
 
-func (h *Host) preferredFor(id event.Range) bool {
-	return h.plan != nil && slices.Index(h.plan.Ranges[id].Replicas, h.env.Self().Node) == 0
+// turn puts the ranges for which this node is preferred before the rest. When
+// a whole region starts, that has every range served in half the time.
+func (h *Host) turn(id event.Range) int {
+	if h.plan != nil && slices.Index(h.plan.Ranges[id].Replicas, h.env.Self().Node) == 0 {
+		return 0
+	}
+	return 1
+}
+
+// parked is a loaded range that waits for the rest of its turn. Catching up
+// unpacks the whole tail of the log however few ranges want it, so they go together.
+type parked struct {
+	checkpoint.Load
+	windows *window.Range
+	err     error
+	turn    int
 }
 
 func (h *Host) loadNext() {
 	history := event.Second(h.cfg.Cluster.History / time.Second)
-	for h.loading < max(h.cfg.Loaders, 1) && len(h.queued) > 0 {
-		// When a whole region starts, this has every range served in half the time.
-		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.preferredFor(m.Range) }), 0)
+	for h.loading[0]+h.loading[1] < max(h.cfg.Loaders, 1) && len(h.queued) > 0 {
+		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.turn(m.Range) == 0 }), 0)
 		m := h.queued[next]
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] != m.Attempt {
 			continue
 		}
-		var windows *window.Range
-		var err error
-		h.loading++
-		h.env.Go(func() { windows, err = window.Load(m.Pieces, m.Disk, history) }, func() {
-			h.loading--
-			h.loaded(m, windows, err)
+		p := parked{Load: m, turn: h.turn(m.Range)}
+		h.loading[p.turn]++
+		h.env.Go(func() { p.windows, p.err = window.Load(m.Pieces, m.Disk, history) }, func() {
+			h.loading[p.turn]--
+			h.parked = append(h.parked, p)
 			h.loadNext()
 		})
 	}
+	unfinished := h.loading
+	for _, m := range h.queued {
+		unfinished[h.turn(m.Range)]++
+	}
+	h.parked = slices.DeleteFunc(h.parked, func(p parked) bool {
+		if unfinished[p.turn] > 0 && p.err == nil {
+			return false
+		}
+		h.loaded(p.Load, p.windows, p.err)
+		return true
+	})
 }
 
 func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
