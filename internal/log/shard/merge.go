@@ -20,6 +20,12 @@ const (
 	maxAllowance  = 2 << 20
 	allowanceStep = 6 << 10
 
+	// An entry takes no more of a backlog once it has drainSpeed times its own span of
+	// time, and its shard's share of lightDrain bytes. Reads suffer long before the
+	// ranges lag, so the allowance alone would always find its limit at their cost.
+	drainSpeed = 4
+	lightDrain = 512 << 10
+
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
 	maxPaceWait event.Millis = 250
 
@@ -32,7 +38,7 @@ const (
 // The twin's live traffic has the same standing as our own: short of an overload
 // (see throttle), its log is merged a little faster than time passes. A backlog
 // gets an allowance on top, which grows while the log and the ranges keep up and
-// shrinks when they don't.
+// shrinks when they don't, up to a steady drainSpeed.
 type inbox struct {
 	queue       []*shardpb.Shipped // one without spans only moves the twin's closed time
 	queuedBytes int
@@ -82,8 +88,10 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = max(l.pace, event.Millis(l.queue[0].Closed)-maxPaceWait)
 	}
 	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
+	enough, atSpeed := l.tip.twinClosed+drainSpeed*millis(elapsed), false
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
-		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && bytes+len(next.Spans)/2 > l.allowance {
+		atSpeed = event.Millis(p.TwinClosed) >= enough && bytes >= lightDrain/l.Cluster.Shards
+		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+len(next.Spans)/2 > l.allowance) {
 			break
 		}
 		if !l.throttle.merge(len(l.queue[0].Spans)) {
@@ -98,13 +106,21 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	if len(l.queue) == 0 {
 		l.own = copies{}
 	}
-	strained := l.lag > feed.LagNoticed || l.commitWait() > l.CommitEvery
-	if l.queuedBytes > 0 && !strained {
-		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)
-	} else {
-		l.allowance -= l.allowance / 16
-	}
+	l.adjustAllowance(atSpeed)
 	return nil
+}
+
+// adjustAllowance grows the allowance only while it is what holds the backlog
+// back, so that a cut in it is felt at once.
+func (l *leader) adjustAllowance(atSpeed bool) {
+	switch {
+	case l.queuedBytes == 0 || l.lag > 2*feed.LagNoticed:
+		l.allowance -= l.allowance / 16
+	case l.lag > feed.LagNoticed || l.commitWait() > l.CommitEvery:
+		l.allowance -= l.allowance / 32
+	case !atSpeed:
+		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)
+	}
 }
 
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {

@@ -187,7 +187,9 @@ func (l *loop) Parallel(n int, fn func(int)) {
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0), maxWorkers) - 1 {
+	// With every core computing, the network would be polled only every 10 ms.
+	cores := runtime.GOMAXPROCS(0)
+	for range min(n, cores-cores/4, maxWorkers) - 1 {
 		helpers.Go(work)
 	}
 	work()

@@ -26,6 +26,8 @@ const (
 	linger = 2 * time.Second
 	// parallelEvents is the amount of work that repays waking another core.
 	parallelEvents = 16 << 10
+	// A frame that is younger than this gets two cores at most, however large.
+	keepingUp event.Millis = 150
 
 	endOfTime = event.Millis(math.MaxInt64)
 )
@@ -259,6 +261,9 @@ func (s *sink) Apply(frame feed.Frame) {
 	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
 	for _, part := range frame.Parts {
 		events += count(part.Events)
+	}
+	if now-frame.Through.Closed < keepingUp {
+		events = min(events, parallelEvents)
 	}
 	h.each(len(frame.Parts), events, func(i int) {
 		part := &frame.Parts[i]

@@ -97,7 +97,7 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := &r.pricing
-	r.advance(now)
+	r.advance(now, 0)
 	if r.board == nil {
 		r.board = price.NewBoard(policy, r.windows, p.turn)
 	} else {

@@ -15,6 +15,9 @@ import (
 // clock from emptying the windows that prices are made from.
 const maxLead event.Second = 3
 
+// sliceEvents is how many events are counted before readers get a turn at the lock.
+const sliceEvents = 2048
+
 // running is one load of a range. The actor changes it, readers and the
 // checkpoint writer use it from their own goroutines, and one lock covers the
 // windows, the prices and the positions, so that each is true of the others.
@@ -29,6 +32,10 @@ type running struct {
 	pricing  pricing
 	paused   bool // unfollowed until a checkpoint frees its unsaved events
 	retired  bool // it serves a little longer, but no longer publishes
+
+	// feeding is held, outside mu, while the windows may be ahead of the positions.
+	// That is no harm to a read, but a checkpoint would have events counted twice.
+	feeding sync.Mutex
 
 	// Written only by the actor, which may therefore read them without the lock.
 	mu        sync.Mutex
@@ -74,16 +81,30 @@ func (r *running) newest() (closed event.Millis) {
 }
 
 func (r *running) apply(shard event.Shard, through feed.Position, events [][]event.Event, now event.Millis) {
+	r.feeding.Lock()
+	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.at[shard] = through
-	r.advance(now)
-	if len(events) > 0 {
-		r.windows.Apply(events...)
-		r.applied += uint64(count(events))
-	}
+	r.advance(now, through.Closed)
+	r.countInSlices(events)
+	r.at[shard], r.applied = through, r.applied+uint64(count(events))
 	if len(r.waiters) > 0 {
 		r.wake(r.leastMark())
+	}
+}
+
+// countInSlices applies events, and lets go of the lock between slices of them.
+func (r *running) countInSlices(events [][]event.Event) {
+	held := 0
+	for _, run := range events {
+		for slice := range slices.Chunk(run, sliceEvents) {
+			if held += len(slice); held > sliceEvents {
+				r.mu.Unlock()
+				held = len(slice)
+				r.mu.Lock()
+			}
+			r.windows.Apply(slice)
+		}
 	}
 }
 
@@ -96,8 +117,9 @@ func count(events [][]event.Event) (n int) {
 
 // advance lets the clock say what is kept ready, but only the logs what is forgotten.
 // A range that lags keeps the present too, as reading far from it is slow.
-func (r *running) advance(now event.Millis) {
-	closed := r.newest().Second()
+// Events up to arriving are about to be counted.
+func (r *running) advance(now, arriving event.Millis) {
+	closed := max(r.newest(), arriving).Second()
 	head := max(closed, r.progress.head.Second())
 	r.windows.Advance(min(max(now.Second(), closed), head+maxLead), closed)
 }
@@ -122,6 +144,8 @@ func (r *running) stop() {
 
 // Cut implements checkpoint.Live.
 func (r *running) Cut() checkpoint.Cut {
+	r.feeding.Lock()
+	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped {

@@ -29,24 +29,37 @@ type batch struct {
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
-// maxPending bounds the events that wait to be counted, and so how long a read
-// may spend on them.
-const maxPending = 4096
+const (
+	// maxPending bounds the events that wait to be counted, and so how long a read
+	// may spend on them. A read of many cells pays that for every range.
+	maxPending = 256
+	// A range that nobody has read for unreadAfter counts in larger rounds, which cost less.
+	maxPendingUnread = 4096
+	unreadAfter      = 10
+)
 
 // Apply counts events, of any age. Their order makes no difference.
 //
-// They may wait until something looks at the range. A range is cold in the
+// A few may wait until something looks at the range. A range is cold in the
 // cache whenever its turn comes, and warming it costs as much as a hundred events.
 func (r *Range) Apply(events ...[]event.Event) {
 	defer runtime.KeepAlive(r)
+	limit := maxPending
+	if r.due-r.readAt > unreadAfter {
+		limit = maxPendingUnread
+	}
 	for _, events := range events {
-		if r.applied += len(events); len(r.pending)+len(events) < maxPending {
+		if r.applied += len(events); len(events) < limit {
 			r.pending = append(r.pending, events...)
 		} else {
 			r.catchUp()
 			r.count(events)
 		}
+		if len(r.pending) >= limit {
+			r.catchUp()
+		}
 	}
+	r.live.resettle()
 }
 
 // catchUp does the work that Advance and Apply have put off.
@@ -58,6 +71,12 @@ func (r *Range) catchUp() {
 		r.count(r.pending)
 		r.pending = r.pending[:0]
 	}
+}
+
+// serve readies the range for a reader, and for more to come.
+func (r *Range) serve() {
+	r.readAt = r.due
+	r.catchUp()
 }
 
 // count takes events through the stages a batch at a time. Each stage starts

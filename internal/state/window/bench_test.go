@@ -135,9 +135,11 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 				}
 				c.inbox[shard][i] = events[:0]
 			}
-			for range int(*reads**scale) * tick / 1000 / benchShards {
-				c.read(cellID(c.pickCell(c.now)), c.present+1)
-			}
+			c.timed("of-it-in-reads", func() {
+				for range int(*reads**scale) * tick / 1000 / benchShards {
+					c.read(cellID(c.pickCell(c.now)), c.present+1)
+				}
+			})
 		}
 	})
 }
@@ -155,9 +157,9 @@ func (c *stateCopy) second(behind event.Second) {
 		if behind > 0 {
 			c.deliver(c.rate/2, c.now-behind.Millis()+event.Millis(900*t))
 		}
-		c.timed("windows", func() { // a read first, so that pricing is timed alone
+		c.timed("windows", func() { // first, so that pricing is timed alone
 			for i := t; i < benchRanges; i += 1000 / tick {
-				c.locked(func() { c.ranges[i].Read(0, c.present+1, &c.reading) })
+				c.locked(c.ranges[i].CatchUp)
 			}
 		})
 		c.timed("price", func() {

@@ -41,6 +41,7 @@ type live struct {
 	sheetBytes int64
 	settled    event.Second   // sheets up to this one have had their first combining
 	loose      []event.Second // sheets that are due another
+	stirred    []stirring     // old sheets that will be, oldest first; each at most once
 	late       []lateTally
 
 	edges [edgeSeconds][]edge       // seconds in (present-near, present+near]

@@ -12,6 +12,9 @@ import (
 // so that a read which a gateway accepted doesn't fail on its way here.
 const grace = 60
 
+// busyEvents in a second make a range busy.
+const busyEvents = 4096
+
 // Range is the state of one range's cells. It is not safe for concurrent use:
 // the owner locks it. No method that is called under that lock touches the
 // disk; those that need the disk return a function to run without the lock.
@@ -25,6 +28,7 @@ type Range struct {
 	due     event.Second    // the present, which live reaches when it is next used
 	pending []event.Event   // applied, and counted in live when it is next used
 	applied int             // events since the present last moved
+	readAt  event.Second    // the present at the last read
 	closed  event.Second
 	history event.Second
 	floor   event.Second // earlier seconds may be gone from the record
@@ -55,7 +59,7 @@ func newRange(disk Disk, history event.Second) *Range {
 func (r *Range) Advance(present, closed event.Second) {
 	defer runtime.KeepAlive(r)
 	if due := event.Second(storedSecond(present)); due > r.due {
-		busy := r.applied >= maxPending
+		busy := r.applied >= busyEvents
 		if r.due, r.applied = due, 0; busy {
 			r.catchUp()
 			r.live.tidy()
@@ -82,6 +86,7 @@ type Change struct {
 func (r *Range) Changed(fn func([]Change)) {
 	defer runtime.KeepAlive(r)
 	r.catchUp()
+	r.live.resettle()
 	cells := &r.live.cells
 	changes := make([]Change, 0, min(batchEvents, len(cells.ids)))
 	cells.changed.each(func(slot Slot) {
@@ -120,7 +125,7 @@ func (s *cellState) distinct() (d Distinct) {
 // second, and its slot, which is zero if it is not in memory.
 func (r *Range) Distinct(cell event.Cell) (Distinct, Slot) {
 	defer runtime.KeepAlive(r)
-	r.catchUp()
+	r.serve()
 	slot := r.live.cells.find(cell)
 	if slot == 0 {
 		return Distinct{}, 0

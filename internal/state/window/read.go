@@ -21,7 +21,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	if oldest := r.floor + longest; r.floor > 0 && end < oldest {
 		return func() error { return fmt.Errorf("%w: it ends at %d, before %d", ErrForgotten, end, oldest) }
 	}
-	r.catchUp()
+	r.serve()
 	slot := r.live.cells.find(cell)
 	if slot == 0 && !r.base.cells.mayHold(cell) {
 		return nil

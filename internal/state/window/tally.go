@@ -100,7 +100,8 @@ type sheet struct {
 	tallies  arena.List[tally]
 	combined int     // this many at the front are combined, and in order of flag and slot
 	searched int     // tallies gone through one by one since then
-	_        [8]byte // fills a cache line
+	stirred  bool    // it is in live.stirred
+	_        [7]byte // fills a cache line
 }
 
 // combiner is scratch space, all zero between uses.

@@ -14,6 +14,11 @@ const (
 	settle = 8
 	// maxLoose bounds the work of combining a busy second.
 	maxLoose = 32 << 10
+	// lateSettle is how long an old sheet is left alone once late tallies have
+	// begun to arrive. A backlog has passed over it by then.
+	lateSettle = 2
+	// resettleTallies is the work after which a call to resettle stops.
+	resettleTallies = 4 << 10
 )
 
 func (l *live) sheet(at event.Second) *sheet { return &l.wheel[uint64(at)%wheelSeconds] }
@@ -60,19 +65,33 @@ func (l *live) putLate(late []lateTally) {
 	}
 }
 
-// extend makes room on a sheet. It asks for the sheet to be combined once there
-// are enough new tallies to pay for going over the old ones again.
+// stirring is an old sheet that has taken late tallies, and when to combine it.
+type stirring struct{ at, due event.Second }
+
+// extend makes room on a sheet. Once there are enough new tallies to pay for going
+// over the old ones again, it asks for the sheet to be combined: at once if they
+// are very many, and otherwise when the rest have had time to come.
 func (l *live) extend(at event.Second) {
 	s := l.sheet(at)
-	limit := arena.BlockWords + s.combined/2
-	if at > l.settled {
-		limit += maxLoose
-	}
-	if s.tallies.Len()-s.combined >= limit {
+	switch excess := s.tallies.Len() - s.combined - (arena.BlockWords + s.combined/2); {
+	case excess >= maxLoose:
 		l.loose = append(l.loose, at)
+	case excess >= 0 && at <= l.settled && !s.stirred:
+		s.stirred, l.stirred = true, append(l.stirred, stirring{at, l.present + lateSettle})
 	}
 	s.tallies.Extend()
 	l.sheetBytes += 8 * arena.BlockWords
+}
+
+// resettle combines a few of the stirred sheets that are due. Reads never call it.
+func (l *live) resettle() {
+	for work := 0; work < resettleTallies && len(l.stirred) > 0 && l.stirred[0].due <= l.present; l.stirred = l.stirred[1:] {
+		if at := l.stirred[0].at; l.onWheel(at) {
+			s := l.sheet(at)
+			s.stirred, work = false, work+s.tallies.Len()
+			l.combine(at)
+		}
+	}
 }
 
 func (l *live) combine(at event.Second) {
