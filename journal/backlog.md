@@ -88,3 +88,28 @@ We kept replay all the same.
 
 **When to think again: a thin link.** Replay needs 6 GB each way after ten minutes at full load. By arithmetic that is 160 Mbit/s to drain in five
 minutes, on top of 80 for live traffic. Below that, deltas of a minute are the answer, and would need 27.
+
+## At full size: the readers were paying
+
+At scale 1 on four 4-core machines a region (commit 8972978) the drain ran at 2 to 5 s of backlog a second, and nodes used 1.6 to 2.6 cores
+against 0.8 before. Read p99 was 400 to 2,200 ms and ack p99 200 ms. Counting was 44% of the profiles, and there were three causes.
+
+- **Old sheets were combined again and again**, 23% of all CPU. A sheet was combined whenever it had grown by half, which suits stragglers.
+  A backlog brings several times a sheet's size in a moment. Now such a sheet waits up to 2 s, and is then combined once, never for a read's sake.
+- **Reads did the counting**, 26% of all CPU. Up to 4,096 events waited in each range for whoever looked next, and a read of many cells paid that in
+  every range. Now 256 may wait, and a large frame lets go of the lock every 2,048 events. With 256 everywhere, ranges that nobody reads went
+  from 123 to 193 ns an event at scale 0.1, so they keep the larger rounds.
+- **The allowance could find its limit only by doing harm.** It grew until the ranges lagged, and work done by readers never showed as lag.
+  Now a heavy backlog is merged at four to five times real time, and the allowance only slows it from there. A light one still goes faster.
+  A node that is keeping up counts on two cores at most, and one that isn't leaves a quarter of them.
+
+    go test ./internal/state/window -run - -bench Backlog -benchtime 8x -scale 1 -fill 20 -reads 25000
+
+| one run each, CPU for each event | all, ns | windows | of it inside reads | longest call, ms |
+|---|---|---|---|---|
+| before | 255 | 223 | 186 | 5.8 |
+| after (`5e68269`) | 180 | 153 | 9 | 6.8 |
+
+The windows were not full in these runs, so the backlog met only its own tallies. The longest call is no shorter: the benchmark
+passes whole deliveries, where a node passes slices, and first use of a huge page is still a suspect. The pace is checked in simulated time
+(`TestAHeavyBacklogDrainsAtASteadySpeed`). None of these figures says whether the gates hold at full size.
