@@ -88,14 +88,16 @@ func (n *node) build() (err error) {
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
 	n.actors = Assemble(&n.Core, n.spawn)
+	self := n.member(n.credentials.Scheme())
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
+		PeerAddr: self.PeerAddr, WANAddr: self.WANAddr,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
 		Credentials: n.credentials, Resolution: n.Resolution, Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report})})
 	n.coordinator, err = coordinator.New(coordinator.Config{
-		Region: n.Region, Self: n.member(n.credentials.Scheme()), Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, "coordinator"),
+		Region: n.Region, Self: self, Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, "coordinator"),
 		Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter,
 		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),

@@ -33,6 +33,7 @@ const (
 
 	headerRegion   = "Twinsurge-Region"
 	headerFrom     = "Twinsurge-From"
+	headerReplyTo  = "Twinsurge-Reply-To"
 	headerTo       = "Twinsurge-To"
 	headerSettings = "Twinsurge-Settings"
 
@@ -46,14 +47,15 @@ const (
 
 // Config connects a Mesh to its node.
 type Config struct {
-	Region   event.Region
-	Node     string
-	Settings uint64 // the cluster's fingerprint; peers must share it
-	Dial     func(ctx context.Context, network, addr string) (net.Conn, error)
-	TLS      *tls.Config // for dialling; nil for none
-	Clock    *clock.Steady
-	Deliver  func(from, to actor.Addr, msg any, size int)
-	Logger   *slog.Logger
+	Region            event.Region
+	Node              string
+	PeerAddr, WANAddr string // where this node is reached, from its own region and from the other
+	Settings          uint64 // the cluster's fingerprint; peers must share it
+	Dial              func(ctx context.Context, network, addr string) (net.Conn, error)
+	TLS               *tls.Config // for dialling; nil for none
+	Clock             *clock.Steady
+	Deliver           func(from, to actor.Addr, msg any, size int)
+	Logger            *slog.Logger
 }
 
 // Mesh is one node's end of every connection.
@@ -66,6 +68,9 @@ type Mesh struct {
 
 	mu    sync.Mutex
 	links map[route]*link
+	// callers holds where to reach the nodes that are connected to us, by their
+	// own word. A new node can lead a log before our view of its region has it.
+	callers map[route]*string
 }
 
 // route picks a connection. Kinds of traffic have their own, so that a
@@ -104,7 +109,7 @@ type link struct {
 
 // New returns a Mesh that knows no peers until SetView.
 func New(cfg Config) *Mesh {
-	m := &Mesh{Config: cfg, links: map[route]*link{}}
+	m := &Mesh{Config: cfg, links: map[route]*link{}, callers: map[route]*string{}}
 	m.ctx, m.close = context.WithCancel(context.Background())
 	return m
 }
@@ -214,17 +219,37 @@ func (m *Mesh) writeFrames(conn net.Conn, frames []frame, buf []byte) (_ []byte,
 }
 
 func (m *Mesh) address(r route) (string, bool) {
-	view := m.view.Load()
-	switch {
+	switch view := m.view.Load(); {
 	case view == nil:
 	case r.region == m.Region:
-		member, ok := view.Local.Member(r.node)
-		return member.PeerAddr, ok
+		if member, ok := view.Local.Member(r.node); ok {
+			return member.PeerAddr, true
+		}
 	case view.Twin != nil:
-		member, ok := view.Twin.Member(r.node)
-		return member.WANAddr, ok
+		if member, ok := view.Twin.Member(r.node); ok {
+			return member.WANAddr, true
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if addr := m.callers[route{region: r.region, node: r.node}]; addr != nil {
+		return *addr, true
 	}
 	return "", false
+}
+
+// noteCaller remembers a peer's address until forget is called.
+func (m *Mesh) noteCaller(peer route, addr string) (forget func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.callers[peer] = &addr
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.callers[peer] == &addr {
+			delete(m.callers, peer)
+		}
+	}
 }
 
 func (m *Mesh) dial(r route) (net.Conn, error) {
@@ -245,7 +270,7 @@ func (m *Mesh) dial(r route) (net.Conn, error) {
 		}
 		conn = tls.Client(conn, cfg)
 	}
-	if err := m.upgrade(conn, addr, r.node); err != nil {
+	if err := m.upgrade(conn, addr, r); err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -256,7 +281,11 @@ func (m *Mesh) dial(r route) (net.Conn, error) {
 	return conn, nil
 }
 
-func (m *Mesh) upgrade(conn net.Conn, addr, node string) error {
+func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
+	replyTo := m.PeerAddr
+	if to.region != m.Region {
+		replyTo = m.WANAddr
+	}
 	conn.SetDeadline(time.Now().Add(dialTimeout))
 	defer conn.SetDeadline(time.Time{})
 	request, err := http.NewRequest(http.MethodGet, "http://"+addr+Path, nil)
@@ -264,7 +293,7 @@ func (m *Mesh) upgrade(conn net.Conn, addr, node string) error {
 		return err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, headerRegion: {m.Region.String()},
-		headerFrom: {m.Node}, headerTo: {node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}}
+		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}}
 	if err := request.Write(conn); err != nil {
 		return err
 	}
@@ -294,6 +323,7 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	peer := r.Header.Get(headerFrom)
+	defer m.noteCaller(route{region: region, node: peer}, r.Header.Get(headerReplyTo))()
 	for in := newFrameReader(conn); ; {
 		f, size, err := in.next()
 		if err != nil {

@@ -51,6 +51,20 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	}
 }
 
+func TestACallerThatNoViewListsGetsItsAnswer(t *testing.T) {
+	answered := make(chan struct{})
+	a := newMesh(t, "a", func(_, _ actor.Addr, _ any, _ int) { close(answered) })
+	var b *Mesh
+	b = newMesh(t, "b", func(from, to actor.Addr, _ any, _ int) { b.Send(to, from, wrapperspb.Int64(2)) })
+	atA, atB := httptest.NewServer(a), httptest.NewServer(b)
+	defer atA.Close()
+	defer atB.Close()
+	a.PeerAddr = atA.Listener.Addr().String()
+	a.SetView(viewOf(atB.Listener.Addr().String()))
+	a.Send(sender, receiver, wrapperspb.Int64(1))
+	<-answered
+}
+
 func TestASilentPeerCostsBoundedMemory(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
