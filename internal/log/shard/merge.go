@@ -29,6 +29,9 @@ const (
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
 	maxPaceWait event.Millis = 250
 
+	// What a change of leader holds up is still live traffic, and goes in at once.
+	hiccup event.Millis = 2500
+
 	// At this lag even the twin's live traffic waits.
 	haltLag event.Millis = 3000
 )
@@ -88,6 +91,9 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = max(l.pace, event.Millis(l.queue[0].Closed)-maxPaceWait)
 	}
 	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
+	if event.Millis(p.Closed)-l.tip.twinClosed < hiccup && l.lag <= feed.LagNoticed {
+		l.pace = l.received
+	}
 	enough, atSpeed := l.tip.twinClosed+drainSpeed*millis(elapsed), false
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
 		atSpeed = event.Millis(p.TwinClosed) >= enough && bytes >= lightDrain/l.Cluster.Shards

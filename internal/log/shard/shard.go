@@ -67,7 +67,8 @@ type Ack struct {
 
 const (
 	reopenAfter = time.Second
-	choreTicks  = 5 // chores are done once in this many of the group's ticks
+	choreTicks  = 5   // chores are done once in this many of the group's ticks
+	warmTicks   = 400 // and warmLinks in this many
 	maxMarks    = 64
 )
 
@@ -248,6 +249,9 @@ func (s *Shard) tick(r *replica, count int) {
 	s.history.setLeader(r.group.Leader())
 	if err := s.history.damaged(); err != nil {
 		r.group.Stop(err)
+	}
+	if count%warmTicks == choreTicks {
+		s.warmLinks()
 	}
 	if count%choreTicks == 0 {
 		s.checkDisk()

@@ -3,6 +3,8 @@ package shard
 import (
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -35,10 +37,25 @@ type outbox struct {
 	replied    event.Millis
 }
 
-func (l *leader) twinAt(node string) actor.Addr {
-	to := l.env.Self().At(node)
+func (s *Shard) twinAt(node string) actor.Addr {
+	to := s.env.Self().At(node)
 	to.Region = to.Region.Twin()
 	return to
+}
+
+// warmLinks keeps a connection open from every replica to each of the twin's.
+// Opening two across the long link would add half a second to a change of leader.
+func (s *Shard) warmLinks() {
+	for _, node := range s.twinReplicas() {
+		s.env.Send(s.twinAt(node), new(emptypb.Empty))
+	}
+}
+
+func (s *Shard) twinReplicas() []string {
+	if shard := s.env.Self().Shard; s.view.Twin != nil && int(shard) < len(s.view.Twin.Shards) {
+		return s.view.Twin.LogNodes(shard)
+	}
+	return nil
 }
 
 func (l *leader) linked() bool { return l.target != "" }
@@ -112,10 +129,8 @@ func (l *leader) tendLink() {
 	if !l.linked() && now-l.probedAt >= probeEvery && l.view.Twin != nil && l.ledger.pairing != nil {
 		l.probedAt = now
 		probe := &shardpb.Shipment{Greeting: l.greeting(), Probe: true}
-		if shard := l.env.Self().Shard; int(shard) < len(l.view.Twin.Shards) {
-			for _, node := range l.view.Twin.LogNodes(shard) {
-				l.env.Send(l.twinAt(node), probe)
-			}
+		for _, node := range l.twinReplicas() {
+			l.env.Send(l.twinAt(node), probe)
 		}
 	}
 	draining := l.backlogged() && l.ledger.twinClosed > l.replied
