@@ -129,7 +129,12 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	}
 	start, seen := time.Now(), make([]progress, len(open))
 	s := search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
-		nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).chiefFirst()) },
+		nodes: func(cell event.Cell) []*peer {
+			if c := g.placement(region).rangeOf(cell); !c.vacant(g.Clock.Uptime()) {
+				return g.selfFirst(c.chiefFirst())
+			}
+			return nil
+		},
 		settle: func(at int, from *peer, q *quote) bool {
 			there := g.placement(region)
 			there.learn(there.rangeOf(cells[at]), from, q.refused)
@@ -145,7 +150,8 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
-			return seen[at].disowned
+			return seen[at].disowned || seen[at].heard > 0 && g.placement(region).rangeOf(cells[at]).giveUp(g.Clock.Uptime()) ||
+				g.placement(region).rangeOf(cells[at]).vacant(g.Clock.Uptime())
 		}}
 	if remote {
 		s.hedge = wanHedge

@@ -120,8 +120,12 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		}
 	}
 
+	uptime := g.Clock.Uptime()
 	queries, best := make([]query, len(cells)), make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
+		if g.placement(g.Region).rangeOf(cell).vacant(uptime) {
+			return nil, errNoReplica
+		}
 		queries[i] = query{cell, end}
 	}
 	var refused *refusal.Error
@@ -145,7 +149,8 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		}}
 	s.enough = func(i int) bool {
 		if best[i] == nil {
-			return refused != nil && refused.Reason == refusal.Overloaded // asking again would add to it
+			return refused != nil && refused.Reason == refusal.Overloaded || // asking again would add to it
+				!s.expecting() && g.placement(g.Region).rangeOf(cells[i]).giveUp(g.Clock.Uptime())
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -29,6 +30,24 @@ type choice struct {
 	// chief was last known to lead the shard, or to hold the range's lease.
 	// During a move it may be a node that the plan no longer names here.
 	chief atomic.Pointer[peer]
+
+	// cold means that every planned node is down or still loading. Searching for
+	// a replica again and again would then take the cores that loading needs, so
+	// after one fruitless lap nobody is asked until vacantUntil, an Uptime.
+	cold        bool
+	vacantUntil atomic.Int64
+}
+
+const vacantFor = 500 * time.Millisecond
+
+func (c *choice) vacant(now time.Duration) bool { return c.cold && int64(now) < c.vacantUntil.Load() }
+
+// giveUp reports whether a lap without an answer should be the last.
+func (c *choice) giveUp(now time.Duration) bool {
+	if c.cold && !c.vacant(now) {
+		c.vacantUntil.Store(int64(now + vacantFor))
+	}
+	return c.cold
 }
 
 // SetView tells the gateway where things live now.
@@ -74,8 +93,9 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 			next.peers[m.Name] = g.newPeer(region, m.Name, addr)
 		}
 	}
-	down := map[*peer]bool{}
+	down, warming := map[*peer]bool{}, map[string]bool{}
 	for _, m := range p.Members {
+		warming[m.Name] = m.Warming
 		down[next.peers[m.Name]] = (m.Down || m.Warming) && next.peers[m.Name] != g.self
 	}
 	fill := func(choices, old []choice, i int, names []string) {
@@ -97,6 +117,9 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 	}
 	for r := range p.Ranges {
 		fill(next.ranges, old.ranges, r, p.Ranges[r].Replicas)
+		replicas := p.Ranges[r].Replicas
+		next.ranges[r].cold = slices.ContainsFunc(replicas, func(name string) bool { return warming[name] }) &&
+			!slices.ContainsFunc(replicas, func(name string) bool { return !warming[name] && !down[next.peers[name]] })
 	}
 	return next
 }

@@ -22,6 +22,7 @@ import (
 )
 
 const (
+	maxHeadStart = 30 * time.Second
 	// linger is how long a range that has moved is still served, while routes catch up.
 	linger = 2 * time.Second
 	// parallelEvents is the amount of work that repays waking another core.
@@ -72,13 +73,14 @@ type Host struct {
 	node     string
 	follower follower
 
-	slots   []atomic.Pointer[running] // by range
-	running []*running                // the same, without the gaps
-	heads   []event.Millis            // the latest commit time heard of, by shard
-	queued  []checkpoint.Load
-	wanted  map[event.Range]uint64 // the attempt being loaded, if it is still wanted
-	loading [2]int                 // by turn
-	parked  []parked
+	slots    []atomic.Pointer[running] // by range
+	running  []*running                // the same, without the gaps
+	heads    []event.Millis            // the latest commit time heard of, by shard
+	queued   []checkpoint.Load
+	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
+	loading  [2]int                 // by turn
+	parked   []parked
+	retrying bool // a timer will call loadNext
 
 	ticking   bool
 	warnedAt  time.Duration // of strain
@@ -164,6 +166,15 @@ func (h *Host) turn(id event.Range) int {
 	return 1
 }
 
+// firstTurnBusy reports whether preferred ranges are still on their way to
+// serving. The others would take their cores, but don't wait for ever.
+func (h *Host) firstTurnBusy() bool {
+	return h.loading[0] > 0 || slices.ContainsFunc(h.parked, func(p parked) bool { return p.turn == 0 }) ||
+		slices.ContainsFunc(h.running, func(r *running) bool {
+			return r.board == nil && h.turn(r.id) == 0 && h.env.Uptime()-r.loadedAt < maxHeadStart
+		})
+}
+
 // parked is a loaded range that waits for the rest of its turn. Catching up
 // unpacks the whole tail of the log however few ranges want it, so they go together.
 type parked struct {
@@ -178,6 +189,9 @@ func (h *Host) loadNext() {
 	for h.loading[0]+h.loading[1] < max(h.cfg.Loaders, 1) && len(h.queued) > 0 {
 		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.turn(m.Range) == 0 }), 0)
 		m := h.queued[next]
+		if h.turn(m.Range) == 1 && h.firstTurnBusy() {
+			break
+		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] != m.Attempt {
 			continue
 		}
@@ -200,6 +214,13 @@ func (h *Host) loadNext() {
 		h.loaded(p.Load, p.windows, p.err)
 		return true
 	})
+	if len(h.queued) > 0 && h.loading == [2]int{} && !h.retrying {
+		h.retrying = true
+		h.env.After(slot, func() {
+			h.retrying = false
+			h.loadNext()
+		})
+	}
 }
 
 func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
@@ -216,7 +237,7 @@ func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
 		return
 	}
 	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows,
+	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
 	h.slots[r.id].Store(r)
 	h.running = append(h.running, r)

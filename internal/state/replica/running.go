@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
@@ -22,9 +23,10 @@ const sliceEvents = 2048
 // checkpoint writer use it from their own goroutines, and one lock covers the
 // windows, the prices and the positions, so that each is true of the others.
 type running struct {
-	id     event.Range
-	origin checkpoint.Load
-	load   uint64 // names its run of price versions to the lease holder
+	id       event.Range
+	origin   checkpoint.Load
+	load     uint64 // names its run of price versions to the lease holder
+	loadedAt time.Duration
 
 	// The actor's alone.
 	unheard  []bool // shards that have delivered nothing since the load
