@@ -92,6 +92,7 @@ type Group struct {
 	membership
 	election
 	disk
+	timeOfDay
 }
 
 // peer is what has been heard from one Raft ID.
@@ -128,7 +129,7 @@ func Replay(log *wal.Log, snapshot []byte, state State) (*Group, error) {
 // Start makes the replica a stranger, looking for its group.
 func (g *Group) Start(env actor.Env, machine Machine, wish plan.Shard) {
 	g.env, g.machine, g.wish = env, machine, wish
-	g.heard = env.Uptime() - leaderlessAfter
+	g.heard, g.offset = env.Uptime()-leaderlessAfter, env.Now()-g.uptimeMs()
 	g.becomeStranger(raft.None)
 }
 
@@ -169,6 +170,7 @@ func (g *Group) Tick() {
 		return
 	}
 	g.raft.Tick()
+	g.Time() // a follower watches for leaps too, since it may lead next
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		g.heard = g.env.Uptime()
 		g.expireSnapshots()
@@ -278,22 +280,6 @@ func (g *Group) voterPeers() (peers []*peer) {
 		}
 	}
 	return peers
-}
-
-// Time returns a time of day that most voters' clocks have reached, so that
-// one wrong clock can't carry commit time, which never goes back, into the future.
-func (g *Group) Time() event.Millis {
-	const tolerance = 250
-	own, uptime := g.env.Now(), g.env.Uptime()
-	clocks := append(make([]event.Millis, 0, 4), own)
-	for _, p := range g.voterPeers() {
-		clocks = append(clocks, p.clock+event.Millis(uptime.Milliseconds()))
-	}
-	slices.Sort(clocks)
-	if median := clocks[(len(clocks)-1)/2]; max(median-own, own-median) > tolerance || len(clocks) == 1 {
-		return median
-	}
-	return own
 }
 
 // DiskLow reports whether too few voters have room for the log to grow safely.

@@ -1,0 +1,57 @@
+package quorum
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const (
+	// This node's own clock is used while it is this close to the voters' median.
+	clockTolerance event.Millis = 250
+	// A step forward of more than leap is believed only once it has stood for leapStandsFor.
+	leap          event.Millis = 1000
+	leapStandsFor              = 2 * silentAfter
+)
+
+// timeOfDay is the part of a Group that keeps wrong clocks from carrying commit
+// time, which never goes back, into the future.
+//
+// A peer's reading counts for up to silentAfter, so one clock that was wrong a
+// moment ago and another that is wrong now look like a majority. A leap that
+// outlasts every such reading comes from clocks that are wrong together, or right.
+type timeOfDay struct {
+	offset  event.Millis  // the time last believed, less Uptime
+	believe time.Duration // when to give in to the present leap; zero if there is none
+}
+
+func (g *Group) uptimeMs() event.Millis { return event.Millis(g.env.Uptime().Milliseconds()) }
+
+// Time returns a time of day that most voters' clocks have reached.
+func (g *Group) Time() event.Millis {
+	voted, steady := g.votedTime(), g.offset+g.uptimeMs()
+	if now := g.env.Uptime(); voted-steady > leap {
+		if g.believe == 0 {
+			g.believe = now + leapStandsFor
+		}
+		if now < g.believe {
+			return steady
+		}
+	}
+	g.timeOfDay = timeOfDay{offset: voted - g.uptimeMs()}
+	return voted
+}
+
+func (g *Group) votedTime() event.Millis {
+	own := g.env.Now()
+	clocks := append(make([]event.Millis, 0, 4), own)
+	for _, p := range g.voterPeers() {
+		clocks = append(clocks, p.clock+g.uptimeMs())
+	}
+	slices.Sort(clocks)
+	if median := clocks[(len(clocks)-1)/2]; max(median-own, own-median) > clockTolerance {
+		return median
+	}
+	return own
+}
