@@ -253,7 +253,7 @@ func loseRegion(g *region, d time.Duration) func() {
 	if r.storm.takingOver || !g.twin().established || g.twin().forfeited {
 		return nil
 	}
-	r.ledger.LoseRegion(g.id, r.Elapsed())
+	r.ledger.LoseRegion(g.id, r.Elapsed(), r.Now())
 	for _, n := range g.nodes {
 		n.restore(diskCopy{})
 		n.former, n.copies = append(n.former, n.copies...), nil

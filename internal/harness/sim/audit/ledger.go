@@ -45,6 +45,14 @@ type Read struct {
 	Cell   event.Cell
 	End    event.Second
 	replica.Reading
+
+	forgotten *loss // see LoseRegion
+}
+
+// loss is the end of one life of a region.
+type loss struct {
+	at    time.Duration
+	heard event.Millis // its twin had given out its watermark up to here
 }
 
 // NewLedger returns an empty ledger.
@@ -74,7 +82,17 @@ func (s *Send) Refuse() { s.refused = true }
 
 // LoseRegion releases a region that is gone for good from the acknowledgements
 // that its twin can't be shown to have heard of.
-func (l *Ledger) LoseRegion(r event.Region, at time.Duration) {
+//
+// Only the time of day keeps its next life from committing behind a watermark that
+// the twin never heard of either. So that is not owed for a watermark which wrong
+// clocks had carried beyond now, the true time.
+func (l *Ledger) LoseRegion(r event.Region, at time.Duration, now event.Millis) {
+	const clocksWithin = 250
+	for i := range l.reads {
+		if read := &l.reads[i]; read.Region == r && read.forgotten == nil && read.Watermarks[r] > now+clocksWithin {
+			read.forgotten = &loss{at, l.shown[r]}
+		}
+	}
 	l.eachSend(func(s *Send) {
 		if s.region == r && s.commit > l.shown[r] {
 			s.voidAt = min(s.voidAt, at)
@@ -134,7 +152,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		var offered [2]bool
 		for _, s := range f.sends {
 			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
-			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && r.At < s.voidAt
+			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && r.At < s.voidAt && !r.unknownTo(s)
 		}
 		both := offered[event.East] && offered[event.West]
 		if owed {
@@ -145,6 +163,11 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		}
 	}
 	return least, most
+}
+
+// unknownTo reports whether s went to a later life of r's region, which could not know of r's watermark.
+func (r *Read) unknownTo(s *Send) bool {
+	return r.forgotten != nil && s.region == r.Region && s.at > r.forgotten.at && s.commit > r.forgotten.heard
 }
 
 // recount is a window.Reading made the slow way.
