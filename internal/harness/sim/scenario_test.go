@@ -202,3 +202,48 @@ func TestLostRegionIsRebuiltUnderLoad(t *testing.T) {
 		loseRegion(world.Pick(r.World, east, west), 0)()
 	})
 }
+
+// A disk from before its log moved names only voters that are gone. When they were
+// abandoned it used to elect itself, beside the replicas that had the real log.
+func TestOverrideAsksWhereTheLogWent(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+		stale, first := east.nodes[0], slices.Clone(east.nodes[1:])
+		old := diskCopy{stale.Disk.Copy(), stale.view}
+		for _, n := range first {
+			east.addNode()
+			r.pass(2 * time.Second)
+			r.await(r.unhealthy)
+			east.remove(n)
+			r.await(func() error {
+				if !n.gone {
+					return fmt.Errorf("%s is still there", n.Name)
+				}
+				return r.unhealthy()
+			})
+		}
+		east.outages++ // so that it keeps its old plan too
+		stale.restore(old)
+		stale.start()
+		r.pass(5 * time.Second) // the operator abandons those that it waits for
+		if r.Reached["override"] == 0 || stale.shards()[0].Role == "leader" {
+			r.fail(fmt.Errorf("after %d overrides: %v", r.Reached["override"], east.shards()))
+		}
+		east.outages--
+	})
+}
+
+// The leader's last reading of a clock that had just been put right used to
+// second the next wrong one, and commit time went an hour ahead.
+func TestClocksThatAreWrongInTurnAreNoMajority(t *testing.T) {
+	scenario(t, 2, asDrawn, func(r *run, east, _ *region) {
+		for i := range 12 {
+			n := east.nodes[i%len(east.nodes)]
+			n.ClockError += time.Hour
+			r.pass(r.Between(500*ms, 3*time.Second))
+			n.ClockError -= time.Hour
+		}
+		if ahead := east.closed() - r.Now(); ahead > 1000 {
+			r.fail(fmt.Errorf("commit time is %d ms ahead", ahead))
+		}
+	})
+}

@@ -39,6 +39,7 @@ type election struct {
 	nextSurvey time.Duration
 	waitingFor []string
 	abandoned  []string
+	planned    []string // where the log is, by the plan of the node that took the operator's word
 	abandonEnd time.Duration
 
 	era       uint64 // the term of the election that this ID won; rosters from before it are void
@@ -48,19 +49,40 @@ type election struct {
 type campaign struct {
 	round    uint64
 	electors []string // the other nodes
+	excused  []string // those that would be electors, had they not been abandoned
 	answers  map[string]*quorumpb.Pledge
 	term     uint64 // zero during the survey
-	override bool   // some electors have been abandoned
 	last     wal.ID
 	clocks   []event.Millis // of those who have answered
 	synced   bool
 }
 
-func (c *campaign) forks() bool { return c.override || c.last.Index == 0 }
+func (c *campaign) override() bool { return len(c.excused) > 0 }
+func (c *campaign) forks() bool    { return c.override() || c.last.Index == 0 }
 
 // Abandon lets the next election do without those nodes, on an operator's word.
 // Entries that only they hold are lost.
-func (g *Group) Abandon(nodes []string) { g.abandoned, g.abandonEnd = nodes, g.env.Uptime()+abandonFor }
+func (g *Group) Abandon(nodes, planned []string) {
+	g.abandoned, g.planned, g.abandonEnd = nodes, planned, g.env.Uptime()+abandonFor
+}
+
+// excuse takes abandoned nodes out of a campaign. They may be the only ones in an
+// old roster who know where the log went, so every planned replica is asked instead.
+func (g *Group) excuse(c *campaign) {
+	abandoned := func(node string) bool { return slices.Contains(g.abandoned, node) }
+	if g.env.Uptime() >= g.abandonEnd || !slices.ContainsFunc(c.electors, abandoned) {
+		return
+	}
+	asked := g.others(c.electors, g.wish.Nodes, g.wish.Leaving, g.planned)
+	c.electors = nil
+	for _, node := range asked {
+		if abandoned(node) {
+			c.excused = append(c.excused, node)
+		} else {
+			c.electors = append(c.electors, node)
+		}
+	}
+}
 
 func (g *Group) leaderless() bool { return g.env.Uptime()-g.heard >= leaderlessAfter }
 
@@ -100,6 +122,9 @@ func (g *Group) seekElection() {
 	}
 	if c := g.campaign; c != nil && g.leaderless() {
 		g.waitingFor = slices.DeleteFunc(slices.Clone(c.electors), func(n string) bool { return c.answers[n] != nil })
+		if len(g.waitingFor) > 0 { // so that the operator's next word names them all
+			g.waitingFor = g.others(g.waitingFor, c.excused)
+		}
 	}
 	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
 	if !g.leaderless() {
@@ -110,10 +135,7 @@ func (g *Group) seekElection() {
 		return
 	}
 	c := &campaign{electors: g.others(nodes)}
-	if all := len(c.electors); now < g.abandonEnd {
-		c.electors = slices.DeleteFunc(c.electors, func(n string) bool { return slices.Contains(g.abandoned, n) })
-		c.override = len(c.electors) < all
-	}
+	g.excuse(c)
 	g.canvass(c)
 }
 

@@ -31,7 +31,7 @@ func forkEra(last uint64, clocks []event.Millis) uint64 {
 func (g *Group) fork(c *campaign) {
 	state := g.log.State()
 	next := wal.Lineage{Term: c.term, Parent: state.Lineage.Term, Fork: c.last, Overrides: state.Lineage.Overrides}
-	if c.override {
+	if c.override() {
 		next.Overrides++
 	}
 	state.Lineage = next

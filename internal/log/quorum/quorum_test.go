@@ -154,8 +154,8 @@ func TestAStaleMajorityWaitsForTheMissingDisk(t *testing.T) {
 func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 	eachSeed(t, func(w *trio) {
 		w.strandMajority()
-		w.b.Abandon([]string{"a"})
-		w.c.Abandon([]string{"a"})
+		w.b.Abandon([]string{"a"}, nil)
+		w.c.Abandon([]string{"a"}, nil)
 		w.write("after")
 		w.start(w.a)
 		w.wantEverywhere("first", "after")

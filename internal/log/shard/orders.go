@@ -150,10 +150,12 @@ func (h *Herald) repeat(id uint64, deadline time.Duration) {
 		return
 	}
 	for s, done := range e.done {
-		for _, node := range h.view.Local.LogNodes(event.Shard(s)) {
-			if !done {
-				h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), e.Order)
-			}
+		if done {
+			continue
+		}
+		order := &shardpb.Order{Id: id, What: e.Order.What, Planned: h.view.Local.LogNodes(event.Shard(s))}
+		for _, node := range order.Planned {
+			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}
 	}
 	h.env.After(repeatOrderEvery, func() { h.repeat(id, deadline) })

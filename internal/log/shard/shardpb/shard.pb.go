@@ -868,7 +868,9 @@ type Order struct {
 	//	*Order_ResumePricing
 	//	*Order_RebuildTwin
 	//	*Order_Abandon
-	What          isOrder_What `protobuf_oneof:"what"`
+	What isOrder_What `protobuf_oneof:"what"`
+	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
+	Planned       []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +960,13 @@ func (x *Order) GetAbandon() *Nodes {
 		if x, ok := x.What.(*Order_Abandon); ok {
 			return x.Abandon
 		}
+	}
+	return nil
+}
+
+func (x *Order) GetPlanned() []string {
+	if x != nil {
+		return x.Planned
 	}
 	return nil
 }
@@ -1174,14 +1183,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aclashes\x18\a \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
 	"last_clash\x18\b \x01(\tR\tlastClash\x12\x16\n" +
-	"\x06seeded\x18\t \x01(\x03R\x06seeded\"\xdf\x01\n" +
+	"\x06seeded\x18\t \x01(\x03R\x06seeded\"\xf9\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
 	"\ttake_over\x18\x03 \x01(\bH\x00R\btakeOver\x12'\n" +
 	"\x0eresume_pricing\x18\x04 \x01(\bH\x00R\rresumePricing\x12#\n" +
 	"\frebuild_twin\x18\x05 \x01(\bH\x00R\vrebuildTwin\x122\n" +
-	"\aabandon\x18\x06 \x01(\v2\x16.twinsurge.shard.NodesH\x00R\aabandonB\x06\n" +
+	"\aabandon\x18\x06 \x01(\v2\x16.twinsurge.shard.NodesH\x00R\aabandon\x12\x18\n" +
+	"\aplanned\x18\a \x03(\tR\aplannedB\x06\n" +
 	"\x04what\"\x1d\n" +
 	"\x05Nodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
