@@ -133,6 +133,35 @@ func TestAnObservedCutIsTimedInTheSameRegion(t *testing.T) {
 	}
 }
 
+func TestADrainEndsOnlyWhenBothRegionsAnswerWhole(t *testing.T) {
+	partial, whole := []*apiv1.Cell{{}, {Partial: true}}, []*apiv1.Cell{{}, {}}
+	at := func(second int64) time.Time { return time.Unix(1000+second, 0) }
+	for want, recovers := range map[float64]bool{20: true, 1e9: false} {
+		r := new(run)
+		east := &watcher{run: r, cells: make([]*watched, 2), wholeAt: at(12)}
+		west := &watcher{run: r, cells: make([]*watched, 2), wholeAt: at(12)}
+		west.judgeLevel(partial, nil, at(31))
+		east.judgeLevel(partial, nil, at(31))
+		west.judgeLevel(whole, nil, at(32))
+		east.judgeLevel(partial, nil, at(38)) // each of these is slow to come
+		east.judgeLevel(nil, io.EOF, at(43))
+		east.judgeLevel(whole[:1], nil, at(44))
+		if r.doubting.Load() != 1 {
+			t.Errorf("%d regions are in doubt", r.doubting.Load())
+		}
+		if recovers {
+			east.judgeLevel(whole, nil, at(50))
+		}
+		east.endDoubt(at(60))
+
+		record := recordOf(1, func(*meter, time.Time, int, int) {})
+		record.Load.Scenario, record.Stall, record.Partial = LongCut, Span{1010_000, 1030_000}, r.record.Partial
+		if got := newAnalysis(record).report().DrainS; got != want {
+			t.Errorf("drained in %v s, not %v", got, want)
+		}
+	}
+}
+
 func TestAuditFindsEachBrokenPromise(t *testing.T) {
 	for name, second := range map[string]*apiv1.Multiplier{
 		"":             {Epoch: 3, Version: 1, OwnerNode: "b", Multiplier: 3},

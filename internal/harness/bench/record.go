@@ -30,7 +30,7 @@ type Record struct {
 	Slots   []Slot
 	Skipped map[int][]traffic.Ticks // by source
 	Usage   [2][]Usage              // of the regions that this part monitors
-	Partial []Span                  // when a region was seen to be partial
+	Partial []Span                  // from before a region was seen to be partial, until it was seen not to be
 	Stall   Span                    // the longest that a region heard nothing from its twin
 	Fault   Span                    // if the run caused it
 

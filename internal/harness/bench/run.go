@@ -43,6 +43,7 @@ type run struct {
 	filling     sync.WaitGroup // sources that haven't caught up with the clock
 	acked       atomic.Uint64
 	lag         atomic.Int64  // the age of the watermark last read
+	doubting    atomic.Int64  // watchers that have yet to see their region level again
 	phase       atomic.Value  // in words
 	unsettled   sync.Once     // reports the first batch that failed
 	latestBurst atomic.Uint64 // its cell

@@ -56,7 +56,7 @@ func (r *run) monitorRegion(ctx context.Context, region event.Region) {
 			g.observe(status)
 		}
 		if status.GetPartial() {
-			r.sawPartial(time.Now())
+			r.sawPartial(time.Now(), time.Now())
 		}
 		sample := g.last
 		if sample.At = traffic.Millis(time.Now()); r.cluster != nil {

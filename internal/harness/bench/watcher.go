@@ -16,8 +16,6 @@ const (
 	idlePoll  = 100 * time.Millisecond
 	// showLimit is how long after the end a mark may still show.
 	showLimit = 30 * time.Second
-	// levelFor is how long no read may be partial for the cluster to count as level.
-	levelFor = 2 * time.Second
 )
 
 // watcher reads one prober's cells in one region. It times the marks, and in
@@ -29,6 +27,9 @@ type watcher struct {
 	near   bool
 	timing metric
 	cells  []*watched
+
+	wholeAt time.Time // when all its cells last came back, and none was partial
+	doubts  bool      // a read has failed or been partial since
 }
 
 type watched struct {
@@ -46,7 +47,7 @@ func (r *run) startWatchers(ctx context.Context) {
 	now := time.Now()
 	for _, p := range r.traffic.ProbersOf(r.Part) {
 		for _, w := range []*watcher{
-			{run: r, prober: p, in: p.Region, near: true, timing: freshNear},
+			{run: r, prober: p, in: p.Region, near: true, timing: freshNear, wholeAt: now},
 			{run: r, prober: p, in: p.Region.Twin(), timing: freshFar},
 		} {
 			for i, cell := range r.withConcert(p.Watched) {
@@ -94,10 +95,9 @@ func (w *watcher) read(ctx context.Context, cells []*watched) {
 	for i, c := range cells {
 		ids[i] = c.cell
 	}
-	asked := time.Now()
 	answers, err := w.pinned[w.in].Cells(ctx, ids, client.ReadOptions{})
-	if err != nil && w.near {
-		w.sawPartial(asked)
+	if w.near {
+		w.judgeLevel(answers, err, time.Now())
 	}
 	for i, answer := range answers {
 		if w.near {
@@ -146,9 +146,6 @@ func (w *watcher) timePauses(c *watched, answer *apiv1.Cell) {
 	if w.pause(readPause, &c.read); now.Before(w.end()) {
 		w.meter.record(watermarkAge, now, age)
 	}
-	if answer.Partial {
-		w.sawPartial(now)
-	}
 	marks, twin := [2]int64{answer.GetWatermarks().GetEast(), answer.GetWatermarks().GetWest()}, w.in.Twin()
 	if answer.WatermarkMs > c.least {
 		c.least = answer.WatermarkMs
@@ -177,6 +174,7 @@ func (w *watcher) endStall(c *watched) {
 
 // finish counts what never came.
 func (w *watcher) finish() {
+	w.endDoubt(time.Now())
 	for _, c := range w.cells {
 		for n := c.shown; c.index < len(w.prober.Watched) && w.prober.Mark(c.index, n).Time < w.traffic.Schedule().End; n++ {
 			w.meter.record(w.timing, traffic.Time(w.prober.Mark(c.index, n).Time), forever)
@@ -186,36 +184,6 @@ func (w *watcher) finish() {
 			w.pause(watermarkPause, &c.moved)
 			w.pause(ownMarkPause, &c.own)
 			w.endStall(c)
-		}
-	}
-}
-
-// sawPartial records that a region was partial, or gave no answer, from since until now.
-func (r *run) sawPartial(since time.Time) {
-	seen := Span{traffic.Millis(since), traffic.Millis(time.Now().Add(idlePoll))}
-	r.note(func(record *Record) {
-		if n := len(record.Partial); n > 0 && record.Partial[n-1].reaches(seen) {
-			record.Partial[n-1].To = seen.To
-		} else {
-			record.Partial = append(record.Partial, seen)
-		}
-	})
-}
-
-// reaches reports whether next begins before the cluster was level again after s.
-func (s Span) reaches(next Span) bool { return Span{s.To, next.From}.length() < levelFor }
-
-// awaitLevel waits until nothing has been partial for so long, or for limit.
-func (r *run) awaitLevel(ctx context.Context, quiet, limit time.Duration) {
-	for began := time.Now(); sleepUntil(ctx, time.Now().Add(idlePoll)) && time.Since(began) < limit; {
-		last := began
-		r.note(func(record *Record) {
-			if n := len(record.Partial); n > 0 && traffic.Time(record.Partial[n-1].To).After(last) {
-				last = traffic.Time(record.Partial[n-1].To)
-			}
-		})
-		if time.Since(last) >= quiet {
-			return
 		}
 	}
 }
