@@ -13,6 +13,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/quorum | Two candidates with equal logs refused each other, timed out together and tried again, for minutes. | simulator, 3 of about 1,500 | ac0f4ab |
 | log/quorum | A rebuilt region counted terms from the same number as the lost one, so a disk from before the loss passed its entries off as the new log's. Two overrides could share a term likewise. | simulator | 99a0494 |
 | log/quorum | A Raft message that no replica sends, or a roster with a repeated ID, panicked the node. | `FuzzRaftMessage`, `FuzzRoster` | 44169bc |
+| log/quorum | A replica on an old disk, whose roster named only nodes since removed, elected itself when those were abandoned, beside the running log. Events were lost and epochs went back. | simulator, seed 78426 | 6e04df0 |
+| log/quorum | A stale reading of a clock just put right seconded the next wrong clock, so commit time went an hour ahead and the shard refused events. | simulator, seed 29123 | 27cc3fc |
 | node | A new data directory's own name was never synced, so a power cut could take a region's logs. | simulator | 304c056 |
 | log/wal | Entries that the cache still served were handed to a file's `Write`, which may change them. Harmless with real files. | the shard's tests under `-race` | 30ffa54 |
 | log/shard | After an override lost data in one region, the other's log stopped in a loop, looking for its trimmed copy of an event. | simulator, 1 of about 10,000 | afbf215 |
@@ -21,6 +23,9 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | A twin's entry of over 2 MiB that followed a leap in its commit time waited nearly as long as the leap. | review | c67cf94 |
 | log/feed | A peer's stretch could unpack to 4,000 times its size. | review | 068b981 |
 | log/quorum | A late copy of an old message replaced a peer's newer reading, so clocks that were wrong at different times made a majority, and commit time jumped an hour. | simulator | f25c9a5 |
+| log/shard | A flood in one region starved the other's own senders. | a run on separate machines | dfbab44 |
+| log/shard, state | A drain sped up until ranges lagged, and its events were counted inside reads: a read p99 of 400 to 2,200 ms. | `bench --scenario long-cut` at full size | 5e68269 |
+| platform/mesh | A new node that led a log before the twin's plan listed it got no receipts, so the watermark passed 2 s during an add. | chaos, `stale` | b64f0b3 |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
 
@@ -31,9 +36,11 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/zone | Each takeover ran the terms ahead of the clock, so a later one by the other region came out lower, and an epoch went back. | simulator | f9f0b1e |
 | pricing/lease | After an override, a holder still in the stale table kept a term below one given out in the lost entries. | review | 238a74a |
 | pricing/lease | A holder asked to yield a range bid for it again at once, kept it and was asked again, so nobody published it for minutes. | simulator, 4 of 3,000 | dd8ac6f |
+| pricing/lease | After that fix, a holder that was yielding when its shard changed leader renewed at the old one for ever. | simulator, 1 of 3,000 | 0bfb6ed |
 | state/replica | A node that woke from a freeze took its leases back at once, with its own old prices: 5.0, 2.0, 5.0. | chaos, `price_reset` | d04d8b1 |
 | state/replica | A first or late step was stamped with its slot's time, so a quote had inputs newer than its `published_ms`. | chaos, `price_inputs` | 6e57d1b |
 | pricing/price | A read vouched for 1.0 in a cell whose first events were still waiting to be counted. | chaos, `price_stale` | 8bbc1c2 |
+| pricing/price | Once an idle cell was forgotten, every unpriced cell of its range showed a higher version with no publication. | chaos, `price_step`, beside the full load | 9308841 |
 
 ## Gateway and client
 
@@ -43,6 +50,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | `too_old` became `unavailable` while a hedged append was out, and a hedge that had stored the events could go unnoticed. | `TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer` | 68b2ce8 |
 | gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | review | 1ce0406 |
 | gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
+| gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
+| client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |
 | client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |
 | client | A call whose context had already ended returned a nil `*Error`, and the caller crashed. | `bench` on separate machines | 06b7aa7 |
 | client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
@@ -55,9 +64,11 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/coordinator | With every coordinator dead, nodes sought a planner at random, and connections grew as nodes squared. | `BenchmarkRegionOf500` | 0c126a9 |
 | cluster/coordinator | A wiped node that was its own only seed founded an etcd and drew others out of theirs: 10.8 s without a planner. | the log of `TestEachNodeCanLoseItsDisk` | 1a2ebb9 |
 | node | SIGTERM gave up after 4 s, but a restarted standby takes a lease only after 10, so a rolling restart stopped nodes that still published. | `TestARollingRestartHandsEverythingOver` | 905e7b9 |
+| node | It ran itself again from any thread, which dropped its parent-death signal, so nodes outlived a killed `cluster up`. | `TestClusterCommands` | 6fff318 |
 | operator | `cluster add` waited for ever for nodes that a large region keeps for logs only. | growing a region from 3 to 100 | 905e7b9 |
 | cluster/planner | A hot range's node stopped shedding inside the dead band. The test's background rate had been lowered to pass. | a check of the changed test | ec1d5a4 |
 | cluster/planner | A move could finish on a report seven reports old, and the loosened model passed even without the age check. | mutating the planner | 4cbff6a |
+| cluster/planner | After a return to an old plan, the replica with the best log was not in it, so an override never reached it. | simulator, 1 of 3,000 | d0733f8 |
 
 ## Harnesses
 
