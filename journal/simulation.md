@@ -13,7 +13,7 @@ fault. Clients send, resend with other bounds to either region, reuse identities
 is mended. The cluster must recover, its replicas must agree, and every read that was ever made must lie between a
 recount of what its watermarks owed and one of what had been sent. A seed costs about 0.3 to 0.4 s of CPU for 35 to 40 simulated seconds.
 A seed replays on the same commit; a change to the code or the faults gives it another story, which is why
-six of the bugs below are also kept as scripts in `scenario_test.go`.
+eight of the bugs below are also kept as scripts in `scenario_test.go`.
 
 ## Choices
 
@@ -45,9 +45,25 @@ six of the bugs below are also kept as scripts in `scenario_test.go`.
 
 None was in Raft's normal path, the dedupe table, the windows or the checkpoints. Half are in code that runs only after a disaster.
 
-**The 100,000 seeds have not been run.** About 25,000 were, on the code as it changed, and the last bugs were still turning up once in a few
-thousand, so more seeds will probably find more. On d0733f8, the commit of the last fix, seeds 1 to 4,000 pass: 57,212 faults, 774 regions
-rebuilt, 886,339 reads of cells and 1,336,079 of multipliers, in 155,855 simulated seconds. `scripts/simulate` prints how many seeds reached each fault.
+Those came from about 25,000 seeds, on the code as it changed. `scripts/simulate` prints how many seeds reached each fault.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 were run on 9233f05. **Four failed**, for three reasons.
+
+| seed | how it showed | cause | what changed |
+|---|---|---|---|
+| 78426 | events lost, and an epoch went back | An old disk's roster named two nodes that had since been removed. The operator abandoned them, and the replica elected itself alone, beside the real log. | An override also needs every replica in the plan: the candidate's own, and that of the node which took the order. 6e04df0 |
+| 29123 | no recovery: commit time an hour ahead | One clock was put right just as another went wrong. The leader's last reading of the first seconded the second. | A leap is believed only after 2 s, which outlasts any reading. 27cc3fc |
+| 36276, 98516 | a read lacked an event that its watermark covered | Most of a region's clocks jumped 90 s, and then all its disks were lost. Its next life committed behind a watermark that the twin had never heard of. | **The checker**, not the system. 6652b7b |
+
+The first two are scripts in `scenario_test.go` now, which fail on 9233f05. For the third we found no cure. In a cut the watermark must keep moving without
+the twin's knowledge, so only the time of day can tell a rebuilt region where it had got to. Starting some margin later would have passed these two seeds, and not
+one whose clocks jump during the cut. [The guarantees](../docs/guarantees.md#one-limit-of-the-watermark) state the limit, and just what the checker lets through.
+
+An override can still miss the real log, if the candidate's roster and both plans are all out of date.
+
+The 100,000 have not been run again since. Seeds 1 to 7,000 pass on 8961142, and 984 of them had an override.
 
 ## Planted bugs
 
