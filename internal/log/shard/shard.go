@@ -127,6 +127,11 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 	case *plan.View:
 		s.setView(msg)
 		return
+	case *shardpb.Knock:
+		if !msg.Back {
+			s.env.Send(from, &shardpb.Knock{Back: true})
+		}
+		return
 	case *Append:
 		if s.replica == nil || s.leader == nil {
 			msg.Done(Ack{}, s.notLeading())

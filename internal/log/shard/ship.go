@@ -3,8 +3,6 @@ package shard
 import (
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -47,7 +45,7 @@ func (s *Shard) twinAt(node string) actor.Addr {
 // Opening two across the long link would add half a second to a change of leader.
 func (s *Shard) warmLinks() {
 	for _, node := range s.twinReplicas() {
-		s.env.Send(s.twinAt(node), new(emptypb.Empty))
+		s.env.Send(s.twinAt(node), new(shardpb.Knock))
 	}
 }
 

@@ -748,6 +748,52 @@ func (x *Receipt) GetSeeded() int64 {
 	return 0
 }
 
+// Knock keeps a connection between twins open. It is knocked back, because the
+// twin may not have heard of a new replica yet.
+type Knock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Back          bool                   `protobuf:"varint,1,opt,name=back,proto3" json:"back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Knock) Reset() {
+	*x = Knock{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Knock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Knock) ProtoMessage() {}
+
+func (x *Knock) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Knock.ProtoReflect.Descriptor instead.
+func (*Knock) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Knock) GetBack() bool {
+	if x != nil {
+		return x.Back
+	}
+	return false
+}
+
 // Ledger is a shard's replicated state, less the dedupe table.
 type Ledger struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -766,7 +812,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +824,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +837,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -877,7 +923,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +935,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +948,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1014,7 +1060,7 @@ type Nodes struct {
 
 func (x *Nodes) Reset() {
 	*x = Nodes{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1072,7 @@ func (x *Nodes) String() string {
 func (*Nodes) ProtoMessage() {}
 
 func (x *Nodes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1085,7 @@ func (x *Nodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
 func (*Nodes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Nodes) GetNames() []string {
@@ -1061,7 +1107,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1119,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1132,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -1171,7 +1217,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x03R\breceived\x12\x18\n" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
-	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"\xbb\x02\n" +
+	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"\x1b\n" +
+	"\x05Knock\x12\x12\n" +
+	"\x04back\x18\x01 \x01(\bR\x04back\"\xbb\x02\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -1219,7 +1267,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),             // 0: twinsurge.shard.Phase
 	(*Entry)(nil),          // 1: twinsurge.shard.Entry
@@ -1230,29 +1278,30 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Shipped)(nil),        // 6: twinsurge.shard.Shipped
 	(*Seed)(nil),           // 7: twinsurge.shard.Seed
 	(*Receipt)(nil),        // 8: twinsurge.shard.Receipt
-	(*Ledger)(nil),         // 9: twinsurge.shard.Ledger
-	(*Order)(nil),          // 10: twinsurge.shard.Order
-	(*Nodes)(nil),          // 11: twinsurge.shard.Nodes
-	(*Outcome)(nil),        // 12: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil), // 13: twinsurge.lease.Change
-	(*leasepb.Zones)(nil),  // 14: twinsurge.lease.Zones
-	(*leasepb.Table)(nil),  // 15: twinsurge.lease.Table
+	(*Knock)(nil),          // 9: twinsurge.shard.Knock
+	(*Ledger)(nil),         // 10: twinsurge.shard.Ledger
+	(*Order)(nil),          // 11: twinsurge.shard.Order
+	(*Nodes)(nil),          // 12: twinsurge.shard.Nodes
+	(*Outcome)(nil),        // 13: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil), // 14: twinsurge.lease.Change
+	(*leasepb.Zones)(nil),  // 15: twinsurge.lease.Zones
+	(*leasepb.Table)(nil),  // 16: twinsurge.lease.Table
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	3,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	13, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	14, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	7,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
 	0,  // 4: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	3,  // 5: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	14, // 6: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	15, // 6: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
 	4,  // 7: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
 	6,  // 8: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
 	7,  // 9: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
 	4,  // 10: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
 	3,  // 11: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	15, // 12: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	11, // 13: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Nodes
+	16, // 12: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	12, // 13: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Nodes
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1265,7 +1314,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[9].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[10].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -1278,7 +1327,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
