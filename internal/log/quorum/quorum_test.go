@@ -75,7 +75,7 @@ func (w *trio) start(diaries ...*diary) {
 		w.World.Start(actor.Addr{Node: d.name}, func(env actor.Env) actor.Actor {
 			names := []string{"a", "b", "c"}
 			d.Start(env, d, plan.Shard{Nodes: names, Founders: names})
-			actor.Every(env, TickInterval, d.Tick)
+			actor.OnBeat(env, TickInterval, d.Tick)
 			return d
 		})
 	}

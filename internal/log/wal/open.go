@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // Open reads and verifies the whole log in dir, and returns it with its
@@ -50,7 +52,7 @@ func (l *Log) makeDir() error {
 		return err
 	}
 	parent := l.fs.PathDir(l.dir)
-	return errors.Join(l.syncDir(parent), l.syncDir(l.fs.PathDir(parent)))
+	return errors.Join(durable.SyncDir(l.fs, parent), durable.SyncDir(l.fs, l.fs.PathDir(parent)))
 }
 
 // replay reads segments in order, until one is missing or damaged.
@@ -134,7 +136,7 @@ func (l *Log) removeAllBut(keep []string) error {
 			}
 		}
 	}
-	return l.syncDir(l.dir)
+	return durable.SyncDir(l.fs, l.dir)
 }
 
 // rewriteLast copies the good part of the last segment to a new file, which
@@ -164,5 +166,5 @@ func (l *Log) rewriteLast() error {
 	if seg.file, err = l.fs.Open(path); err != nil {
 		return err
 	}
-	return l.syncDir(l.dir)
+	return durable.SyncDir(l.fs, l.dir)
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // A record is: length (4), checksum (4), kind (1), body.
@@ -193,7 +195,7 @@ func (l *Log) needTail() error {
 	}
 	l.tail = newTail(seg, file)
 	l.tail.out.WriteString(segmentMagic)
-	return l.syncDir(l.dir)
+	return durable.SyncDir(l.fs, l.dir)
 }
 
 func (l *Log) addSegment(number uint64, size int64) (*segment, error) {
@@ -207,12 +209,4 @@ func (l *Log) addSegment(number uint64, size int64) (*segment, error) {
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, seg)
 	return seg, nil
-}
-
-func (l *Log) syncDir(path string) error {
-	dir, err := l.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

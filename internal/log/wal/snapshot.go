@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 const (
@@ -101,7 +103,7 @@ func (l *Log) publish(path string, write func(io.Writer) error) (size int64, err
 		l.fs.Remove(aside)
 		return 0, err
 	}
-	return size, l.syncDir(l.dir)
+	return size, durable.SyncDir(l.fs, l.dir)
 }
 
 // Snapshot reads the snapshot from the disk, from any goroutine.

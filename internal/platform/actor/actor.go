@@ -83,16 +83,8 @@ type Env interface {
 	Parallel(n int, fn func(i int))
 }
 
-// Every calls fn at that interval for as long as the actor lives.
-func Every(env Env, interval time.Duration, fn func()) {
-	env.After(interval, func() {
-		fn()
-		Every(env, interval, fn)
-	})
-}
-
-// OnBeat is Every, at whole multiples of the interval, so that the timers of a
-// node's actors share their wake-ups.
+// OnBeat calls fn for as long as the actor lives, at whole multiples of the
+// interval, so that the timers of a node's actors share their wake-ups.
 func OnBeat(env Env, interval time.Duration, fn func()) {
 	env.After(UntilBeat(env, interval), func() {
 		fn()

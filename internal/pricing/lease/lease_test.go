@@ -54,7 +54,7 @@ func newStage(t *testing.T, seed uint64) *stage {
 	s.Lose = func(from, to actor.Addr, _ proto.Message) bool { return from.Node == s.cutOff || to.Node == s.cutOff }
 	s.Start(actor.Addr{Node: "log", Service: actor.Log}, func(env actor.Env) actor.Actor {
 		s.registrar = &registrar{env, NewTable(event.East, &cluster, nil)}
-		actor.Every(env, 50*time.Millisecond, func() { s.commit(new(leasepb.Change)) })
+		actor.OnBeat(env, 50*time.Millisecond, func() { s.commit(new(leasepb.Change)) })
 		return s.registrar
 	})
 	view := &plan.View{Local: &plan.Plan{Shards: []plan.Shard{{Nodes: []string{"log"}}}, Ranges: []plan.Range{{Replicas: []string{"a", "b"}}}}}
@@ -62,7 +62,7 @@ func newStage(t *testing.T, seed uint64) *stage {
 		s.Start(actor.Addr{Node: node, Service: actor.Lease}, func(env actor.Env) actor.Actor {
 			s.holders[node] = NewHolder(env, &cluster)
 			env.Send(env.Self(), view)
-			actor.Every(env, 100*time.Millisecond, func() { env.Send(env.Self(), Candidacy{0: {Load: 1}}) })
+			actor.OnBeat(env, 100*time.Millisecond, func() { env.Send(env.Self(), Candidacy{0: {Load: 1}}) })
 			return s.holders[node]
 		})
 	}
