@@ -57,6 +57,9 @@ Seeds 1 to 100,000 were run on 9233f05. **Four failed**, for three reasons.
 | 29123 | no recovery: commit time an hour ahead | One clock was put right just as another went wrong. The leader's last reading of the first seconded the second. | A leap is believed only after 2 s, which outlasts any reading. 27cc3fc |
 | 36276, 98516 | a read lacked an event that its watermark covered | Most of a region's clocks jumped 90 s, and then all its disks were lost. Its next life committed behind a watermark that the twin had never heard of. | **The checker**, not the system. 6652b7b |
 
+The first fix was not enough. An unrelated message changed the script's draws, the order went to the stale node itself, and both plans were old. Now an override also asks
+every node that has written to the candidate about the log in the last 30 s. A stale node that nobody writes to still can't tell itself from a sole survivor.
+
 The first two are scripts in `scenario_test.go` now, which fail on 9233f05. For the third we found no cure. In a cut the watermark must keep moving without
 the twin's knowledge, so only the time of day can tell a rebuilt region where it had got to. Starting some margin later would have passed these two seeds, and not
 one whose clocks jump during the cut. [The guarantees](../docs/guarantees.md#one-limit-of-the-watermark) state the limit, and just what the checker lets through.

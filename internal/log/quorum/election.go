@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ type election struct {
 	abandoned  []string
 	planned    []string // where the log is, by the plan of the node that took the operator's word
 	abandonEnd time.Duration
+	callers    map[string]time.Duration // when each node last wrote to this one about the log, under any ID
 
 	era       uint64 // the term of the election that this ID won; rosters from before it are void
 	witnessed bool
@@ -66,14 +68,23 @@ func (g *Group) Abandon(nodes, planned []string) {
 	g.abandoned, g.planned, g.abandonEnd = nodes, planned, g.env.Uptime()+abandonFor
 }
 
+// noteCaller remembers a node that takes this one for a replica.
+func (g *Group) noteCaller(node string) {
+	if g.callers == nil {
+		g.callers = map[string]time.Duration{}
+	}
+	g.callers[node] = g.env.Uptime()
+}
+
 // excuse takes abandoned nodes out of a campaign. They may be the only ones in an
 // old roster who know where the log went, so every planned replica is asked instead.
+// So is every recent caller, since all the plans at hand may be as old as the roster.
 func (g *Group) excuse(c *campaign) {
 	abandoned := func(node string) bool { return slices.Contains(g.abandoned, node) }
 	if g.env.Uptime() >= g.abandonEnd || !slices.ContainsFunc(c.electors, abandoned) {
 		return
 	}
-	asked := g.others(c.electors, g.wish.Nodes, g.wish.Leaving, g.planned)
+	asked := g.others(c.electors, g.wish.Nodes, g.wish.Leaving, g.planned, slices.Collect(maps.Keys(g.callers)))
 	c.electors = nil
 	for _, node := range asked {
 		if abandoned(node) {
@@ -120,6 +131,7 @@ func (g *Group) seekElection() {
 	if now < g.nextSurvey {
 		return
 	}
+	maps.DeleteFunc(g.callers, func(_ string, at time.Duration) bool { return now-at > abandonFor })
 	if c := g.campaign; c != nil && g.leaderless() {
 		g.waitingFor = slices.DeleteFunc(slices.Clone(c.electors), func(n string) bool { return c.answers[n] != nil })
 		if len(g.waitingFor) > 0 { // so that the operator's next word names them all

@@ -18,6 +18,7 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 	if g.stopped() || !g.sameLineage(from, e.Lineage) {
 		return
 	}
+	g.noteCaller(from)
 	switch body := e.Body.(type) {
 	case *quorumpb.Envelope_Raft:
 		g.receiveRaft(from, e, body.Raft)
