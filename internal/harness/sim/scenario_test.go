@@ -247,3 +247,37 @@ func TestClocksThatAreWrongInTurnAreNoMajority(t *testing.T) {
 		}
 	})
 }
+
+// A disk from just after an override may name no voter but itself. It used to
+// elect itself unasked, and acknowledge events beside the real log.
+func TestSoleVoterOnAnOldDiskAsksTheOthers(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+		sole := east.leader()
+		others := slices.DeleteFunc(slices.Clone(east.nodes), func(n *server) bool { return n == sole })
+		for _, n := range others {
+			n.givenUp = true
+			n.Kill()
+		}
+		r.pass(3 * time.Second)
+		r.await(east.leaderless)
+		r.pass(time.Second)
+		old := diskCopy{sole.Disk.Copy(), sole.view}
+		for _, n := range others {
+			n.givenUp = false
+			n.start()
+		}
+		r.await(r.unhealthy)
+		r.pass(3 * time.Second)
+		for _, n := range others {
+			n.Kill()
+		}
+		sole.restore(old)
+		sole.start()
+		if r.pass(5 * time.Second); east.leader() != nil {
+			r.fail(errors.New("it elected itself"))
+		}
+		for _, n := range others {
+			n.start()
+		}
+	})
+}

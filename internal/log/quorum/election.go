@@ -147,6 +147,9 @@ func (g *Group) seekElection() {
 		return
 	}
 	c := &campaign{electors: g.others(nodes)}
+	if len(c.electors) == 0 { // an override left it alone, and only others can know if its disk has gone back since
+		c.electors = g.others(g.wish.Nodes, g.wish.Leaving)
+	}
 	g.excuse(c)
 	g.canvass(c)
 }
