@@ -148,7 +148,7 @@ func (g *Group) seekElection() {
 	}
 	c := &campaign{electors: g.others(nodes)}
 	if len(c.electors) == 0 { // an override left it alone, and only others can know if its disk has gone back since
-		c.electors = g.others(g.wish.Nodes, g.wish.Leaving)
+		c.electors = g.others(g.wish.Nodes, g.wish.Leaving, slices.Collect(maps.Keys(g.callers)))
 	}
 	g.excuse(c)
 	g.canvass(c)
