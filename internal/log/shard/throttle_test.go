@@ -104,3 +104,16 @@ func TestAHiccupRefusesNothing(t *testing.T) {
 		t.Errorf("refused %d bytes", p.refused)
 	}
 }
+
+// The throttle can't tell a jump from an overload until it has seen the ranges keep up.
+func TestAJumpFromColdIsRefusedOnlyBriefly(t *testing.T) {
+	const capacity = 32 << 20
+	p := newPlant(capacity)
+	if p.run(5*time.Second, capacity/2); p.refused > capacity*3/4 {
+		t.Errorf("in the first 5 s: refused %d bytes", p.refused)
+	}
+	p.refused = 0
+	if _, lag := p.run(time.Minute, capacity/2); lag > calmDelay || p.refused+p.waiting > 0 {
+		t.Errorf("afterwards: lagged by %v, refused %d, held %d", lag, p.refused, p.waiting)
+	}
+}
