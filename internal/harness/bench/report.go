@@ -54,7 +54,7 @@ type Report struct {
 	DrainS         float64 `json:"drain_s"`
 	RecoveryS      float64 `json:"recovery_s"`
 	EpochChanges   int     `json:"epoch_changes"`
-	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over what was taken
+	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over the most that was taken in any 10 s
 
 	SenderCores        float64 `json:"sender_cores"`
 	FillPerS           float64 `json:"fill_events_per_s"`
@@ -155,7 +155,11 @@ func (a *analysis) report() *Report {
 	}
 	if a.Load.Scenario == PausedOwner {
 		overload := a.figures(a.slotAt(a.Load.FaultAt+slotLength-1), a.slotAt(a.Load.FaultAt+a.Load.FaultFor))
-		r.RecoveryS, r.OverloadFactor = a.recovery(), ratio(overload.OfferedPerS, overload.EventsPerS)
+		capacity := max(overload.EventsPerS, r.FillPerS) // a cluster that collapses takes less than it can
+		for _, f := range r.Series {
+			capacity = max(capacity, f.EventsPerS)
+		}
+		r.RecoveryS, r.OverloadFactor = a.recovery(), ratio(overload.OfferedPerS, capacity)
 	}
 	a.reportSteps(r)
 	return r
