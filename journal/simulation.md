@@ -64,7 +64,13 @@ The first two are scripts in `scenario_test.go` now, which fail on 9233f05. For 
 the twin's knowledge, so only the time of day can tell a rebuilt region where it had got to. Starting some margin later would have passed these two seeds, and not
 one whose clocks jump during the cut. [The guarantees](../docs/guarantees.md#one-limit-of-the-watermark) state the limit, and just what the checker lets through.
 
-An override can still miss the real log, if the candidate's roster and both plans are all out of date.
+A second reading of the faults found one more. The override that gives up data strikes only a healthy region. With that rule taken out, a disk from just after an override,
+which named no voter but itself, came back and elected itself unasked. A script (`TestSoleVoterOnAnOldDiskAsksTheOthers`) then lost acknowledged events
+with one old disk, after an override that had lost none. A sole voter now needs every replica in its plan. The rule stays, for [a limit that is left](../docs/guarantees.md#two-limits-of-epochs).
+
+Then a change of timing made `TestOverrideAsksWhereTheLogWent` fail: the stale node took the order itself, so its roster and both plans were all out of date.
+The real log had been calling it all the while, under its former ID. An override now also needs every node that has called in the last 30 s.
+It can still miss the real log, if all three are out of date and no replica has reached the candidate.
 
 The 100,000 have not been run again since. Seeds 1 to 7,000 pass on 8961142, and 984 of them had an override.
 

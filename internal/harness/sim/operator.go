@@ -223,9 +223,11 @@ func takeOver(g *region, d time.Duration) func() {
 	if r.storm.takingOver || !g.twin().established {
 		return nil
 	}
-	r.storm.takingOver = true
-	r.prices.Unordered = r.prices.Unordered || r.shape.wildClocks // only the time of day orders takeovers
-	g.outages++                                                   // so that no node is added to it
+	r.storm.takingOver, g.takenOver = true, true
+	if r.shape.wildClocks && g.twin().takenOver { // only the time of day orders takeovers by both regions
+		r.prices.Unordered = true
+	}
+	g.outages++ // so that no node is added to it
 	release := losePowerEverywhere(g, d)
 	for _, n := range g.nodes {
 		n.Kill()
@@ -253,7 +255,10 @@ func loseRegion(g *region, d time.Duration) func() {
 	if r.storm.takingOver || !g.twin().established || g.twin().forfeited {
 		return nil
 	}
-	r.ledger.LoseRegion(g.id, r.Elapsed(), r.Now())
+	r.ledger.LoseRegion(g.id, r.Elapsed())
+	if r.shape.wildClocks {
+		r.ledger.LoseFutureWatermarks(g.id, r.Elapsed(), r.Now())
+	}
 	for _, n := range g.nodes {
 		n.restore(diskCopy{})
 		n.former, n.copies = append(n.former, n.copies...), nil

@@ -27,6 +27,7 @@ type region struct {
 	plans     []*plan.Plan // all so far
 	settled   bool
 	plannedAt time.Duration
+	takenOver bool // at some time
 
 	incarnation int  // the times that it has been lost for good
 	established bool // it has been paired since it last started from nothing

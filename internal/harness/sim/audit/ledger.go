@@ -46,7 +46,7 @@ type Read struct {
 	End    event.Second
 	replica.Reading
 
-	forgotten *loss // see LoseRegion
+	forgotten *loss // see LoseFutureWatermarks
 }
 
 // loss is the end of one life of a region.
@@ -82,22 +82,24 @@ func (s *Send) Refuse() { s.refused = true }
 
 // LoseRegion releases a region that is gone for good from the acknowledgements
 // that its twin can't be shown to have heard of.
-//
-// Only the time of day keeps its next life from committing behind a watermark that
-// the twin never heard of either. So that is not owed for a watermark which wrong
-// clocks had carried beyond now, the true time.
-func (l *Ledger) LoseRegion(r event.Region, at time.Duration, now event.Millis) {
+func (l *Ledger) LoseRegion(r event.Region, at time.Duration) {
+	l.eachSend(func(s *Send) {
+		if s.region == r && s.commit > l.shown[r] {
+			s.voidAt = min(s.voidAt, at)
+		}
+	})
+}
+
+// LoseFutureWatermarks releases a lost region's next life from the watermarks that
+// wrong clocks had carried beyond now, the true time. If the twin never heard of
+// one, only the time of day keeps that life from committing behind it.
+func (l *Ledger) LoseFutureWatermarks(r event.Region, at time.Duration, now event.Millis) {
 	const clocksWithin = 250
 	for i := range l.reads {
 		if read := &l.reads[i]; read.Region == r && read.forgotten == nil && read.Watermarks[r] > now+clocksWithin {
 			read.forgotten = &loss{at, l.shown[r]}
 		}
 	}
-	l.eachSend(func(s *Send) {
-		if s.region == r && s.commit > l.shown[r] {
-			s.voidAt = min(s.voidAt, at)
-		}
-	})
 }
 
 // LastCommits returns each region's latest acknowledgement that still binds it.
