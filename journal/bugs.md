@@ -14,6 +14,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/quorum | A rebuilt region counted terms from the same number as the lost one, so a disk from before the loss passed its entries off as the new log's. Two overrides could share a term likewise. | simulator | 99a0494 |
 | log/quorum | A Raft message that no replica sends, or a roster with a repeated ID, panicked the node. | `FuzzRaftMessage`, `FuzzRoster` | 44169bc |
 | log/quorum | A replica on an old disk, whose roster named only nodes since removed, elected itself when those were abandoned, beside the running log. Events were lost and epochs went back. | simulator, seed 78426 | 6e04df0 |
+| log/quorum | That fix missed an order given at the stale node itself, where both plans were old. | `TestOverrideAsksWhereTheLogWent` | 16ae327 |
 | log/quorum | A stale reading of a clock just put right seconded the next wrong clock, so commit time went an hour ahead and the shard refused events. | simulator, seed 29123 | 27cc3fc |
 | node | A new data directory's own name was never synced, so a power cut could take a region's logs. | simulator | 304c056 |
 | log/wal | Entries that the cache still served were handed to a file's `Write`, which may change them. Harmless with real files. | the shard's tests under `-race` | 30ffa54 |
