@@ -125,9 +125,11 @@ func (f *Follower) setPlan(p *plan.Plan) {
 		rank := func(node string) uint64 {
 			member, _ := p.Member(node)
 			switch place := slices.Index(p.Shards[s].Nodes, node); {
+			case place < 0: // it is leaving, and won't hear when its log stops growing
+				return 1<<33 + 2
 			case node == self:
 				return 0
-			case member.Down || place < 0:
+			case member.Down:
 				return 1<<33 + 1
 			case place == 0:
 				return 1 << 33
