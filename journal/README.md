@@ -31,6 +31,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |
 | [benchmark](benchmark.md) | How the benchmark knows the right answer |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
+| [wake-ups](wake-ups.md) | Why the cost was in waking threads, and how it was cut |
 | [link](link.md) | How one machine gets an 80 ms link that can be cut |
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),

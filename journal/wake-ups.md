@@ -1,0 +1,54 @@
+# Wake-ups
+
+The baseline did about 85,000 events per CPU-second at scale 0.1, against a target of 200,000. The first guess was that the work for each event was
+too slow. It was wrong: a cluster with no load used 0.45 of a core, nearly half of the whole budget. Most of the cost was threads waking up on cold caches to do very little.
+[docs/performance.md](../docs/performance.md) has the final figures.
+
+## Fewer occasions to wake
+
+Single runs of 15 to 25 s with `--fill 2m`, on a quiet 8-core machine:
+
+| change | events per CPU-second |
+|---|--:|
+| The log commits on a beat of its own, every 25 ms: the first design | 85,000 |
+| The client gathers writes for 50 ms, and the log commits when they arrive (`31b4a30`) | 131,000 |
+| Timers may be 1 ms late (`64d0e39`). Go's monitor thread, napping for 20 µs at a time, had been 18% | 168,000 |
+| Calls over HTTP/1.1, a client's lanes on one beat (`b7dae60`), the feed's buffers reused | 193,000 |
+
+Of the 1.04 cores left, counting was 15%, HTTP 12%, syncing the log 11%, messages 11%, the scheduler 10%, encoding checkpoints 9%, the feed 7%,
+the monitor 7%, the shards 6% and etcd 3%. Two shards in place of four gave 224,000.
+
+## Fewer threads to wake
+
+A fixed `GOMAXPROCS=1` had given 161,000 against 131,000, with an ack p99 of 79 ms, and can't carry a real load. So `platform/cores` follows the load: one core while a node
+uses under 0.3 of one, and all of them on a burst, on a stall, or before work on a checkpoint (`4366889`). The feed also stopped parsing fresh entries a second time (`e57ede2`).
+
+On a machine busy with other work the first of these showed no gain at all (138,000 and 137,000). On a quiet one, single runs in turn still varied more than the
+changes did. What settled it was to run all the variants at once, on 6 cores each, and rotate them. Four rounds of 15 s with `--fill 30s`, in thousands:
+
+| variant | rounds | kept? |
+|---|---|---|
+| Before (`8972978`) | 186, 203, 200, 190 | |
+| After (`e57ede2`) | 217, 237, 229, 216 | Yes |
+| and profile-guided optimisation | –, 242, 233, 226 | No: 2 to 4%, for a much longer build and a profile to keep fresh |
+| and timers 3 ms late | 210, 245, 249, 235 | No: about 4%, and the monitor would be slower to free a core that waits in an fsync. One run alone had said 16% |
+| and two shards | 244, 278, 275, 265 | Left to `--shards`: four leave more room to grow, and the gates were tested with four |
+
+Syncing 26 KB took 438 µs of CPU when appended, 415 into space from `fallocate`, and 289 over zeros written beforehand (150 syncs each, on a busy machine). The last
+doubles what is written, to save about 4%, so it wasn't built. Nor were shared beats for etcd and the coordinator: they are 1.6% of the final profile.
+
+## The single read's tail
+
+At scale 1 its p99 was 15 to 31 ms, against a gate of 20. A range put off each second's step until it was next used, so the first reads of a second paid for all
+ranges at once, while the feed took every core. Now a busy range steps when the feed reaches it, the feed takes cores in proportion to its work, and huge pages are
+touched in the background and not under a range's lock (`4809750`). These were measured together, and with the changes above, so which mattered most is not known.
+
+Scale 0.75, six nodes with `GOMAXPROCS=4`, `--fill 20s`, 30 s, alternately:
+
+| | single read p99, ms | 300-cell read p99, ms | server cores |
+|---|---|---|---|
+| Before (`8972978`) | 13.3, 11.5 | 38.5, 31.5 | 5.0, 4.7 |
+| After (`e57ede2`) | 10.2, 9.9 | 22.1, 20.1 | 4.5, 4.1 |
+
+Up to 5 ms of that is the client waiting for other reads to share a request. At scale 0.1 the tail is longer than the baseline's: 12 to 14 ms against 10 to 11,
+and 27 to 31 against 13 to 16 for 300 cells. Sharing one core with the feed is the likely reason.
