@@ -27,6 +27,8 @@ const (
 type pricing struct {
 	turn      event.Millis // the time given to the last step
 	inStep    int          // steps in a row taken on time and level with the log
+	missed    bool         // since it was last in step, it has lagged or skipped seconds
+	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
 	steppedAt time.Duration
 	fresh     []price.Quote // from that step, until subscribers have been told
 	announced announced
@@ -56,6 +58,7 @@ func (h *Host) tick() {
 	var work uint64
 	for _, r := range h.running {
 		if r.measure(h.heads, uptime); r.takeTurn(now, uptime) {
+			h.restartIfMissed(r)
 			due, work = append(due, r), work+r.applied
 		}
 	}
@@ -88,8 +91,19 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	if p.inStep++; passed >= 2*slots || !r.progress.level {
 		p.inStep = 0
 	}
-	p.turn = now
+	p.turn, p.missed = now, p.missed || passed >= 3*slots || !r.progress.level
 	return true
+}
+
+// restartIfMissed has a standby that missed some steps start again at the
+// targets, where the publisher will have got to. Were it handed the lease while
+// still climbing there by itself, the price would seem to fall back.
+func (h *Host) restartIfMissed(r *running) {
+	if p := &r.pricing; p.missed && r.progress.level {
+		if p.missed = false; h.cfg.Leases.Term(r.id, r.load) == 0 {
+			p.nextLoad = h.env.Rand().Uint64() | 1
+		}
+	}
 }
 
 // step prices the range, and the first time starts it serving.
@@ -98,6 +112,9 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 	defer r.mu.Unlock()
 	p := &r.pricing
 	r.advance(now, 0)
+	if p.nextLoad != 0 {
+		r.load, r.board, p.nextLoad = p.nextLoad, nil, 0
+	}
 	if r.board == nil {
 		r.board = price.NewBoard(policy, r.windows, p.turn)
 	} else {

@@ -126,14 +126,14 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	if r == nil {
 		return Publication{}, errNotServing
 	}
-	zone := cell.Zone()
-	before := h.cfg.Leases.Right(r.id, r.load, zone)
+	zone, load := cell.Zone(), r.load
+	before := h.cfg.Leases.Right(r.id, load, zone)
 	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt}
 	if before.Epoch != 0 && r.board.AtRest(cell) { // which spares most answers the age of the last step
 		p.Watermark = r.leastMark()
 	}
 	r.mu.Unlock()
-	switch after := h.cfg.Leases.Right(r.id, r.load, zone); {
+	switch after := h.cfg.Leases.Right(r.id, load, zone); {
 	case after.Owner != h.region:
 		return Publication{}, errNotOwner
 	case after.Epoch == 0 || after != before:
