@@ -27,8 +27,6 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | A flood in one region starved the other's own senders. | a run on separate machines | dfbab44 |
 | log/shard, state | A drain sped up until ranges lagged, and its events were counted inside reads: a read p99 of 400 to 2,200 ms. | `bench --scenario long-cut` at full size | 5e68269 |
 | platform/mesh | A new node that led a log before the twin's plan listed it got no receipts, so the watermark passed 2 s during an add. | chaos, `stale` | b64f0b3 |
-| log/quorum | A replica on an old disk elected itself alone, beside the running log, once the long-gone nodes in its roster were abandoned. | simulator, 1 of 100,000 | 6e04df0 |
-| log/quorum | The last reading of a clock that had just been put right seconded the next wrong one, and commit time jumped an hour. | simulator, 1 of 100,000 | 27cc3fc |
 | log/quorum | After an override had left one voter, that node came back on a disk from that time and elected itself unasked, losing acknowledged events. | review, then the simulator with one of its rules taken out | 2ae3bea |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
