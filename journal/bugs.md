@@ -23,6 +23,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | Entries were bounded only by bytes, and 50,000 equal events pack into about 30, so a client could make an entry that no reader could unpack. | review | c67cf94 |
 | log/shard | A twin's entry of over 2 MiB that followed a leap in its commit time waited nearly as long as the leap. | review | c67cf94 |
 | log/feed | A peer's stretch could unpack to 4,000 times its size. | review | 068b981 |
+| log/feed | A node kept reading its own log replica after the log had dropped it, so moving a replica paused watermarks for about 1.1 s. | `bench --scenario concert` at full load | 8d73497 |
 | log/quorum | A late copy of an old message replaced a peer's newer reading, so clocks that were wrong at different times made a majority, and commit time jumped an hour. | simulator | f25c9a5 |
 | log/shard | A flood in one region starved the other's own senders. | a run on separate machines | dfbab44 |
 | log/shard, state | A drain sped up until ranges lagged, and its events were counted inside reads: a read p99 of 400 to 2,200 ms. | `bench --scenario long-cut` at full size | 5e68269 |
