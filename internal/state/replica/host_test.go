@@ -75,6 +75,22 @@ func TestAStandbyThatMissedSecondsWaitsToBidFirst(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatMissedASurgeDoesNotClimbItAgain(t *testing.T) {
+	g := newRig(t).quiet()
+	g.leases.term.Store(0)
+	g.start().ready(2 * time.Second)
+	load := g.candidacy[stadium.Range(cluster.Ranges)].Load
+	g.speed, g.perEntry = 0, 10
+	g.Run(10 * time.Second)
+	g.speed = 1000
+	g.Run(1500 * time.Millisecond)
+	g.leases.term.Store(1)
+	p, err := g.host.Multiplier(stadium)
+	if err != nil || p.Value != 50 || g.candidacy[stadium.Range(cluster.Ranges)].Load == load {
+		t.Fatalf("got %+v, %v, under %v; want 5.0, under a new load", p, err, g.candidacy)
+	}
+}
+
 func TestOnlyAPriceAtRestHasTheLatestWatermark(t *testing.T) {
 	g := newRig(t).quiet().start().ready(2 * time.Second)
 	g.perEntry = 10

@@ -91,15 +91,20 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	if p.inStep++; passed >= 2*slots || !r.progress.level {
 		p.inStep = 0
 	}
-	p.turn, p.missed = now, p.missed || passed >= 3*slots || !r.progress.level
+	p.turn, p.missed = now, p.missed || passed >= 3*slots || r.behind(now)
 	return true
+}
+
+// behind also goes by the clock, since a range that is cut off from the log hears of no newer head.
+func (r *running) behind(now event.Millis) bool {
+	return !r.progress.level || now-r.at.Least() > laggingBy
 }
 
 // restartIfMissed has a standby that missed some steps start again at the
 // targets, where the publisher will have got to. Were it handed the lease while
 // still climbing there by itself, the price would seem to fall back.
 func (h *Host) restartIfMissed(r *running) {
-	if p := &r.pricing; p.missed && r.progress.level {
+	if p := &r.pricing; p.missed && !r.behind(p.turn) {
 		if p.missed = false; h.cfg.Leases.Term(r.id, r.load) == 0 {
 			p.nextLoad = h.env.Rand().Uint64() | 1
 		}
