@@ -25,6 +25,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [overload](overload.md) | How the nodes refuse before it is too late |
+| [recovery](recovery.md) | Why a restart and a change of leader were slow at full size |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail |

@@ -87,3 +87,13 @@ trimmed to between 33 and 125 s behind the present.
 - A damaged piece that only one replica had can't be fetched by ID, so that range is copied whole from the other.
 - After a region rebuild both replicas fetch from the twin, where one could have passed it to the other.
 - A piece is held in memory whole while it is copied.
+
+## Forty minutes
+
+![Memory and disk over 40 minutes at scale 0.1](../docs/results/level-off.svg)
+
+    twinsurge bench --scale 0.1 --duration 40m --node-flag=--max-age=20m --json > level-off.json
+    scripts/plot level-off.json rss_bytes disk_bytes
+
+At commit 6e04df0, over all six nodes: memory levels at 8.8 GiB and disk at 4.4 GiB, and the recount of 668M events was right. The fall at the start is the fill leaving the log.
+**The age limit was shortened to 20 minutes**, because identities pile up for that long; with the default, expect growth for an hour. The machine was busy with other work, and the run missed its latency gates.
