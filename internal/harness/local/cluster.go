@@ -307,13 +307,7 @@ func (c *Cluster) Start(name string) error {
 	if err := c.withProcess(name, func(p *process) { p.exitsWithin(10 * time.Second) }); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	m, err := c.layout.find(name)
-	if err != nil {
-		return err
-	}
-	return c.start(m)
+	return c.withMember(name, func(m *member) error { return c.start(m) })
 }
 
 // Kill crashes a node with SIGKILL, and returns once it is gone.
@@ -339,14 +333,24 @@ func (c *Cluster) signal(name string, sig syscall.Signal) error {
 
 // withProcess calls f, which may block, with a node's latest process.
 func (c *Cluster) withProcess(name string, f func(*process)) error {
+	var p *process
+	err := c.withMember(name, func(m *member) error {
+		p = m.process
+		return nil
+	})
+	if err == nil {
+		f(p)
+	}
+	return err
+}
+
+// withMember calls f with the lock held.
+func (c *Cluster) withMember(name string, f func(*member) error) error {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	m, err := c.layout.find(name)
 	if err != nil {
-		c.mu.Unlock()
 		return err
 	}
-	p := m.process
-	c.mu.Unlock()
-	f(p)
-	return nil
+	return f(m)
 }

@@ -139,16 +139,12 @@ func (c *Cluster) drop(name string) error {
 	if err := c.Terminate(name); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	m, err := c.layout.find(name)
-	if err != nil {
-		return err
-	}
-	m.process.kill() // in case it was started again meanwhile
-	c.layout.Members = slices.DeleteFunc(c.layout.Members, func(other *member) bool { return other == m })
-	if err := c.layout.save(); err != nil {
-		return err
-	}
-	return os.RemoveAll(c.layout.describe(m).DataDir)
+	return c.withMember(name, func(m *member) error {
+		m.process.kill() // in case it was started again meanwhile
+		c.layout.Members = slices.DeleteFunc(c.layout.Members, func(other *member) bool { return other == m })
+		if err := c.layout.save(); err != nil {
+			return err
+		}
+		return os.RemoveAll(c.layout.describe(m).DataDir)
+	})
 }
