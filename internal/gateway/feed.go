@@ -128,7 +128,11 @@ func (f *feed) refresh(ctx context.Context, region event.Region) {
 	}
 	f.mu.Unlock()
 	for some := range slices.Chunk(cells, maxCells) {
-		f.deliver(slices.DeleteFunc(f.gateway.quote(ctx, some), func(q quote) bool { return q.refused != nil }))
+		quotes := slices.DeleteFunc(f.gateway.quote(ctx, some), func(q quote) bool { return q.refused != nil })
+		for i := range quotes { // as the publisher would have told it: a fresh price goes with the watermark of its inputs
+			quotes[i].Watermark = quotes[i].Stepped
+		}
+		f.deliver(quotes)
 	}
 }
 

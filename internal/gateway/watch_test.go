@@ -19,7 +19,7 @@ import (
 )
 
 func publication(cell event.Cell, epoch lease.Epoch, version uint64, value price.Tenths) replica.Publication {
-	return replica.Publication{Epoch: epoch, Watermark: testNow - 100,
+	return replica.Publication{Epoch: epoch, Watermark: testNow - 100, Stepped: testNow - 600,
 		Quote: price.Quote{Cell: cell, Value: value, Previous: 12, Demand: 54, Supply: 30, Version: version, Published: testNow - 500}}
 }
 
@@ -69,11 +69,13 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 			eventually(t, "one stream from each publisher", func() bool {
 				return first.subscriptions() == 1 && second.subscriptions() == 1 && local.subscriptions() == 1
 			})
-			expect := func(node string, cell event.Cell, epoch, version uint64) {
+			expect := func(node string, cell event.Cell, epoch, version uint64) *apiv1.Multiplier {
 				t.Helper()
-				if m := next(); m.OwnerNode != node || m.Cell != cell.String() || m.Epoch != epoch || m.Version != version {
+				m := next()
+				if m.OwnerNode != node || m.Cell != cell.String() || m.Epoch != epoch || m.Version != version {
 					t.Fatalf("got %v, want %s's (%d, %d) of %v", m, node, epoch, version, cell)
 				}
+				return m
 			}
 
 			first.publish(publication(0x8928308280fffff, 1, 1, 15), publication(testCell, 1, 8, 15)) // the first is of another zone
@@ -89,7 +91,9 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 			first.publish(publication(someCells[0], 1, 2, 10))
 			eventually(t, "the stream breaks", func() bool { return first.subscriptions() == 0 })
 			w.cut.Store(false)
-			expect("east-1", someCells[0], 1, 2)
+			if m := expect("east-1", someCells[0], 1, 2); m.WatermarkMs != int64(testNow-600) {
+				t.Errorf("what the stream missed came with the watermark of a read, not of its step: %v", m)
+			}
 
 			hangUp()
 			eventually(t, "everything is let go", func() bool {

@@ -148,7 +148,7 @@ func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
 		q, m := &quotes[i], &messages[i]
 		m.Refusal, m.Cell, m.Tenths, m.PreviousTenths = encodeRefusal(q.refused), uint64(q.Cell), uint32(q.Value), uint32(q.Previous)
 		m.Demand, m.Supply, m.Epoch, m.Version = q.Demand, q.Supply, uint64(q.Epoch), q.Version
-		m.PublishedMs, m.WatermarkMs = int64(q.Published), int64(q.Watermark)
+		m.PublishedMs, m.WatermarkMs, m.SinceStepMs = int64(q.Published), int64(q.Watermark), int64(q.Watermark-q.Stepped)
 		res.Quotes[i] = m
 	}
 	return res
@@ -159,7 +159,8 @@ func decodeQuotes(res *relaypb.Quotes, region event.Region) []quote {
 	for i, m := range res.Quotes {
 		quoted := price.Quote{Cell: event.Cell(m.Cell), Value: price.Tenths(m.Tenths), Previous: price.Tenths(m.PreviousTenths),
 			Demand: m.Demand, Supply: m.Supply, Version: m.Version, Published: event.Millis(m.PublishedMs)}
-		published := replica.Publication{Quote: quoted, Epoch: lease.Epoch(m.Epoch), Watermark: event.Millis(m.WatermarkMs)}
+		published := replica.Publication{Quote: quoted, Epoch: lease.Epoch(m.Epoch),
+			Watermark: event.Millis(m.WatermarkMs), Stepped: event.Millis(m.WatermarkMs - m.SinceStepMs)}
 		quotes[i] = quote{published, region, res.Node, decodeRefusal(m.Refusal)}
 	}
 	return quotes

@@ -686,8 +686,10 @@ type Quotes_Quote struct {
 	Version        uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	PublishedMs    int64                  `protobuf:"varint,9,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
 	WatermarkMs    int64                  `protobuf:"varint,10,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How far the watermark has moved since the last pricing step.
+	SinceStepMs   int64 `protobuf:"varint,11,opt,name=since_step_ms,json=sinceStepMs,proto3" json:"since_step_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quotes_Quote) Reset() {
@@ -790,6 +792,13 @@ func (x *Quotes_Quote) GetWatermarkMs() int64 {
 	return 0
 }
 
+func (x *Quotes_Quote) GetSinceStepMs() int64 {
+	if x != nil {
+		return x.SinceStepMs
+	}
+	return 0
+}
+
 var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
@@ -829,10 +838,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\x8c\x03\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xb0\x03\n" +
 	"\x06Quotes\x125\n" +
 	"\x06quotes\x18\x01 \x03(\v2\x1d.twinsurge.relay.Quotes.QuoteR\x06quotes\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xb6\x02\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xda\x02\n" +
 	"\x05Quote\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x06R\x04cell\x12\x16\n" +
@@ -844,7 +853,8 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
 	"\fpublished_ms\x18\t \x01(\x03R\vpublishedMs\x12!\n" +
 	"\fwatermark_ms\x18\n" +
-	" \x01(\x03R\vwatermarkMs\"\"\n" +
+	" \x01(\x03R\vwatermarkMs\x12\"\n" +
+	"\rsince_step_ms\x18\v \x01(\x03R\vsinceStepMs\"\"\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\x06R\x04zone2\xa9\x03\n" +
 	"\x05Relay\x12C\n" +

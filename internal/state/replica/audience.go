@@ -107,7 +107,7 @@ func (h *Host) tell(r *running, quotes []price.Quote, greeted bool, known map[ev
 			epochs[zone] = epoch
 		}
 		if epoch != 0 && epoch != known[zone] {
-			a.out = append(a.out, Publication{Quote: q, Epoch: epoch, Watermark: r.pricedAt})
+			a.out = append(a.out, Publication{Quote: q, Epoch: epoch, Watermark: r.pricedAt, Stepped: r.pricedAt})
 		}
 	}
 	for _, s := range a.subscribers {

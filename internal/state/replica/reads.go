@@ -35,6 +35,7 @@ type Publication struct {
 	price.Quote
 	Epoch     lease.Epoch
 	Watermark event.Millis // when the value was last found still right
+	Stepped   event.Millis // the watermark at the last pricing step; a read may have looked since
 }
 
 var (
@@ -128,7 +129,7 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	}
 	zone, load := cell.Zone(), r.load
 	before := h.cfg.Leases.Right(r.id, load, zone)
-	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt}
+	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt, Stepped: r.pricedAt}
 	if before.Epoch != 0 && r.board.AtRest(cell) { // which spares most answers the age of the last step
 		p.Watermark = r.leastMark()
 	}
