@@ -148,6 +148,26 @@ func TestTheLogIsNeededUntilThreeNodesHaveSavedEveryRange(t *testing.T) {
 	}
 }
 
+func TestANewLeaderDoesNotTakeACopyThatIsCatchingUpForAnOverload(t *testing.T) {
+	const head = 10_000
+	tracker := NewTracker(&settings.Cluster{Ranges: 1})
+	lagAfter := func(node string, behind event.Millis, now time.Duration) event.Millis {
+		applied := []*feedpb.Cursor{{At: Position{Incarnation: incarnation, Closed: head - behind}.proto(), Ranges: []uint32{0}}}
+		tracker.Observe(node, &feedpb.Progress{Seq: uint64(now), ValidForMs: 3000, Applied: applied}, head, now)
+		lag, _ := tracker.Assess(incarnation, now)
+		return lag
+	}
+	if lag := lagAfter("new", 5000, time.Second); lag != 0 {
+		t.Errorf("before the range's other replica could report, the lag is %d ms", lag)
+	}
+	if lag := lagAfter("new", 4000, 3*time.Second); lag != 4000 {
+		t.Errorf("with no other replica, the lag is %d ms", lag)
+	}
+	if lag := lagAfter("old", 100, 3*time.Second); lag != 100 {
+		t.Errorf("with a level replica, the lag is %d ms", lag)
+	}
+}
+
 func TestAStretchOfAFewBytesCannotClaimMuchMemory(t *testing.T) {
 	block := event.AppendBlock(nil, make([]event.Event, blockEvents))
 	if _, buf, err := unmarshalStretch(&feedpb.Stretch{Blocks: slices.Repeat([][]byte{block}, 5000)}, nil); err == nil {

@@ -93,6 +93,9 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 type Tracker struct {
 	ranges int
 	nodes  map[string]heard
+	// canvassed is when every node has had time to report. Until then a range's
+	// only report is likely to be its worse replica's, as laggards report sooner.
+	canvassed time.Duration
 }
 
 type heard struct {
@@ -108,8 +111,12 @@ func NewTracker(cluster *settings.Cluster) *Tracker {
 
 // Observe takes a node's report.
 func (t *Tracker) Observe(node string, p *feedpb.Progress, head event.Millis, now time.Duration) {
+	validFor := time.Duration(p.ValidForMs) * time.Millisecond
+	if t.canvassed == 0 {
+		t.canvassed = now + validFor/2
+	}
 	if last, ok := t.nodes[node]; !ok || last.Session != p.Session || last.Seq < p.Seq {
-		t.nodes[node] = heard{p, head, now + time.Duration(p.ValidForMs)*time.Millisecond}
+		t.nodes[node] = heard{p, head, now + validFor}
 	}
 }
 
@@ -120,10 +127,12 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 	const unknown = event.Millis(1 << 62)
 	maps.DeleteFunc(t.nodes, func(_ string, h heard) bool { return now > h.until })
 	lags, best := slices.Repeat([]event.Millis{unknown}, t.ranges), make([][plan.Copies]event.Millis, t.ranges)
+	readers := make([]int, t.ranges)
 	counted := make([]*feedpb.Progress, t.ranges) // so that a node counts once for a range
 	checkpointed = unknown
 	for _, h := range t.nodes {
 		t.each(h.Applied, incarnation, func(r uint32, at event.Millis) {
+			readers[r]++
 			if lags[r] = min(lags[r], h.head-at); h.head-at < waitForLaggard {
 				checkpointed = min(checkpointed, at)
 			}
@@ -136,7 +145,8 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 		})
 	}
 	for r := range t.ranges {
-		if checkpointed = min(checkpointed, best[r][0]); lags[r] < replayingFrom {
+		checkpointed = min(checkpointed, best[r][0])
+		if lags[r] < replayingFrom && (readers[r] > 1 || now >= t.canvassed) {
 			lag = max(lag, lags[r])
 		}
 	}

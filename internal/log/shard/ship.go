@@ -69,9 +69,6 @@ func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 		if restart {
 			l.sendReceipt(from, true)
 		}
-		if msg.Probe && l.linked() && from.Node != l.target { // a new leader there, so ask it at once where to go on from
-			l.env.Send(from, &shardpb.Shipment{Greeting: l.greeting(), Probe: true})
-		}
 	case *shardpb.Receipt:
 		if l.greeted(msg.Greeting) {
 			l.onReceipt(from.Node, msg)
@@ -129,6 +126,9 @@ func (l *leader) tendLink() {
 		probe := &shardpb.Shipment{Greeting: l.greeting(), Probe: true}
 		for _, node := range l.twinReplicas() {
 			l.env.Send(l.twinAt(node), probe)
+			if l.shipmentAt == 0 { // the twin is still shipping to the last leader
+				l.sendReceipt(l.twinAt(node), true)
+			}
 		}
 	}
 	draining := l.backlogged() && l.ledger.twinClosed > l.replied
