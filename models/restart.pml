@@ -16,9 +16,15 @@
  *   KEEP_VOTING   a replica that pledges goes on under its old ID
  *   NO_TOMBSTONE  a replica that was moved away forgets how far its log went
  *   SHRINK        with ONE_DISK: a dead ID is removed before its successor votes
+ *   ANY_HALF      half of the voters break a tie, though the other half may all be running
+ *   NO_PRIOR      a tie is broken without regard to the roster before
+ *   NO_SEAT       with ONE_DISK: the node that a tie was broken without is dropped
  * ONE_DISK replaces the assumption below by a plain one: only one disk goes back.
  * HARD_CASE starts from: C is down, A and B commit, B returns on an old copy.
  * C_REMOVED starts from: C has just been taken off the roster.
+ * C_TWICE starts from: C has restarted, and both of its IDs are on the roster.
+ * D_PROPOSED has a fourth node, and starts from: A has proposed it as a voter.
+ * D_ADDED starts from: that roster has been committed, and then committed again.
  */
 
 #ifndef ENTRIES
@@ -31,15 +37,22 @@
 #define BALLOTS 1	/* unanimous elections begun */
 #endif
 
-#define N     3
-#define ALL   7
+#if defined(D_PROPOSED) || defined(D_ADDED)
+#define N 4
+#define sum(f, x)  (f(x, 0) + f(x, 1) + f(x, 2) + f(x, 3))
+#else
+#define N 3
+#define sum(f, x)  (f(x, 0) + f(x, 1) + f(x, 2))
+#endif
+#define ALL   ((1 << N) - 1)
+#define FIRST 7		/* the nodes of the first roster */
 #define ERA   8		/* terms in an era; more than ENTRIES */
 #define EMPTY 0		/* the entry before the root: a disk with nothing on it */
 #define ROOT  1
 
 #define bit(n)       (1 << (n))
 #define has(set, n)  ((set) >> (n) & 1)
-#define count(set)   (has(set, 0) + has(set, 1) + has(set, 2))
+#define count(set)   sum(has, set)
 
 typedef Entry {
 	byte path;	/* the entries up to and including this one, as a set */
@@ -56,8 +69,10 @@ byte newest = ROOT, committed = ROOT;
 #define holds(e, f)  has(log[e].path, f)
 #define index(e)     (holds(e, 1) + holds(e, 2) + holds(e, 3) + holds(e, 4) + holds(e, 5) + holds(e, 6))
 #define level(e, f)  (log[e].term > log[f].term || log[e].term == log[f].term && index(e) >= index(f))
-#define size(r)      (log[r].ids[0] + log[r].ids[1] + log[r].ids[2])
-#define nodes(r)     ((log[r].ids[0] > 0) | (log[r].ids[1] > 0) << 1 | (log[r].ids[2] > 0) << 2)
+#define seats(r, n)  log[r].ids[n]
+#define seated(r, n) ((log[r].ids[n] > 0) << n)
+#define size(r)      sum(seats, r)
+#define nodes(r)     sum(seated, r)
 #define settled(e)   holds(committed, log[e].roster)
 
 byte term[N], last[N];	/* on disk */
@@ -72,6 +87,7 @@ Office office[N];
 typedef Ballot {
 	byte term;
 	byte needs;	/* the nodes that must pledge; none unless it stands */
+	byte absent;	/* and those that it does without, to break a tie */
 	byte polled;	/* the nodes that still run under the ID they gave its poll */
 	byte pledged;
 	byte live	/* the nodes that still run under the ID they pledged */
@@ -88,7 +104,7 @@ hidden byte i, j, k;
 
 inline stepDown(n) {
 	office[n].voters = EMPTY; office[n].acked = 0; office[n].acks = 0;
-	ballot[n].needs = 0; ballot[n].polled = 0;
+	ballot[n].needs = 0; ballot[n].absent = 0; ballot[n].polled = 0;
 #ifndef ANY_BALLOT
 	ballot[n].term = 0; ballot[n].pledged = 0; ballot[n].live = 0
 #endif
@@ -114,7 +130,8 @@ inline freshID(n) {
 #define opensEra(e)   (log[log[e].before].term / ERA < log[e].term / ERA)
 #define earlier(e)    (opensEra(e) && log[e].before != ROOT -> nodes(log[log[e].before].before) : ALL)
 #define witnesses(e)  (log[e].roster == e && e != ROOT -> nodes(log[e].before) & earlier(e) : nodes(log[e].roster))
-#define holders(e)    (holds(last[0], e) | holds(last[1], e) << 1 | holds(last[2], e) << 2)
+#define holder(e, n)  (holds(last[n], e) << n)
+#define holders(e)    sum(holder, e)
 
 inline checkAssumption() {
 #ifdef ONE_DISK
@@ -164,7 +181,7 @@ inline appendRoster(n) {
 	log[newest].roster = newest
 }
 
-/* One voter more or less. A node's ID is removed dead first, live last. */
+/* One voter more or less, or the same again. A node's ID is removed dead first, live last. */
 inline changeRoster(l, n, by) {
 	printf("%d changes the IDs of %d by %d\n", l, n, by);
 	appendRoster(l);
@@ -194,7 +211,7 @@ inline takeOffice(n) {
 #define wouldVote(n, c, r) (has(log[r].live, n) && term[n] <= term[c] && level(last[c], last[n]))
 #define elects(set, c, r) (newest <= ENTRIES && 2 * count(set) > size(r) \
 	&& (!has(set, 0) || wouldVote(0, c, r)) && (!has(set, 1) || wouldVote(1, c, r)) \
-	&& (!has(set, 2) || wouldVote(2, c, r)))
+	&& (!has(set, 2) || wouldVote(2, c, r)) && (!has(set, N - 1) || wouldVote(N - 1, c, r)))
 
 inline elect(set, c, voting) {
 	j = term[c] + 1;
@@ -241,6 +258,33 @@ inline stand(c, n, asked) {
 	pledge(c, c)
 }
 
+/*
+ * A tie: just half of a roster's IDs are running, on the nodes in set. Those meet
+ * every quorum, so they may do without the rest, if the rest can't do the same.
+ */
+#define running(set, r)  count(log[r].live & (set))
+#define tied(set, r)     (r != EMPTY && 2 * running(set, r) == size(r))
+#ifdef ANY_HALF
+#define covers(set, r)   (2 * running(set, r) >= size(r))
+#else
+#define covers(set, r)   (r == EMPTY || 2 * running(set, r) >= size(r) && 2 * count(nodes(r) & ~(set)) < size(r))
+#endif
+#ifdef NO_PRIOR
+#define vouches(set, r)  covers(set, r)
+#else
+#define vouches(set, r)  (covers(set, r) && covers(set, log[r].before))
+#endif
+
+inline breakTie(c, set, electors) {
+	printf("%d breaks a tie with the set %d\n", c, set);
+	k = c;
+	for (i : 0 .. N - 1) { k = (has((set) & (electors), i) && term[i] > term[k] -> i : k) }
+	stand(c, k, (set) & (electors));
+#ifndef NO_SEAT
+	ballot[c].absent = (electors) & ~(set)
+#endif
+}
+
 #ifdef MAJORITY
 #define won(c) (2 * count(ballot[c].pledged) > count(ballot[c].needs))
 #else
@@ -250,7 +294,7 @@ inline stand(c, n, asked) {
 inline win(c) {
 	takeOffice(c);
 	appendRoster(c);
-	for (i : 0 .. N - 1) { log[newest].ids[i] = has(ballot[c].pledged, i) }
+	for (i : 0 .. N - 1) { log[newest].ids[i] = has(ballot[c].pledged | ballot[c].absent, i) }
 	log[newest].live = ballot[c].live;
 	stepDown(c);
 	office[c].voters = newest;
@@ -279,8 +323,13 @@ inline rollBack(n, to) {
 #define lastRoster      log[last[me]].roster
 #define priorRoster     log[last[me]].before
 
+#define two             (bit(me) | bit(peer))
+#define allButPeer      (ALL & ~bit(peer))
+#define mayBreakSettled(set) (mayStand && settled(last[me]) && tied(set, lastRoster) && vouches(set, lastRoster))
+#define mayBreakPending(set) (mayStand && (tied(set, lastRoster) || tied(set, priorRoster)) && covers(set, lastRoster) && vouches(set, priorRoster))
+
 #if defined(ONE_DISK) && !defined(SHRINK)
-#define spare 1
+#define spare (count(nodes(office[me].voters)) <= 3)
 #else
 #define spare 0
 #endif
@@ -293,8 +342,16 @@ proctype pair(byte me, peer) provided (!excused) {
 		changeRoster(me, peer, 1) }
 	:: d_step { idle(me) && log[office[me].voters].ids[peer] > spare && size(office[me].voters) > 2 ->
 		changeRoster(me, peer, -1) }
-	:: d_step { settled(last[me]) && elects(bit(me) | bit(peer), me, lastRoster) -> elect(bit(me) | bit(peer), me, lastRoster) }
-	:: d_step { elects(bit(me) | bit(peer), me, priorRoster) -> elect(bit(me) | bit(peer), me, priorRoster) }
+	:: d_step { settled(last[me]) && elects(two, me, lastRoster) -> elect(two, me, lastRoster) }
+	:: d_step { elects(two, me, priorRoster) -> elect(two, me, priorRoster) }
+	:: d_step { mayBreakSettled(two) -> breakTie(me, two, nodes(lastRoster)) }
+	:: d_step { mayBreakPending(two) -> breakTie(me, two, nodes(lastRoster) | nodes(priorRoster)) }
+#if N == 4
+	:: d_step { settled(last[me]) && elects(allButPeer, me, lastRoster) -> elect(allButPeer, me, lastRoster) }
+	:: d_step { elects(allButPeer, me, priorRoster) -> elect(allButPeer, me, priorRoster) }
+	:: d_step { mayBreakSettled(allButPeer) -> breakTie(me, allButPeer, nodes(lastRoster)) }
+	:: d_step { mayBreakPending(allButPeer) -> breakTie(me, allButPeer, nodes(lastRoster) | nodes(priorRoster)) }
+#endif
 	:: d_step { mayStand && settled(last[me]) -> stand(me, peer, nodes(lastRoster)) }
 	:: d_step { mayStand -> stand(me, peer, nodes(lastRoster) | nodes(priorRoster)) }
 	:: d_step { has(ballot[me].polled & ~ballot[me].pledged, peer) && ballot[me].term >= nextTerm(term[peer]) && level(last[me], last[peer]) ->
@@ -305,6 +362,7 @@ proctype pair(byte me, peer) provided (!excused) {
 proctype node(byte me) provided (!excused) {
 	do
 	:: d_step { idle(me) -> append(me); ack(me, me) }
+	:: d_step { idle(me) && size(office[me].voters) % 2 == 0 -> changeRoster(me, me, 0) }
 	:: d_step { settled(last[me]) && elects(ALL, me, lastRoster) -> elect(ALL, me, lastRoster) }
 	:: d_step { elects(ALL, me, priorRoster) -> elect(ALL, me, priorRoster) }
 	:: d_step { ballot[me].needs != 0 && won(me) && newest <= ENTRIES -> win(me) }
@@ -327,9 +385,9 @@ init {
 	byte a, b;
 	atomic {
 		d_step {
-			log[ROOT].path = bit(ROOT); log[ROOT].term = 1; log[ROOT].roster = ROOT; log[ROOT].live = ALL; log[ROOT].keepers = ALL;
-			for (i : 0 .. N - 1) { log[ROOT].ids[i] = 1; term[i] = 1; last[i] = ROOT }
-			office[0].voters = ROOT; office[0].acked = ALL; office[0].acks = N;
+			log[ROOT].path = bit(ROOT); log[ROOT].term = 1; log[ROOT].roster = ROOT; log[ROOT].live = FIRST; log[ROOT].keepers = FIRST;
+			for (i : 0 .. 2) { log[ROOT].ids[i] = 1; term[i] = 1; last[i] = ROOT }
+			office[0].voters = ROOT; office[0].acked = FIRST; office[0].acks = 3;
 #ifdef HARD_CASE
 			restart(2);
 			append(0); ack(0, 0); replicate(0, 1);
@@ -341,9 +399,20 @@ init {
 #ifdef C_REMOVED
 			changeRoster(0, 2, -1); replicate(0, 2)
 #endif
+#ifdef C_TWICE
+			restart(2); replicate(0, 2); changeRoster(0, 2, 1); replicate(0, 1);
+			restarts = 0
+#endif
+#if N == 4
+			replicate(0, 3); changeRoster(0, 3, 1);
+#endif
+#ifdef D_ADDED
+			replicate(0, 1); changeRoster(0, 0, 0); replicate(0, 1); replicate(0, 3)
+#endif
 		}
 		for (a : 0 .. N - 1) {
-			run node(a); run pair(a, (a + 1) % N); run pair(a, (a + 2) % N);
+			run node(a);
+			for (b : 1 .. N - 1) { run pair(a, (a + b) % N) }
 			for (b : EMPTY .. ENTRIES + 1) { run oldCopy(a, b) }
 		}
 	}

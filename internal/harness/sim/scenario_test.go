@@ -73,6 +73,32 @@ func TestLogWaitsForTheOnlyDiskThatHasEverything(t *testing.T) {
 	})
 }
 
+// The two voters that still ran had every committed entry between them, and
+// the log waited for an operator all the same.
+func TestMoveOutlivesTheLeavingNodeAndARestart(t *testing.T) {
+	for other := range 3 {
+		scenario(t, 2, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+			east.addNode()
+			r.pass(2 * time.Second)
+			leaving := east.leader() // which keeps its vote until it has handed over
+			east.remove(leaving)
+			r.await(func() error {
+				if voters := leaving.shards()[0].Voters; len(voters) != 4 {
+					return fmt.Errorf("the voters are %v", voters)
+				}
+				return nil
+			})
+			r.pass(500 * ms)
+			restarted := slices.DeleteFunc(east.present(), func(n *server) bool { return n == leaving })[other]
+			leaving.Kill()
+			restarted.restore(diskCopy{view: restarted.view})
+			restarted.start()
+			r.expect(5*time.Second, east.leaderless)
+			leaving.start()
+		})
+	}
+}
+
 // Two candidates with equal logs used to refuse each other, time out together, and do it again.
 func TestReplicasThatStartTogetherElectPromptly(t *testing.T) {
 	scenario(t, 3, func(s *shape) { s.local, s.disk = 5*ms, 30*ms }, func(r *run, east, _ *region) {

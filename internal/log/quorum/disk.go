@@ -209,7 +209,7 @@ func (g *Group) catchingUpBefore(index uint64) bool {
 }
 
 func (g *Group) restore(index uint64, snapshot []byte, state State) (err error) {
-	g.applied, g.logRoster = index, nil
+	g.applied, g.priorRoster, g.logRoster = index, nil, nil
 	if len(snapshot) > 0 {
 		size, n := binary.Uvarint(snapshot)
 		if n <= 0 || size > uint64(len(snapshot)-n) {

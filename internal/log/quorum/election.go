@@ -19,7 +19,8 @@ import (
 // becoming a stranger, so nothing of the old group can go on beside the new.
 // A survey comes first. It keeps the election from being a nuisance, and a node
 // pledges only under the ID that it gave the survey, so that none of the pledges
-// comes from a disk that went back after another was given. See models/restart.pml.
+// comes from a disk that went back after another was given. See models/restart.pml,
+// and tie.go for the one case in which a node may be missing.
 
 const (
 	leaderlessAfter = 1500 * time.Millisecond
@@ -52,6 +53,8 @@ type campaign struct {
 	round    uint64
 	electors []string // the other nodes
 	excused  []string // those that would be electors, had they not been abandoned
+	absent   []string // and those that a tie is broken without
+	rosters  []roster // see recentRosters
 	answers  map[string]*quorumpb.Pledge
 	term     uint64 // zero during the survey
 	last     wal.ID
@@ -97,15 +100,11 @@ func (g *Group) excuse(c *campaign) {
 
 func (g *Group) leaderless() bool { return g.env.Uptime()-g.heard >= leaderlessAfter }
 
-// electorate returns the nodes that may have committed something that this
-// replica's log lacks, or nil if it may not stand.
-func (g *Group) electorate() []string {
-	last, state := g.log.Last(), g.log.State()
-	if last.Before(state.Floor) {
-		return nil
-	}
-	rosters := []roster{g.logRoster}
-	for index := g.applied + 1; index <= last.Index; index++ {
+// recentRosters returns the last roster known to be committed, with the one before
+// it and the one after, if the log has one. It is nil if the log can't be read.
+func (g *Group) recentRosters() []roster {
+	rosters := []roster{g.priorRoster, g.logRoster}
+	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
 		if header, _ := g.log.Header(index); !header.Roster {
 			continue
 		}
@@ -114,10 +113,19 @@ func (g *Group) electorate() []string {
 		if err != nil || parseErr != nil {
 			return nil
 		}
-		rosters = append(rosters[len(rosters)-1:], r) // a roster is proposed only once the last is committed
+		rosters = append(rosters[len(rosters)-2:], r) // a roster is proposed only once the last is committed
 	}
-	nodes := slices.Concat(rosters...).nodes(true)
-	if len(rosters[0]) == 0 {
+	return rosters
+}
+
+// electorate returns the nodes that may have committed something that this
+// replica's log lacks, or nil if it may not stand.
+func (g *Group) electorate(recent []roster) []string {
+	if recent == nil || g.log.Last().Before(g.log.State().Floor) {
+		return nil
+	}
+	nodes := slices.Concat(recent[1:]...).nodes(true)
+	if len(recent[1]) == 0 {
 		if !slices.Contains(g.wish.Founders, g.env.Self().Node) {
 			return nil
 		}
@@ -142,11 +150,12 @@ func (g *Group) seekElection() {
 	if !g.leaderless() {
 		return
 	}
-	nodes := g.electorate()
+	recent := g.recentRosters()
+	nodes := g.electorate(recent)
 	if nodes == nil {
 		return
 	}
-	c := &campaign{electors: g.others(nodes)}
+	c := &campaign{electors: g.others(nodes), rosters: recent}
 	if len(c.electors) == 0 { // an override left it alone, and only others can know if its disk has gone back since
 		c.electors = g.others(g.wish.Nodes, g.wish.Leaving, slices.Collect(maps.Keys(g.callers)))
 	}
@@ -211,6 +220,7 @@ func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Milli
 // tally moves a campaign on once everyone has said yes.
 func (g *Group) tally() {
 	c := g.campaign
+	g.breakTie(c)
 	term := max(g.log.State().Term, g.log.State().Lineage.Term)
 	for _, node := range c.electors {
 		if !c.answers[node].GetGranted() {
@@ -257,9 +267,9 @@ func (g *Group) win(c *campaign) {
 		voters = append(voters, member{c.answers[node].GetId(), node, true})
 		g.witnessed = g.witnessed || c.answers[node].GetWitness()
 	}
-	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
+	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true), "absent", c.absent)
 	g.newRaft(c.term-1, 0)
-	g.configure(voters)
+	g.configure(slices.Concat(voters, g.emptySeats(c.absent)))
 	g.raft.Campaign()
 	for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
 		for _, m := range voters {

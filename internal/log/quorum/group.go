@@ -135,12 +135,14 @@ func (g *Group) Start(env actor.Env, machine Machine, wish plan.Shard) {
 
 // becomeStranger ends this replica's part under its present ID, for good.
 func (g *Group) becomeStranger(vote uint64) {
-	g.id = g.env.Rand().Uint64N(1<<62) + nobody + 1
+	g.id = g.freshID()
 	g.peers, g.strangers, g.era, g.campaign = map[uint64]*peer{}, map[string]stranger{}, 0, nil
 	g.newRaft(g.log.State().Term, vote)
 	g.configure(g.logRoster)
 	g.noteRole()
 }
+
+func (g *Group) freshID() uint64 { return g.env.Rand().Uint64N(1<<62) + nobody + 1 }
 
 func (g *Group) newRaft(term, vote uint64) {
 	node, err := raft.NewRawNode(&raft.Config{
@@ -246,6 +248,7 @@ func (g *Group) applyAll(m *raftpb.Message) {
 func (g *Group) apply(e wal.Entry, c Committed, state State) (err error) {
 	g.applied, c.Index, c.Data = e.Index, e.Index, e.Data
 	if e.Roster {
+		g.priorRoster = g.logRoster
 		g.logRoster, err = parseRosterEntry(e.Data)
 	} else if len(e.Data) > 0 {
 		err = state.Apply(c)

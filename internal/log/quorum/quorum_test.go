@@ -162,6 +162,26 @@ func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 	})
 }
 
+// For a moment both of its IDs are voters, and the other two are then no quorum.
+func TestAReplicaThatDiesAgainAsItIsAdmittedIsNotMissed(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.cutPower(w.c)
+		w.write("second")
+		w.start(w.c)
+		if !w.RunUntil(time.Minute, func() bool { return len(w.leader().Status().Voters) == 4 }) {
+			w.t.Fatal("there never were four voters")
+		}
+		w.cutPower(w.c)
+		w.Run(5 * time.Second)
+		w.write("third")
+		if voters := w.leader().Status().Voters; len(voters) != plan.Copies {
+			w.t.Fatalf("the voters are %v", voters)
+		}
+		w.start(w.c)
+		w.wantEverywhere("first", "second", "third")
+	})
+}
+
 func TestPowerLossEverywhereAndOneEmptyDiskLoseNothing(t *testing.T) {
 	eachSeed(t, func(w *trio) {
 		w.write("acknowledged")

@@ -121,12 +121,13 @@ func parseRosterEntry(data []byte) (roster, error) {
 
 // membership is the part of a Group that knows who is in it.
 type membership struct {
-	logRoster roster // as of the last entry applied
-	roster    roster // what Raft goes by: the same, except just after winning a unanimous election
-	changeAt  uint64 // the index of the last roster that this replica proposed
-	strangers map[string]stranger
-	greeted   time.Duration
-	unsteady  time.Duration // when the preferred leader was last seen unfit
+	logRoster   roster // as of the last entry applied
+	priorRoster roster // the one before that; nil if a snapshot has replaced it
+	roster      roster // what Raft goes by: the same, except just after winning a unanimous election
+	changeAt    uint64 // the index of the last roster that this replica proposed
+	strangers   map[string]stranger
+	greeted     time.Duration
+	unsteady    time.Duration // when the preferred leader was last seen unfit
 }
 
 type stranger struct {
@@ -286,6 +287,9 @@ func (g *Group) nextRoster() roster {
 		if m.voter && m.id != g.id && !slices.Contains(g.wish.Nodes, m.node) && g.levelVoters(m.id) >= plan.Copies {
 			return g.roster.without(m.id)
 		}
+	}
+	if g.needsRepeating() {
+		return g.roster
 	}
 	return nil
 }
