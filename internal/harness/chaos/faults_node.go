@@ -135,6 +135,7 @@ func (n *nemesis) slowDisk() (func() error, error) {
 
 func (n *nemesis) fullDisk() (func() error, error) {
 	node := n.victim()
+	n.filled = node.Name
 	undo := func() error { return n.repairDisk(node, false) }
 	return undo, afflict(node, faults.DiskRefused, func(f *faults.Faults) { f.DiskFull = true })
 }

@@ -80,11 +80,11 @@ func (n *nemesis) removeNode() (func() error, error) {
 	}, nil
 }
 
-// restartedBeside reports whether another node of its region has restarted in this round.
+// restartedBeside reports whether the log replicas of another node of its region have restarted in this round.
 func (n *nemesis) restartedBeside(node local.Node) bool {
 	return slices.ContainsFunc(n.nodesOf(node.Region), func(other local.Node) bool {
 		pid, veteran := n.veterans[other.Name]
-		return veteran && other.Name != node.Name && other.PID != pid
+		return veteran && other.Name != node.Name && (other.PID != pid || other.Name == n.filled)
 	})
 }
 

@@ -88,6 +88,7 @@ type nemesis struct {
 	// Victims are nodes that were there when it began, and that no other fault has.
 	veterans map[string]int // their process IDs then
 	busy     map[string]bool
+	filled   string // the node with a full disk, whose log replicas restart though its process doesn't
 	hold     time.Duration
 }
 
@@ -148,7 +149,7 @@ func (n *nemesis) shuffle() {
 
 func (n *nemesis) round(names []string) {
 	n.region, n.alone, n.busy = record.Regions[n.random.IntN(2)], len(names) == 1, map[string]bool{}
-	n.hold, n.veterans = n.between(time.Second, 9*time.Second), map[string]int{}
+	n.hold, n.veterans, n.filled = n.between(time.Second, 9*time.Second), map[string]int{}, ""
 	for _, node := range n.cluster.Nodes() {
 		n.veterans[node.Name] = node.PID
 	}
