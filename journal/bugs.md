@@ -29,6 +29,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard, state | A drain sped up until ranges lagged, and its events were counted inside reads: a read p99 of 400 to 2,200 ms. | `bench --scenario long-cut` at full size | 5e68269 |
 | platform/mesh | A new node that led a log before the twin's plan listed it got no receipts, so the watermark passed 2 s during an add. | chaos, `stale` | b64f0b3 |
 | log/quorum | After an override had left one voter, that node came back on a disk from that time and elected itself unasked, losing acknowledged events. | review, then the simulator with one of its rules taken out | 2ae3bea |
+| log/quorum | A log with four voters waited for a dead node although two voters still ran. One node that died twice could bring that about. | chaos seed 312329132, `stuck` | *Let two running voters of four restart a log…* |
+| log/quorum | Two voters that an override had left took each other for everyone, even after both had restarted. | review of 2ae3bea, with Spin's `NO_SEAT` | *Ask the plan's nodes whenever a roster names fewer than three* |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
 

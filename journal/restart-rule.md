@@ -29,6 +29,31 @@ which was down is mute until it hears its twin. Two things were missing:
   times, and no count can: regions that never talk have nothing in common but the time of day. So a takeover's
   term is at least the clock's seconds. Uniqueness still rests on parity alone.
 
+## Two of four
+
+Voters are added before they are removed, so a log has four during a move, for 2 s or more if the leaving node leads, and for a moment after each restart.
+In chaos seed 312329132 the leaving node died then, and a full disk restarted a second replica. Two running voters are no quorum of four, and the unanimous election waited
+for the dead node. Reading the code showed a worse case, of one fault: a node that dies again just as its new ID is admitted takes two of the four votes with it.
+
+| option | verdict |
+|---|---|
+| Joint consensus, so that there never are four | A move would be no more fragile than three voters, and no less: the seed would still wait unless the restarted replica was the new one. It changes the stored roster. |
+| Remove first, then add | A roster of two nodes, which `SHRINK` shows to be unsafe. |
+| **Running voters that meet every quorum may do without a silent node** | Chosen: `quorum/tie.go`. It is the observation of Howard et al., *Flexible Paxos*, and needs no new message. |
+
+The plain form of it is wrong in three ways, each of which the model keeps as a variant that must fail:
+
+- **The other half may be running too**, across a partition. So the silent nodes must be fewer than half of the voters (`ANY_HALF`).
+- **Rosters take effect on commit**, so {A, D} of {A, B, D} can commit an entry *after* the one that adds C, and {B, C} are half of the new roster and lack it. So the test must hold for the
+  roster before as well (`NO_PRIOR`). To get free of that one, a leader commits an even roster a second time.
+- **The silent node keeps a seat**, under an ID that nobody has, or the new roster might name two nodes (`NO_SEAT`).
+
+The last showed that an override had the same flaw. A replica asked the plan's nodes if an override had left it alone, but not if it had left two. Now it does.
+
+What still waits: one of three voters dead and a second restarted, which safety demands of a restarted process; a tie within one commit of the fourth voter's admission, unless both
+survivors were voters before; a tie whose best log has been trimmed past its last two rosters since it was opened; and a tie-break that is interrupted, since to pledge is to stop being a running voter.
+A replica that a full disk restarts *within* its process could keep its ID, having forgotten nothing. That is not built, since it would be a second kind of restart to prove.
+
 ## Making the models small enough
 
 The first ownership model had a reader that could pause between its two checks of the fence, and did not finish
@@ -45,7 +70,9 @@ among them, so histories that differ in names alone are one state.
 | restart: 3 entries, 1 restart, 2 unanimous elections | 18,777,547 |
 | restart: 2 entries, 2 restarts, 2 unanimous elections | 6,326,830 |
 | restart: the hard case, then 2 more restarts | 13,426 |
+| restart, four nodes, D proposed: 2 entries, 1 restart, 2 elections | 9,455,357 |
+| restart, four nodes, D added: 2 more entries, 1 restart, 1 election | 8,151,086 |
 | ownership: 2 grants, 2 moves, 1 outage | 1,877,457 |
 
-These bounds are small. The counterexamples above needed at most three entries and two restarts, which is some
+The first four were counted before ties were added. These bounds are small. The counterexamples above needed at most three entries and two restarts, which is some
 comfort and no proof.

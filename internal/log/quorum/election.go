@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
@@ -156,8 +157,8 @@ func (g *Group) seekElection() {
 		return
 	}
 	c := &campaign{electors: g.others(nodes), rosters: recent}
-	if len(c.electors) == 0 { // an override left it alone, and only others can know if its disk has gone back since
-		c.electors = g.others(g.wish.Nodes, g.wish.Leaving, slices.Collect(maps.Keys(g.callers)))
+	if len(c.electors) < plan.Copies-1 { // an override left too few, and only others can know if a disk has gone back since
+		c.electors = g.others(nodes, g.wish.Nodes, g.wish.Leaving, slices.Collect(maps.Keys(g.callers)))
 	}
 	g.excuse(c)
 	g.canvass(c)

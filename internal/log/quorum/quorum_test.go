@@ -162,6 +162,28 @@ func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 	})
 }
 
+// A roster of two nodes is never "everyone": see NO_SEAT in models/restart.pml.
+func TestTwoVotersLeftByAnOverrideOutliveOneRestartButNotTwo(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.strandMajority()
+		w.b.Abandon([]string{"a"}, nil)
+		w.c.Abandon([]string{"a"}, nil)
+		w.write("after")
+		w.Run(abandonFor)
+		w.cutPower(w.b)
+		w.start(w.b)
+		w.Run(5 * time.Second)
+		w.write("later")
+		w.cutPower(w.b, w.c)
+		w.start(w.b, w.c)
+		if w.RunUntil(30*time.Second, func() bool { return w.leader() != nil }) {
+			w.t.Fatal("b and c elected a leader")
+		}
+		w.start(w.a)
+		w.wantEverywhere("first", "after", "later")
+	})
+}
+
 // For a moment both of its IDs are voters, and the other two are then no quorum.
 func TestAReplicaThatDiesAgainAsItIsAdmittedIsNotMissed(t *testing.T) {
 	eachSeed(t, func(w *trio) {

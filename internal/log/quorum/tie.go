@@ -63,7 +63,8 @@ func (g *Group) breakTie(c *campaign) {
 		}
 	}
 	if len(silent) > 0 && answered.breaksTie(c.rosters) {
-		c.electors, c.absent = willing, silent
+		voters := slices.Concat(c.rosters[1:]...).nodes(true)
+		c.electors, c.absent = willing, slices.DeleteFunc(silent, func(node string) bool { return !slices.Contains(voters, node) })
 	}
 }
 
