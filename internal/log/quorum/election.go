@@ -268,7 +268,7 @@ func (g *Group) win(c *campaign) {
 		voters = append(voters, member{c.answers[node].GetId(), node, true})
 		g.witnessed = g.witnessed || c.answers[node].GetWitness()
 	}
-	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true), "absent", c.absent)
+	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
 	g.newRaft(c.term-1, 0)
 	g.configure(slices.Concat(voters, g.emptySeats(c.absent)))
 	g.raft.Campaign()

@@ -63,6 +63,7 @@ func (g *Group) breakTie(c *campaign) {
 		}
 	}
 	if len(silent) > 0 && answered.breaksTie(c.rosters) {
+		g.env.Logger().Info("half of the voters are running, and will do without the silent", "silent", silent)
 		voters := slices.Concat(c.rosters[1:]...).nodes(true)
 		c.electors, c.absent = willing, slices.DeleteFunc(silent, func(node string) bool { return !slices.Contains(voters, node) })
 	}
