@@ -33,19 +33,23 @@ func TestScale(t *testing.T) {
 		s.cluster.Shards, s.cluster.Ranges = *scaleShards, *scaleRanges
 	}, func(r *run) {
 		east := r.regions[event.East]
+		var oldest event.Millis
+		var busiest int
+		r.watchScale(&oldest, &busiest)
 		act := func(name string, do func()) {
 			start, before := r.Elapsed(), map[*server]int{}
 			for _, n := range r.nodes() {
 				before[n] = n.Messages
 			}
+			oldest, busiest = 0, 0
 			do()
 			r.await(r.unhealthy)
 			var rates []int
 			for _, n := range r.nodes() {
 				rates = append(rates, int(float64(n.Messages-before[n])/(r.Elapsed()-start).Seconds()))
 			}
-			t.Logf("%-22s healthy after %7v; messages a second in and out: median node %d, busiest %d",
-				name, r.Elapsed()-start, slices.Sorted(slices.Values(rates))[len(rates)/2], slices.Max(rates))
+			t.Logf("%-22s healthy after %7v; messages a second in and out: median node %d, busiest %d, in the worst 2 s %d; oldest watermark %d ms",
+				name, r.Elapsed()-start, slices.Sorted(slices.Values(rates))[len(rates)/2], slices.Max(rates), busiest, oldest)
 		}
 		act("start", func() {})
 		act("steady for 10 s", func() { r.pass(10 * time.Second) })
@@ -75,4 +79,34 @@ func TestScale(t *testing.T) {
 	if result.Err != nil {
 		t.Fatalf("%.2000v", result.Err)
 	}
+}
+
+// watchScale keeps raising oldest to the age of the watermark of any range's
+// better replica, and busiest to any node's messages a second over 2 s.
+func (r *run) watchScale(oldest *event.Millis, busiest *int) {
+	const every, samplesPerSpan = 250 * time.Millisecond, 8
+	before, samples := map[*server]int{}, 0
+	var sample func()
+	sample = func() {
+		best := map[[2]uint32]event.Millis{}
+		samples++
+		for _, n := range r.nodes() {
+			if samples%samplesPerSpan == 0 {
+				*busiest, before[n] = max(*busiest, (n.Messages-before[n])/2), n.Messages
+			}
+			if !n.Running() {
+				continue
+			}
+			for _, c := range n.State.Status() {
+				if key := [2]uint32{uint32(n.Region), c.Range}; c.State == "serving" {
+					best[key] = max(best[key], event.Millis(min(c.Watermarks.East, c.Watermarks.West)))
+				}
+			}
+		}
+		for _, mark := range best {
+			*oldest = max(*oldest, r.Now()-mark)
+		}
+		r.After(every, sample)
+	}
+	r.After(every, sample)
 }

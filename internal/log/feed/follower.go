@@ -15,9 +15,6 @@ import (
 
 const (
 	beat = 100 * time.Millisecond
-	// Beyond this many nodes for each log replica, pulls are spaced further apart.
-	pullsPerReplicaBeat = 32
-	maxBeatsPerPull     = 4
 
 	// A range this far behind the node's foremost reads apart, so as not to hold it back.
 	behindBy event.Millis = 1000
@@ -41,6 +38,7 @@ type Follower struct {
 	ranges []*followed // in order of range
 	shards []source
 	pulls  uint64
+	pace   int // beats from one round of pulls to the next
 	beats  int
 	buf    []event.Event
 
@@ -72,7 +70,8 @@ type lane struct {
 func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink) *Follower {
 	f := &Follower{env: env, cluster: cluster, sink: sink, shards: make([]source, cluster.Shards)}
 	f.reporter = newReporter(env, cluster)
-	f.pulls = env.Rand().Uint64() >> 1 // so that an answer to an earlier life matches nothing
+	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
+	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart
 	actor.OnBeat(env, beat, f.onBeat)
 	return f
 }
@@ -115,28 +114,10 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 	}
 }
 
-// setPlan ranks each shard's replicas: this node's own, which costs no network,
-// then the followers, spread evenly, then the leader, which has other work.
 func (f *Follower) setPlan(p *plan.Plan) {
-	f.plan = p
-	self := f.env.Self().Node
+	f.plan, f.pace = p, paceOf(p)
 	for s := range f.shards {
-		nodes := p.LogNodes(event.Shard(s))
-		rank := func(node string) uint64 {
-			member, _ := p.Member(node)
-			switch place := slices.Index(p.Shards[s].Nodes, node); {
-			case place < 0: // it is leaving, and won't hear when its log stops growing
-				return 1<<33 + 2
-			case node == self:
-				return 0
-			case member.Down:
-				return 1<<33 + 1
-			case place == 0:
-				return 1 << 33
-			}
-			return 1 + xxhash.Sum64String(self+node)>>32
-		}
-		slices.SortStableFunc(nodes, func(a, b string) int { return int(int64(rank(a) - rank(b))) })
+		nodes := rankReplicas(p, event.Shard(s), f.env.Self().Node, f.pace)
 		if src := &f.shards[s]; !slices.Equal(src.replicas, nodes) {
 			src.replicas, src.choice = nodes, 0
 		}
@@ -148,7 +129,6 @@ func (f *Follower) onBeat() {
 		return
 	}
 	f.beats++
-	spacing := min(1+len(f.plan.Members)/(2*pullsPerReplicaBeat), maxBeatsPerPull)
 	for s := range f.shards {
 		shard, src := event.Shard(s), &f.shards[s]
 		if src.choice != 0 && f.env.Uptime()-src.chosen > returnAfter {
@@ -156,14 +136,14 @@ func (f *Follower) onBeat() {
 		}
 		for i := range src.lanes {
 			switch l := &src.lanes[i]; {
-			case l.pull == nil && f.beats%spacing == 0:
+			case l.pull == nil && f.beats%f.pace == 0:
 				f.startPull(shard, i)
 			case l.pull != nil && f.env.Uptime()-l.sent > hedgeAfter*time.Duration(min(l.tries, 4)):
 				f.passOver(src)
 				f.sendPull(shard, l)
 			}
 		}
-		if f.env.Uptime()-f.last[s].answered > 2*beat*time.Duration(spacing) { // else it is done on an answer, when positions are fresh
+		if f.env.Uptime()-f.last[s].answered > 2*beat*time.Duration(f.pace) { // else it is done on an answer, when positions are fresh
 			f.report(shard, false)
 		}
 	}

@@ -61,8 +61,10 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 	last, now := &f.last[s], f.env.Uptime()
 	scale := time.Duration(1 + len(f.plan.Members)/nodesPerReportPeriod)
 	due := reportEvery * scale
-	if lagging || last.lagging {
+	if lagging {
 		due = urgentEvery * scale
+	} else if last.lagging {
+		due = urgentEvery // intake may be waiting for this
 	}
 	if now-last.at < due || len(f.ranges)+len(f.saved) == 0 {
 		return

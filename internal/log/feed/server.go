@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -12,12 +13,16 @@ import (
 )
 
 const (
-	// A stretch ends after the entry that takes it past either of these.
+	// A stretch ends after the entry that takes it past either of these. Of an
+	// entry that was split already, only the events that are asked for count.
 	maxStretchEvents  = 128 << 10
 	maxStretchEntries = 1024
 	// Recent entries are kept split by range, for other nodes to share.
-	maxCachedEvents  = 512 << 10
-	maxCachedEntries = 128
+	// A reader that has fallen out of the cache costs as much as all the rest
+	// together, and the more there are the likelier that is. So the cache has one
+	// part for each membersPerPart nodes in the region, up to maxParts.
+	eventsPerPart, entriesPerPart = 512 << 10, 128
+	membersPerPart, maxParts      = 8, 12
 )
 
 // Log is a replica's committed entries. It may be read from any goroutine.
@@ -84,16 +89,20 @@ type Server struct {
 	incarnation  uint64
 	cache        []*split // oldest first
 	cachedEvents int
+	cacheParts   int
 	scratch      []reader
 }
 
 // NewServer serves log.
 func NewServer(env actor.Env, cluster *settings.Cluster, log Log) *Server {
-	return &Server{env: env, cluster: cluster, log: log}
+	return &Server{env: env, cluster: cluster, log: log, cacheParts: 1}
 }
 
 // Receive implements actor.Actor.
 func (s *Server) Receive(from actor.Addr, msg any) {
+	if view, ok := msg.(*plan.View); ok {
+		s.cacheParts = min(1+len(view.Local.Members)/membersPerPart, maxParts)
+	}
 	pull, ok := msg.(*feedpb.Pull)
 	if !ok || from.Region != s.env.Self().Region {
 		return
@@ -137,12 +146,18 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 		if !ok || next.Incarnation != s.incarnation {
 			break
 		}
-		entry, shared, err := s.entry(next.Closed, keep)
+		if i, cached := s.find(next.Closed); cached {
+			answer.through, events = next, events+s.deal(s.cache[i], readers)
+			continue
+		}
+		entry, err := s.read(next.Closed)
 		if err != nil {
 			s.env.Logger().Debug("cannot read the log for a range", "error", err)
 			break
 		}
-		if !shared {
+		if keep {
+			s.keep(entry)
+		} else {
 			answer.borrowed = append(answer.borrowed, entry)
 		}
 		s.deal(entry, readers)
@@ -177,8 +192,8 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) []r
 	return readers
 }
 
-// deal gives each reader its share of one entry.
-func (s *Server) deal(whole *split, readers []reader) {
+// deal gives each reader its share of one entry, and returns how many events that was.
+func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 	for i := range readers {
 		r, share := &readers[i], whole
 		if r.at.Closed >= whole.closed {
@@ -192,30 +207,35 @@ func (s *Server) deal(whole *split, readers []reader) {
 			}))
 		}
 		if events := share.events[share.starts[r.Range]:share.starts[r.Range+1]]; len(events) > 0 {
-			r.Events = append(r.Events, events)
+			r.Events, dealt = append(r.Events, events), dealt+len(events)
 		}
+	}
+	return dealt
+}
+
+// find returns an entry's place in the cache, and whether it is there.
+func (s *Server) find(closed event.Millis) (int, bool) {
+	return slices.BinarySearchFunc(s.cache, closed, func(e *split, t event.Millis) int { return cmp.Compare(e.closed, t) })
+}
+
+func (s *Server) keep(entry *split) {
+	i, _ := s.find(entry.closed)
+	s.cache, s.cachedEvents = slices.Insert(s.cache, i, entry), s.cachedEvents+len(entry.events)
+	for len(s.cache) > s.cacheParts*entriesPerPart || s.cachedEvents > s.cacheParts*eventsPerPart {
+		s.cachedEvents -= len(s.cache[0].events)
+		s.cache = slices.Delete(s.cache, 0, 1)
 	}
 }
 
-// entry returns an entry split by range, and whether that is in the cache.
-func (s *Server) entry(closed event.Millis, keep bool) (_ *split, shared bool, _ error) {
-	i, found := slices.BinarySearchFunc(s.cache, closed, func(e *split, t event.Millis) int { return cmp.Compare(e.closed, t) })
-	if found {
-		return s.cache[i], true, nil
-	}
+// read returns an entry of the log, split by range.
+func (s *Server) read(closed event.Millis) (*split, error) {
 	batches, err := s.log.Batches(closed)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	entry := s.split(batches)
-	if entry.closed = closed; keep {
-		s.cache, s.cachedEvents = slices.Insert(s.cache, i, entry), s.cachedEvents+len(entry.events)
-		for len(s.cache) > maxCachedEntries || s.cachedEvents > maxCachedEvents {
-			s.cachedEvents -= len(s.cache[0].events)
-			s.cache = slices.Delete(s.cache, 0, 1)
-		}
-	}
-	return entry, keep, nil
+	entry.closed = closed
+	return entry, nil
 }
 
 // split unpacks batches and sorts their events by range, by counting.

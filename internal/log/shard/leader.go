@@ -21,8 +21,7 @@ const (
 	maxProposedBytes   = 16 << 20
 	maxProposedEntries = 128
 	maxRenewalsWaiting = 4096
-	assessEvery        = 100 * time.Millisecond // for each nodesPerAssessment nodes in the region
-	nodesPerAssessment = 50
+	assessEvery        = 100 * time.Millisecond
 )
 
 // leader is a replica's extra state for one spell of leading.
@@ -114,7 +113,7 @@ func (l *leader) tick() {
 	if !l.active() {
 		return
 	}
-	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery*time.Duration(1+len(l.view.Local.Members)/nodesPerAssessment) {
+	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 	}
