@@ -25,7 +25,7 @@ const (
 	// pastWindowBy puts the explicit window's end inside the run, with events on both sides of it.
 	pastWindowBy = 3 * time.Second
 	scanPage     = 10_000
-	scanners     = 8
+	scanners     = 32
 )
 
 // The parts of a run share no files, so they leave word in a cell of the

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
@@ -48,11 +50,16 @@ func (r *run) observe(ctx context.Context) error {
 	return nil
 }
 
+// maxLearned bounds the nodes of a region that are called. They forward to all the
+// rest, so more would only have every node connect to every other.
+const maxLearned = 64
+
 // learn replaces a region's nodes by those in a status. The given ones stay, in
 // case that status was stale.
 func learn(known, given []load.Node, region int, s status) []load.Node {
 	nodes := slices.DeleteFunc(slices.Clone(known), func(n load.Node) bool { return n.Region == region && !slices.Contains(given, n) })
-	for _, listed := range s.Nodes {
+	slices.SortFunc(s.Nodes, func(a, b listedNode) int { return cmp.Compare(xxhash.Sum64String(a.URL), xxhash.Sum64String(b.URL)) })
+	for _, listed := range s.Nodes[:min(len(s.Nodes), maxLearned)] {
 		if listed.URL != "" && !slices.ContainsFunc(nodes, func(n load.Node) bool { return n.URL == listed.URL }) {
 			nodes = append(nodes, load.Node{Name: listed.Name, URL: listed.URL, Region: region})
 		}

@@ -18,7 +18,7 @@ type status struct {
 	Settled  bool
 	Moves    []string
 	Clashes  int64 `json:"identity_clashes,string"`
-	Nodes    []struct{ Name, URL string }
+	Nodes    []listedNode
 	Shards   []struct {
 		WaitingFor []string `json:"waiting_for"`
 		Pairing    string
@@ -30,6 +30,8 @@ type status struct {
 		}
 	}
 }
+
+type listedNode struct{ Name, URL string }
 
 func (r *run) status(ctx context.Context, url string) (s status, err error) {
 	if err = r.load.Ask(ctx, url+"/v1/status", nil, &s); s.Clashes > 0 {

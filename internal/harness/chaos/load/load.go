@@ -168,12 +168,10 @@ func (l *Load) ReadFinal(ctx context.Context) error {
 	for {
 		var lagging error
 		var answered [2]bool
-		for _, node := range l.Nodes() {
-			read := &record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end}
-			call := l.read(ctx, node, 0, read)
-			answered[node.Region] = answered[node.Region] || call.OK()
-			if call.OK() && slices.ContainsFunc(read.Answers, func(c record.Cell) bool { return c.WatermarkMS < end }) {
-				lagging = fmt.Errorf("%s has not drained", node.Name)
+		for _, call := range l.readEverywhere(ctx, record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end}) {
+			answered[call.Region] = answered[call.Region] || call.OK()
+			if call.OK() && slices.ContainsFunc(call.Read.Answers, func(c record.Cell) bool { return c.WatermarkMS < end }) {
+				lagging = fmt.Errorf("%s has not drained", call.Node)
 			}
 		}
 		if answered != [2]bool{true, true} {
@@ -185,10 +183,25 @@ func (l *Load) ReadFinal(ctx context.Context) error {
 			return lagging
 		}
 	}
-	for _, node := range l.Nodes() {
-		l.read(ctx, node, 0, &record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end, Final: true})
-	}
+	l.readEverywhere(ctx, record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end, Final: true})
 	return nil
+}
+
+// readEverywhere puts one read to every node: to one after another, unless there are many.
+func (l *Load) readEverywhere(ctx context.Context, read record.Read) []*record.Call {
+	const nodesPerReader = 16
+	nodes := l.Nodes()
+	calls := make([]*record.Call, len(nodes))
+	var readers sync.WaitGroup
+	for first := 0; first < len(nodes); first += nodesPerReader {
+		readers.Go(func() {
+			for i := first; i < min(first+nodesPerReader, len(nodes)); i++ {
+				calls[i] = l.read(ctx, nodes[i], 0, new(read))
+			}
+		})
+	}
+	readers.Wait()
+	return calls
 }
 
 // CheckUnused fails if an earlier run has left events in this seed's cells.
