@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	// logShare is what a region's logs cost, against all its range replicas.
-	logShare = 0.5
 	// At this many members, coordinating is a node's whole share of the work.
 	fullTimeCoordinator = 80
 	// A source can feed this many times the copies that a target can take in.
 	sourceFanOut = 4
 )
+
+// logShare is what a region's logs cost, against all its range replicas: half as
+// much among a few nodes, and as much among many, where nearly every event is
+// packed again and sent on.
+func logShare(nodes int) float64 { return min(max(float64(nodes)/16, 0.5), 1) }
 
 // place starts the moves that are due, one kind of duty after another, with
 // those that the later ones depend on first.
@@ -43,7 +46,7 @@ func (r *round) place() {
 	logs := make([]float64, len(r.nodes))
 	for _, g := range shards {
 		for _, n := range g.slots {
-			logs[n.index] += logShare / float64(len(shards)*plan.Copies)
+			logs[n.index] += logShare(len(r.nodes)) / float64(len(shards)*plan.Copies)
 		}
 	}
 	duties := func(n *node, total float64) float64 { return logs[n.index]*total + coordinating(n, total) }

@@ -45,7 +45,7 @@ func (w *region) wantEvenDuties(slack float64) {
 	}
 	for _, s := range w.plan.Shards {
 		for _, name := range s.Nodes {
-			duties[name] += logShare * all / float64(plan.Copies*w.cfg.Shards)
+			duties[name] += logShare(len(w.plan.Members)) * all / float64(plan.Copies*w.cfg.Shards)
 		}
 	}
 	if loads := slices.Collect(maps.Values(duties)); slices.Max(loads)-slices.Min(loads) > slack {

@@ -23,7 +23,7 @@ var (
 // TestScale runs the real periods on many nodes, with hardly any events, and
 // counts the actors' messages. The coordinator's and the gateways' are not among them.
 //
-//	go test ./internal/harness/sim -v -run Scale -nodes 500 -shards 16 -ranges 1024
+//	go test ./internal/harness/sim -v -run Scale -nodes 479 -shards 64 -ranges 512
 func TestScale(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, *first)
 	result := play(*first, transcript(), func(s *shape) {
@@ -98,7 +98,7 @@ func (r *run) watchScale(oldest *event.Millis, busiest *int) {
 				continue
 			}
 			for _, c := range n.State.Status() {
-				if key := [2]uint32{uint32(n.Region), c.Range}; c.State == "serving" {
+				if key := [2]uint32{uint32(n.Region), c.Range}; c.State == "serving" && min(c.Watermarks.East, c.Watermarks.West) > 0 {
 					best[key] = max(best[key], event.Millis(min(c.Watermarks.East, c.Watermarks.West)))
 				}
 			}

@@ -13,6 +13,8 @@ const (
 	maxShipmentBytes = 1 << 20
 	maxShipmentLines = 4096
 
+	strangersFrom = 32 // nodes in a region; see warmLinks
+
 	probeEvery   = 200 * time.Millisecond
 	receiptEvery = 200 * time.Millisecond
 	linkTimeout  = 700 * time.Millisecond
@@ -43,7 +45,14 @@ func (s *Shard) twinAt(node string) actor.Addr {
 
 // warmLinks keeps a connection open from every replica to each of the twin's.
 // Opening two across the long link would add half a second to a change of leader.
+// In a large region two followers have nothing else to say to each other until
+// they must elect one, so they knock too.
 func (s *Shard) warmLinks() {
+	if self := s.env.Self(); len(s.view.Local.Members) > strangersFrom {
+		for _, node := range s.view.Local.LogNodes(self.Shard) {
+			s.env.Send(self.At(node), new(shardpb.Knock))
+		}
+	}
 	for _, node := range s.twinReplicas() {
 		s.env.Send(s.twinAt(node), new(shardpb.Knock))
 	}
