@@ -221,6 +221,21 @@ func TestWritesComeHomeWhenTheirRegionRecovers(t *testing.T) {
 	}
 }
 
+func TestNoWriteWaitsWhileTheWayHomeIsTried(t *testing.T) {
+	ctx, f, c := dial(t, patient)
+	batch := client.Batch{Source: "s", Events: someEvents(1)}
+	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
+	must(c.Send(ctx, batch))
+	f.each(0, func(n *fakeNode) { n.leaderless.Store(true) })
+	for tried := f.sends(0); f.sends(0) < tried+3; {
+		ctx, cancel := context.WithTimeout(ctx, 8*time.Second) // less than the client lets a node hold a write
+		_, err := c.Send(ctx, batch)
+		if cancel(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAnOverloadWaitsInTheClient(t *testing.T) {
 	ctx, f, c := dial(t, patient)
 	f.mu.Lock() // no write is answered

@@ -45,36 +45,54 @@ func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
 		req.Batches[i], weight = p.packed, weight+p.weight()
 	}
 	detour := &c.detours[pieces[0].shard%len(c.detours)]
-	if failing < twinAfter && detour.taken() {
+	detoured := failing < twinAfter && detour.taken()
+	if detoured {
 		failing = twinAfter
+		if detour.scoutDue() {
+			go c.scout(pieces[0], detour)
+		}
 	}
-	targets := c.plan(shardRoute(pieces[0].shard), failing)
-	resp, from, err := race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
-		return n.api().Send(ctx, connect.NewRequest(req))
-	})
+	resp, from, err := c.write(c.plan(shardRoute(pieces[0].shard), failing), req)
 	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
 	if err != nil {
 		return Ack{}, err
 	}
-	detour.set(from.region != c.Region())
+	if from.region == c.Region() {
+		detour.end()
+	} else if !detoured { // or the writes still under way would undo what a scout has found
+		detour.begin()
+	}
 	return Ack{Commit: Millis(resp.Msg.CommitMs), Region: from.region}, nil
 }
 
-// detour remembers that a shard's writes are going to the other region, so
-// that each doesn't wait to find that out. Now and then one tries the way home.
-type detour struct{ scout atomic.Int64 } // when the next does, by sinceStart; 0 if there is no detour
-
-func (d *detour) taken() bool {
-	scout, now := d.scout.Load(), sinceStart()
-	return scout != 0 && (now < scout || !d.scout.CompareAndSwap(scout, now+int64(suspectProbeGap)))
+func (c *Client) write(targets []target, req *apiv1.SendRequest) (*connect.Response[apiv1.SendResponse], target, error) {
+	return race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
+		return n.api().Send(ctx, connect.NewRequest(req))
+	})
 }
 
-func (d *detour) set(away bool) {
-	if away {
-		d.scout.CompareAndSwap(0, sinceStart()+int64(suspectProbeGap))
-	} else {
-		d.scout.Store(0)
+// scout tries the way home with a spare copy of a piece. A region that is
+// starting holds a write for seconds, and real ones held there would fill the
+// lane's window and shrink it.
+func (c *Client) scout(p piece, d *detour) {
+	home := c.targets(shardRoute(p.shard), c.table.Load().own)
+	if _, _, err := c.write(home, &apiv1.SendRequest{Batches: []*apiv1.Batch{p.packed}}); err == nil {
+		d.end()
 	}
+}
+
+// detour remembers that a shard's writes are going to the other region, so
+// that each doesn't wait to find that out.
+type detour struct{ scoutAt atomic.Int64 } // by sinceStart; 0 if there is no detour
+
+func (d *detour) begin()      { d.scoutAt.CompareAndSwap(0, sinceStart()+int64(suspectProbeGap)) }
+func (d *detour) end()        { d.scoutAt.Store(0) }
+func (d *detour) taken() bool { return d.scoutAt.Load() != 0 }
+
+// scoutDue is true for one caller in each suspectProbeGap.
+func (d *detour) scoutDue() bool {
+	at, now := d.scoutAt.Load(), sinceStart()
+	return at != 0 && now >= at && d.scoutAt.CompareAndSwap(at, now+int64(suspectProbeGap))
 }
 
 // keepOneShard returns the pieces of one shard, and delivers the others' apart.

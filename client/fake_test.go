@@ -42,6 +42,7 @@ type fakeNode struct {
 	region, index int
 
 	frozen           atomic.Bool
+	leaderless       atomic.Bool // it shows life, but holds every write
 	refusal          atomic.Pointer[client.Reason]
 	price            atomic.Pointer[apiv1.Multiplier]
 	sends, misrouted atomic.Int64
@@ -132,8 +133,11 @@ func (n *fakeNode) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesRe
 	return connect.NewResponse(routes), nil
 }
 
-func (n *fakeNode) Send(_ context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
-	n.sends.Add(1)
+func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
+	if n.sends.Add(1); n.leaderless.Load() {
+		<-ctx.Done()
+		return nil, refuse(client.Unavailable)
+	}
 	if reason := n.refusal.Load(); reason != nil {
 		return nil, refuse(*reason)
 	}
