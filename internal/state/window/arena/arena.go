@@ -26,8 +26,8 @@ const (
 
 	slabUnits   = slabBytes / blockBytes
 	regionUnits = regionBytes / blockBytes
-	spareSlabs  = 8 // empty slabs kept resident, so that churn doesn't fault
-	readySlabs  = 2 // with fewer of those, more are made resident in the background
+	// Up to this many times readySlabs are kept resident when empty, so that churn doesn't fault.
+	spareFactor = 4
 )
 
 // ref is an address in units of blockBytes. Unlike a pointer, a slice of them
@@ -129,8 +129,12 @@ func pop(slabs *[]*slab) *slab {
 	return s
 }
 
+// readySlabs is how many empty slabs are made resident ahead of need. A node
+// with large windows also takes and frees them faster, above all in a drain.
+func readySlabs() int { return 2 + (len(heap.slabs)-len(heap.released))/128 }
+
 func emptySlab() *slab {
-	if len(heap.spare) <= readySlabs && !heap.preparing {
+	if len(heap.spare) <= readySlabs() && !heap.preparing {
 		heap.preparing = true
 		go prepareSlabs()
 	}
@@ -141,12 +145,13 @@ func emptySlab() *slab {
 }
 
 // prepareSlabs takes the page faults that a range would otherwise take with its
-// lock held. In a virtual machine, one on a huge page can last milliseconds.
+// lock held. In a virtual machine, one on a huge page can last milliseconds, and
+// far longer if the system must first evict files to find one.
 func prepareSlabs() {
 	const smallestPage = 4 << 10
 	heap.Lock()
 	defer heap.Unlock()
-	for len(heap.spare) < readySlabs {
+	for len(heap.spare) < readySlabs() {
 		s := absentSlab()
 		heap.Unlock()
 		for memory, i := s.bytes(), 0; i < slabBytes; i += smallestPage {
@@ -175,7 +180,7 @@ func absentSlab() *slab {
 }
 
 func retire(s *slab) {
-	if len(heap.spare) < spareSlabs {
+	if len(heap.spare) < spareFactor*readySlabs() {
 		heap.spare = append(heap.spare, s)
 		return
 	}
