@@ -8,8 +8,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
-// recently is how long a return to par is still news.
-const recently event.Millis = 60_000
+const (
+	// recently is how long a return to par is still news.
+	recently event.Millis = 60_000
+	// A Board may remember this many idle cells, beyond one for each of its slots.
+	spareIdle = 4096
+)
 
 // Quote is one publication of a cell's multiplier, with its inputs.
 type Quote struct {
@@ -135,6 +139,17 @@ func (b *Board) Recent(fn func(Quote)) {
 
 func (b *Board) isNews(q *Quote) bool {
 	return q.Version != 0 && (q.Value != par || b.now-q.Published < recently)
+}
+
+// ForgetIdle drops the idle cells' quotes if they have become too many, and
+// reports whether it did. Their versions are then zero again, so the Board must
+// never again be quoted under an epoch that it has had.
+func (b *Board) ForgetIdle() bool {
+	if len(b.idle) <= spareIdle+len(b.quotes) {
+		return false
+	}
+	b.idle = map[event.Cell]Quote{}
+	return true
 }
 
 // release gives up an idle cell's slot, unless its price has yet to come to rest.

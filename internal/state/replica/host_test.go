@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -88,6 +89,31 @@ func TestAStandbyThatMissedASurgeDoesNotClimbItAgain(t *testing.T) {
 	p, err := g.host.Multiplier(stadium)
 	if err != nil || p.Value != 50 || g.candidacy[stadium.Range(cluster.Ranges)].Load == load {
 		t.Fatalf("got %+v, %v, under %v; want 5.0, under a new load", p, err, g.candidacy)
+	}
+}
+
+func TestIdleCellsAreForgottenOnlyUnderANewLoad(t *testing.T) {
+	g := newRig(t).quiet().start().ready(2 * time.Second)
+	id := stadium.Range(cluster.Ranges)
+	g.Run(time.Second)
+	load, next := g.candidacy[id].Load, stadium
+	var first event.Cell
+	for wave := 0; g.candidacy[id].Load == load; wave++ {
+		if p, err := g.host.Multiplier(first); wave > 0 && (err != nil || p.Version == 0) || wave > 4 {
+			t.Fatalf("after %d waves of new cells, and under the same load, the first has %+v, %v", wave, p, err)
+		}
+		var requests []event.Event
+		for ; len(requests) < 5000; next += 1 << 18 {
+			if next.Range(cluster.Ranges) == id {
+				requests = append(requests, event.Event{Time: g.Now(), Cell: next, Kind: event.RideRequest})
+			}
+		}
+		first = cmp.Or(first, requests[0].Cell)
+		g.log[0] = append(g.log[0], entry{g.Now() + 1, requests})
+		g.Run(30 * time.Minute)
+	}
+	if p, err := g.host.Multiplier(first); err != nil || p.Version != 0 || p.Value != 10 {
+		t.Fatalf("under the new load it has %+v, %v", p, err)
 	}
 }
 

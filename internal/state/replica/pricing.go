@@ -59,6 +59,7 @@ func (h *Host) tick() {
 	for _, r := range h.running {
 		if r.measure(h.heads, uptime); r.takeTurn(now, uptime) {
 			h.restartIfMissed(r)
+			h.boundIdleQuotes(r)
 			due, work = append(due, r), work+r.applied
 		}
 	}
@@ -108,6 +109,16 @@ func (h *Host) restartIfMissed(r *running) {
 		if p.missed = false; h.cfg.Leases.Term(r.id, r.load) == 0 {
 			p.nextLoad = h.env.Rand().Uint64() | 1
 		}
+	}
+}
+
+// boundIdleQuotes keeps a range from remembering every cell that has ever surged.
+// The prices go on as they were, but a new load gives up the lease and its epoch.
+func (h *Host) boundIdleQuotes(r *running) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.board != nil && r.board.ForgetIdle() {
+		r.load = h.env.Rand().Uint64() | 1
 	}
 }
 
