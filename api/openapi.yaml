@@ -758,6 +758,9 @@ components:
                     description: Events that this replica has applied since it started, by origin.
                 events_merged:
                     type: string
+                no_room_to_merge:
+                    type: boolean
+                    description: The leader's disk has no room for the other region's events, which wait there.
             description: One replica's view of a log shard.
         Shards:
             type: object

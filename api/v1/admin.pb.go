@@ -462,8 +462,10 @@ type ShardStatus struct {
 	// Events that this replica has applied since it started, by origin.
 	EventsAccepted uint64 `protobuf:"varint,19,opt,name=events_accepted,json=eventsAccepted,proto3" json:"events_accepted,omitempty"`
 	EventsMerged   uint64 `protobuf:"varint,20,opt,name=events_merged,json=eventsMerged,proto3" json:"events_merged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader's disk has no room for the other region's events, which wait there.
+	NoRoomToMerge bool `protobuf:"varint,21,opt,name=no_room_to_merge,json=noRoomToMerge,proto3" json:"no_room_to_merge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -634,6 +636,13 @@ func (x *ShardStatus) GetEventsMerged() uint64 {
 		return x.EventsMerged
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetNoRoomToMerge() bool {
+	if x != nil {
+		return x.NoRoomToMerge
+	}
+	return false
 }
 
 type RangeStatus struct {
@@ -1488,7 +1497,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\bmessages\x18\f \x01(\x04R\bmessages\x12\x14\n" +
 	"\x05cores\x18\r \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
-	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\"\xf2\x04\n" +
+	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\"\x9b\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1513,7 +1522,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12\x1a\n" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +
-	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\"T\n" +
+	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\x12'\n" +
+	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +

@@ -78,6 +78,10 @@ func (a *assessment) checkLogs() {
 	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) == 0 && !a.handingOver(s) }); leaderless != nil {
 		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down")
 	}
+	if full, named := a.shardsWhere((*apiv1.ShardStatus).GetNoRoomToMerge); full != nil {
+		a.add(degraded, fmt.Sprintf("%s: %s has no room for the backlog from %s, so reads stay partial", named, full[0].Node, a.Region.Twin()),
+			fmt.Sprintf("grow this region's disks by three times the backlog that %s reports, in all; waiting won't help, as logs are trimmed only once all of it is merged", a.Region.Twin()))
+	}
 	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Refusing != "" && s.Pairing == "paired" }); refusing != nil {
 		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/runbook.md")
 	}

@@ -250,7 +250,7 @@ func (l *leader) resign() {
 }
 
 func (l *leader) describe(status *apiv1.ShardStatus) {
-	status.Role = "leader"
+	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
 	if err := l.refusing(); err != nil {
 		status.Refusing = err.Error()
 	}

@@ -21,10 +21,10 @@ const (
 	allowanceStep = 6 << 10
 
 	// An entry takes no more of a backlog once it has drainSpeed times its own span of
-	// time, and its shard's share of lightDrain bytes. Reads suffer long before the
+	// time, and its shard's share of lightDrain bytes a second. Reads suffer long before the
 	// ranges lag, so the allowance alone would always find its limit at their cost.
 	drainSpeed = 4
-	lightDrain = 512 << 10
+	lightDrain = 2 << 20
 
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
 	maxPaceWait event.Millis = 250
@@ -53,6 +53,10 @@ type inbox struct {
 }
 
 func (l *leader) backlogged() bool { return l.queuedBytes > 0 && l.allowance > minAllowance }
+
+// noRoomToMerge can last until an operator makes room. Our own entries of a cut
+// are kept to compare with the whole backlog, and the log is trimmed only from its start.
+func (l *leader) noRoomToMerge() bool { return l.free < l.DiskReserve/4 }
 
 // enqueue takes a shipment, and reports whether it follows on from the last.
 func (l *leader) enqueue(s *shardpb.Shipment) bool {
@@ -84,7 +88,7 @@ func (l *leader) dequeue() *shardpb.Shipped {
 
 // merge moves as much of the inbox into an entry as there is room for.
 func (l *leader) merge(p *proposal, elapsed time.Duration) error {
-	if l.lag > haltLag || l.free < l.DiskReserve/4 {
+	if l.lag > haltLag || l.noRoomToMerge() {
 		return nil
 	}
 	if len(l.queue) > 0 {
@@ -95,8 +99,9 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = l.received
 	}
 	enough, atSpeed := l.tip.twinClosed+drainSpeed*millis(elapsed), false
+	light := int(lightDrain*elapsed.Seconds()) / l.Cluster.Shards
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
-		atSpeed = event.Millis(p.TwinClosed) >= enough && bytes >= lightDrain/l.Cluster.Shards
+		atSpeed = event.Millis(p.TwinClosed) >= enough && bytes >= light
 		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+len(next.Spans)/2 > l.allowance) {
 			break
 		}

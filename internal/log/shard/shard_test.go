@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -188,5 +189,50 @@ func TestAHeavyBacklogDrainsAtASteadySpeed(t *testing.T) {
 		if took := w.leader(west).ledger.twinClosed - before; took < 3500 || took > 5500 {
 			t.Errorf("a second merged %d ms of the backlog", took)
 		}
+	}
+}
+
+// sizedDisk is a disk that holds only the log, and has so many bytes.
+type sizedDisk struct {
+	vfs.FS
+	bytes *int64
+}
+
+func (d sizedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	free := *d.bytes
+	names, err := d.List(dir)
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(dir, name)); err == nil {
+			free -= info.Size()
+		}
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(max(free, 0))}, err
+}
+
+func TestABacklogThatDoesNotFitSaysSoAndWaitsForRoom(t *testing.T) {
+	const batch, batches = 2048, 200 // 3 MB
+	w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve = 1 << 20 })
+	size := int64(2 << 20)
+	for _, n := range w.nodes[west] {
+		n.FS = sizedDisk{n.FS, &size}
+	}
+	w.cut = true
+	events := make([]event.Event, batch)
+	for seq := 0; seq < batch*batches; seq += batch {
+		for i := range events {
+			events[i] = event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: w.Rand.Uint64()}
+		}
+		w.send(east, []event.Span{event.NewSpan("s", uint64(seq), events)})
+	}
+	w.cut = false
+	w.Run(time.Minute)
+	if status := w.leader(west).Status(); !status.NoRoomToMerge || status.EventsMerged >= batch*batches {
+		t.Fatalf("with too small a disk, west says %v", status)
+	}
+	size *= 4
+	w.settle()
+	w.Run(time.Second)
+	if status := w.leader(west).Status(); status.NoRoomToMerge || status.EventsMerged != batch*batches {
+		t.Fatalf("with room, west says %v", status)
 	}
 }
