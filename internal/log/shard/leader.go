@@ -130,7 +130,8 @@ func (l *leader) tick() {
 	case shardpb.Phase_PHASE_SHADOWING:
 		l.commitShadow()
 	case shardpb.Phase_PHASE_OPEN:
-		if idle := l.env.Uptime() - l.lastAt; idle > l.CloseEvery-quorum.TickInterval/2 || l.backlogged() && idle >= l.CommitEvery {
+		// A backlog gets no entries of its own, after which a sender would have to wait CommitEvery.
+		if l.env.Uptime()-l.lastAt > l.CloseEvery-quorum.TickInterval/2 {
 			l.commit()
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	// An entry takes no more of a backlog once it has drainSpeed times its own span of
 	// time, and its shard's share of lightDrain bytes a second. Reads suffer long before the
 	// ranges lag, so the allowance alone would always find its limit at their cost.
-	drainSpeed = 4
+	drainSpeed = 3.5
 	lightDrain = 2 << 20
 
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
@@ -98,7 +98,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	if event.Millis(p.Closed)-l.tip.twinClosed < hiccup && l.lag <= feed.LagNoticed {
 		l.pace = l.received
 	}
-	enough, atSpeed := l.tip.twinClosed+drainSpeed*millis(elapsed), false
+	enough, atSpeed := l.tip.twinClosed+event.Millis(drainSpeed*1000*elapsed.Seconds()), false
 	light := int(lightDrain*elapsed.Seconds()) / l.Cluster.Shards
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
 		atSpeed = event.Millis(p.TwinClosed) >= enough && bytes >= light

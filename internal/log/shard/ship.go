@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	shipWindow       = 8 << 20 // bytes sent and not yet merged
-	maxShipmentBytes = 1 << 20
+	// What is sent and not yet merged is at most shipWindow bytes. Beyond one shipment
+	// it also spans no more than a hiccup, so that a heal doesn't begin with a flood.
+	shipWindow       = 8 << 20
+	maxShipmentBytes = 256 << 10
 	maxShipmentLines = 4096
 
 	strangersFrom = 32 // nodes in a region; see warmLinks
@@ -147,7 +149,8 @@ func (l *leader) tendLink() {
 }
 
 func (l *leader) windowOpen() bool {
-	return l.linked() && !l.reading && l.history.acceptedAfter(l.acked)-l.history.acceptedAfter(l.sent) < shipWindow
+	out := l.history.acceptedAfter(l.acked) - l.history.acceptedAfter(l.sent)
+	return l.linked() && !l.reading && out < shipWindow && (out < maxShipmentBytes || l.sent-l.acked < hiccup)
 }
 
 // shipFresh sends an entry that was just committed, if the twin has been sent all before it.

@@ -4,4 +4,6 @@ package arena
 
 func preferHugePages([]byte) {}
 
+func populate([]byte) {}
+
 func release([]byte) {}

@@ -131,7 +131,7 @@ func pop(slabs *[]*slab) *slab {
 
 // readySlabs is how many empty slabs are made resident ahead of need. A node
 // with large windows also takes and frees them faster, above all in a drain.
-func readySlabs() int { return 2 + (len(heap.slabs)-len(heap.released))/128 }
+func readySlabs() int { return 4 + (len(heap.slabs)-len(heap.released))/128 }
 
 func emptySlab() *slab {
 	if len(heap.spare) <= readySlabs() && !heap.preparing {
@@ -148,15 +148,12 @@ func emptySlab() *slab {
 // lock held. In a virtual machine, one on a huge page can last milliseconds, and
 // far longer if the system must first evict files to find one.
 func prepareSlabs() {
-	const smallestPage = 4 << 10
 	heap.Lock()
 	defer heap.Unlock()
 	for len(heap.spare) < readySlabs() {
 		s := absentSlab()
 		heap.Unlock()
-		for memory, i := s.bytes(), 0; i < slabBytes; i += smallestPage {
-			memory[i] = 0
-		}
+		populate(s.bytes())
 		heap.Lock()
 		heap.spare = append(heap.spare, s)
 	}
