@@ -18,7 +18,7 @@ const (
 	// Bounds and steps of the allowance for a backlog, in bytes an entry.
 	minAllowance  = 32 << 10
 	maxAllowance  = 2 << 20
-	allowanceStep = 6 << 10
+	allowanceStep = 12 << 10
 
 	// An entry takes no more of a backlog once it has drainSpeed times its own span of
 	// time, and its shard's share of lightDrain bytes a second. Reads suffer long before the
