@@ -23,6 +23,8 @@ type tier struct {
 	from, to int
 	swapTo   int    // a node in slots [to, swapTo) can take the duty by trading places
 	budget   budget // nil if the duty moves only by such trades, which copy nothing
+	// spareFirst makes a move of slot 0 the last of equals.
+	spareFirst bool
 
 	// overhead is a node's load from other duties, given this one's total.
 	overhead func(n *node, total float64) float64
@@ -191,7 +193,8 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 		if from-onto <= b.leastGap(donor) || b.budget != nil && onto >= b.mean {
 			continue
 		}
-		if gain := min(shed, from-onto-g.weight/n.cores); gain > shed/2 && gain > bestGain {
+		gain := min(shed, from-onto-g.weight/n.cores)
+		if gain > shed/2 && (gain > bestGain || gain == bestGain && b.spareFirst && best.slots[0] == donor) {
 			best, to, bestGain = g, n, gain
 		}
 	}

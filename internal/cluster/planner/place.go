@@ -34,14 +34,13 @@ func (r *round) place() {
 	}
 	logBudget := make(budget, len(r.nodes))
 	shards := r.shardGroups(logBudget)
-	r.balance(tier{groups: shards, budget: logBudget, to: plan.Copies, swapTo: plan.Copies,
+	r.balance(tier{groups: shards, budget: logBudget, to: plan.Copies, swapTo: plan.Copies, spareFirst: true,
 		overhead: func(n *node, _ float64) float64 {
 			if n.Coordinator && len(r.nodes) >= largeRegion {
 				return 1
 			}
 			return 0
 		}})
-	r.balance(tier{groups: shards, to: 1, swapTo: plan.Copies})
 
 	logs := make([]float64, len(r.nodes))
 	for _, g := range shards {
@@ -55,9 +54,17 @@ func (r *round) place() {
 	r.balance(tier{groups: ranges, budget: rangeBudget, to: replicas, swapTo: plan.Copies, overhead: duties})
 	r.balance(tier{groups: ranges, budget: rangeBudget, from: replicas, to: plan.Copies, swapTo: plan.Copies, overhead: duties})
 	r.balance(tier{groups: ranges, to: 1, swapTo: replicas})
+	// Logs' leaders come last, and wait for the rest: a node that is taking in copies leads slowly.
+	if r.current.Version == 0 || !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
+		r.balance(tier{groups: shards, to: 1, swapTo: plan.Copies})
+	}
 
 	eachChanged(shards, r.assignShard)
 	eachChanged(ranges, r.aim)
+}
+
+func anyChanged(groups []*group) bool {
+	return slices.ContainsFunc(groups, func(g *group) bool { return g.changed })
 }
 
 func eachChanged(groups []*group, assign func(i int, names []string)) {

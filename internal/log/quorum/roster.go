@@ -302,6 +302,9 @@ func (g *Group) passLeadership() {
 			break
 		}
 		i := slices.IndexFunc(g.roster, func(m member) bool { return m.voter && m.node == node && m.id != g.id })
+		if i < 0 && !stuck && slices.Contains(g.roster.nodes(false), node) {
+			break // it is on its way, and one change of leader is better than two
+		}
 		if i < 0 || !g.level(g.roster[i].id) {
 			continue
 		}

@@ -97,6 +97,8 @@ type replica struct {
 	since  time.Duration
 	free   int64 // on the disk
 
+	ballasts ballasts
+
 	// witness is true if this process knows that the region has not been wholly
 	// down since it last heard from its twin. If it has, the twin may have taken
 	// over its zones. No disk can say this, so it passes only from a running
@@ -129,7 +131,7 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 		return
 	case *shardpb.Knock:
 		if !msg.Back {
-			s.env.Send(from, &shardpb.Knock{Back: true})
+			s.knockBack(from, msg)
 		}
 		return
 	case *Append:
@@ -203,7 +205,7 @@ func (s *Shard) planned() bool {
 func (s *Shard) open() {
 	s.awake = true
 	s.publishStatus()
-	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history)}
+	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), ballasts: ballasts{}}
 	var err error
 	s.env.Go(func() {
 		var snapshot []byte
@@ -261,6 +263,7 @@ func (s *Shard) tick(r *replica, count int) {
 	if count%choreTicks == 0 {
 		s.checkDisk()
 		s.trim()
+		s.sendBallasts()
 		s.publishStatus()
 		if r.group.Status().Retired {
 			r.group.Stop(errRetired)

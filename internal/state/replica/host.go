@@ -47,7 +47,7 @@ type Config struct {
 	Leases  Leases
 	// MaxUnsaved bounds the memory of events that no checkpoint holds yet; 1 GiB if zero.
 	MaxUnsaved int64
-	// Loaders is how many ranges may be loading at once; 1 if zero.
+	// Loaders is how many ranges may be loading at once; 1 if zero. A move gets a third of them.
 	Loaders int
 }
 
@@ -166,6 +166,9 @@ func (h *Host) turn(id event.Range) int {
 	return 1
 }
 
+// moving reports whether others serve a range meanwhile, so that loading it is no reason to crowd out reads.
+func (h *Host) moving(id event.Range) bool { return h.plan != nil && h.plan.Ranges[id].Goal != nil }
+
 // firstTurnBusy reports whether preferred ranges are still on their way to
 // serving. The others would take their cores, but don't wait for ever.
 func (h *Host) firstTurnBusy() bool {
@@ -189,7 +192,7 @@ func (h *Host) loadNext() {
 	for h.loading[0]+h.loading[1] < max(h.cfg.Loaders, 1) && len(h.queued) > 0 {
 		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.turn(m.Range) == 0 }), 0)
 		m := h.queued[next]
-		if h.turn(m.Range) == 1 && h.firstTurnBusy() {
+		if h.turn(m.Range) == 1 && h.firstTurnBusy() || h.moving(m.Range) && 3*(h.loading[0]+h.loading[1]) >= max(h.cfg.Loaders, 1) {
 			break
 		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] != m.Attempt {

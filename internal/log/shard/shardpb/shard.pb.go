@@ -751,8 +751,10 @@ func (x *Receipt) GetSeeded() int64 {
 // Knock keeps a connection between twins open. It is knocked back, because the
 // twin may not have heard of a new replica yet.
 type Knock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Back          bool                   `protobuf:"varint,1,opt,name=back,proto3" json:"back,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Back  bool                   `protobuf:"varint,1,opt,name=back,proto3" json:"back,omitempty"`
+	// Zeros, to open TCP's windows.
+	Ballast       []byte `protobuf:"bytes,2,opt,name=ballast,proto3" json:"ballast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +794,13 @@ func (x *Knock) GetBack() bool {
 		return x.Back
 	}
 	return false
+}
+
+func (x *Knock) GetBallast() []byte {
+	if x != nil {
+		return x.Ballast
+	}
+	return nil
 }
 
 // Ledger is a shard's replicated state, less the dedupe table.
@@ -1217,9 +1226,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x03R\breceived\x12\x18\n" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
-	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"\x1b\n" +
+	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"5\n" +
 	"\x05Knock\x12\x12\n" +
-	"\x04back\x18\x01 \x01(\bR\x04back\"\xbb\x02\n" +
+	"\x04back\x18\x01 \x01(\bR\x04back\x12\x18\n" +
+	"\aballast\x18\x02 \x01(\fR\aballast\"\xbb\x02\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"maps"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+const (
+	// Ballast weighs what the shard accepts in this long, which is about what a
+	// change of leader leaves waiting.
+	ballastSpan  = 400 * time.Millisecond
+	leastBallast = 64 << 10 // a new connection takes this much at once anyway
+	ballastEvery = 5 * time.Minute
+)
+
+// ballasts keeps the idle connections to the twin's replicas fit for a change
+// of leader. TCP starts slowly, and across the long link a connection that has
+// only carried knocks takes up to two seconds to reach a busy shard's rate. So
+// each carries one burst of that size beforehand, and another if the rate doubles.
+type ballasts map[string]ballast // the last to each of the twin's nodes
+
+type ballast struct {
+	bytes int64
+	at    time.Duration
+}
+
+func (s *Shard) sendBallasts() {
+	maps.DeleteFunc(s.ballasts, func(_ string, b ballast) bool { return s.env.Uptime()-b.at > ballastEvery })
+	for _, node := range s.twinReplicas() {
+		if due := s.ballastFor(node, 2*s.ballasts[node].bytes); due != nil {
+			s.env.Send(s.twinAt(node), &shardpb.Knock{Ballast: due})
+		}
+	}
+}
+
+// knockBack answers ballast with ballast: a replica that has just started is new in both directions.
+func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
+	answer := &shardpb.Knock{Back: true}
+	if len(knock.Ballast) > 0 && s.replica != nil {
+		answer.Ballast = s.ballastFor(to.Node, 0)
+	}
+	s.env.Send(to, answer)
+}
+
+// ballastFor returns nil if the ballast would weigh less than least, or hold up real shipments.
+func (s *Shard) ballastFor(node string, least int64) []byte {
+	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(ballastSpan)), maxShipmentBytes)
+	if bytes < max(least, leastBallast) || s.leader != nil && s.leader.target == node {
+		return nil
+	}
+	s.ballasts[node] = ballast{bytes, s.env.Uptime()}
+	return make([]byte, bytes)
+}
