@@ -20,7 +20,14 @@ const kafkaJars = "../.cache/kafka"
 const brokerProperties = `
 process.roles=broker,controller
 node.id=1
-listeners=PLAINTEXT://%[1]s,CONTROLLER://%[2]s
+listeners=PLAINTEXT://%[1]s,CONTROLLER://%[2]s,SASL_SSL://%[4]s
+ssl.keystore.type=PEM
+ssl.keystore.location=%[5]s
+sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-256,SCRAM-SHA-512
+listener.name.sasl_ssl.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_app="%[6]s";
+listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
+listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
 controller.listener.names=CONTROLLER
 controller.quorum.voters=1@%[2]s
 log.dirs=%[3]s
@@ -33,10 +40,14 @@ transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
 `
 
+const kafkaPassword = "sesame"
+
 // broker is a real Apache Kafka, of one process.
 type broker struct {
 	t       *testing.T
 	address string
+	secured string // its address with TLS and SASL
+	ca      string
 	admin   *kadm.Client
 }
 
@@ -45,10 +56,14 @@ func startBroker(t *testing.T) *broker {
 	if jars, _ := filepath.Glob(filepath.Join(kafkaJars, "*.jar")); len(jars) == 0 {
 		lacking(t, "Apache Kafka (scripts/get-kafka)")
 	}
-	b, properties := &broker{t: t, address: freeAddress(t)}, filepath.Join(dir, "properties")
-	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties, b.address, freeAddress(t), filepath.Join(dir, "data")), 0o644))
+	b := &broker{t: t, address: freeAddress(t), secured: freeAddress(t), ca: filepath.Join(dir, "certs", "ca.pem")}
+	properties := filepath.Join(dir, "properties")
+	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties, b.address, freeAddress(t), filepath.Join(dir, "data"),
+		b.secured, keystore(t, filepath.Dir(b.ca)), kafkaPassword), 0o644))
 	jvm := []string{"-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
-	if out, err := exec.Command(java, append(jvm, "kafka.tools.StorageTool", "format", "-t", "dHdpbnN1cmdlLXRlc3RzIQ", "-c", properties)...).CombinedOutput(); err != nil {
+	format := []string{"kafka.tools.StorageTool", "format", "-t", "dHdpbnN1cmdlLXRlc3RzIQ", "-c", properties,
+		"--add-scram", "SCRAM-SHA-256=[name=app,password=" + kafkaPassword + "]", "--add-scram", "SCRAM-SHA-512=[name=app,password=" + kafkaPassword + "]"}
+	if out, err := exec.Command(java, append(jvm, format...)...).CombinedOutput(); err != nil {
 		t.Fatalf("formatting Kafka's storage: %v\n%s", err, out)
 	}
 	daemon(t, java, append(jvm, "kafka.Kafka", properties)...)
@@ -58,6 +73,20 @@ func startBroker(t *testing.T) *broker {
 		return unless(len(brokers) == 1, "%v", err)
 	})
 	return b
+}
+
+// keystore makes an authority in dir, and returns a file with a key and its certificate.
+func keystore(t *testing.T, dir string) string {
+	run(t, "certs", "--out", dir, "kafka")
+	var store []byte
+	for _, name := range []string{"node.key", "node.pem"} {
+		part, err := os.ReadFile(filepath.Join(dir, "kafka", name))
+		must(t, err)
+		store = append(store, part...)
+	}
+	path := filepath.Join(dir, "keystore.pem")
+	must(t, os.WriteFile(path, store, 0o600))
+	return path
 }
 
 func freeAddress(t *testing.T) string {

@@ -25,6 +25,8 @@ type pipeline struct {
 	producer *kgo.Client
 	ledger   *ledger
 	bad      map[string]string // the reason, by partition/offset
+
+	connectors int // started so far
 }
 
 func TestKafka(t *testing.T) {
@@ -42,8 +44,12 @@ func TestKafka(t *testing.T) {
 	p.aSinkKeepsOrderAndCatchesUp()
 }
 
+// connector logs in over TLS, by each mechanism in turn.
 func (p *pipeline) connector(args ...string) *exec.Cmd {
-	return daemon(p.t, binary, append([]string{"kafka", "--brokers", p.broker.address, "--dir", p.dir}, args...)...)
+	mechanisms := []string{"plain", "scram-sha-256", "scram-sha-512"}
+	p.connectors++
+	return daemon(p.t, "env", append([]string{"TWINSURGE_KAFKA_PASSWORD=" + kafkaPassword, binary, "kafka", "--dir", p.dir, "--brokers", p.broker.secured,
+		"--kafka-ca", p.broker.ca, "--kafka-user", "app", "--kafka-sasl", mechanisms[p.connectors%len(mechanisms)]}, args...)...)
 }
 
 // produce writes a batch as JSON, with a few bad records among it.
