@@ -193,6 +193,7 @@ func (l *Log) needTail() error {
 		file.Close()
 		return err
 	}
+	_ = file.Preallocate(0, l.limits.SegmentBytes) // spares each sync a search for blocks; the length stays as it is
 	l.tail = newTail(seg, file)
 	l.tail.out.WriteString(segmentMagic)
 	return durable.SyncDir(l.fs, l.dir)

@@ -185,6 +185,8 @@ func (f *file) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
+func (f *file) Preallocate(int64, int64) error { return nil }
+
 func (f *file) SyncData() error { return f.Sync() }
 
 func (f *file) Sync() error {
