@@ -66,9 +66,9 @@ type Config struct {
 	// Patience is how long a node may stay silent before another is asked as
 	// well. It must exceed two round trips. The default is 300 ms.
 	Patience time.Duration
-	// GatherWrites is the least time between two writes to one node, unless they
-	// are large. What falls due meanwhile shares a request, and so a commit and
-	// its fsyncs. The default is 50 ms.
+	// GatherWrites is the beat on which writes leave, unless they are large. It
+	// goes by the time of day, so that all Clients' writes share a commit and its
+	// fsyncs. The default is 50 ms.
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 5 ms.
 	GatherReads time.Duration
@@ -163,6 +163,11 @@ func (c *Client) Close() {
 	c.end()
 	c.calls.CloseIdleConnections()
 	c.streams.CloseIdleConnections()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		n.pool.CloseIdle()
+	}
 }
 
 // bound returns a context that also ends when the Client is closed.

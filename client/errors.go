@@ -63,6 +63,8 @@ func ReasonOf(err error) Reason {
 	return ""
 }
 
+const longestRetryAfter = time.Minute
+
 // reasonsByCode covers refusals that carry no reason, such as a proxy's.
 var reasonsByCode = map[connect.Code]Reason{
 	connect.CodeInvalidArgument:   Invalid,
@@ -82,7 +84,7 @@ func errorFrom(n *node, err error) *Error {
 		return e
 	}
 	if seconds, err := strconv.ParseFloat(answer.Meta().Get("Retry-After"), 64); err == nil && seconds > 0 {
-		e.RetryAfter = time.Duration(min(seconds, 60) * float64(time.Second))
+		e.RetryAfter = time.Duration(min(seconds, longestRetryAfter.Seconds()) * float64(time.Second))
 	}
 	if reason := answer.Meta().Get("Twinsurge-Reason"); reason != "" {
 		e.Reason, e.Message, e.silent = Reason(reason), answer.Message(), false

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -11,11 +13,14 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 const fakeShards, fakeRanges = 4, 8
@@ -30,6 +35,7 @@ type fakeCluster struct {
 	regions  [2][]*fakeNode
 	stream   chan *apiv1.Multiplier // a nil ends the stream that takes it
 	requests atomic.Int64
+	onlyHTTP atomic.Bool
 
 	mu     sync.Mutex
 	events map[identity]event.Event
@@ -40,12 +46,14 @@ type fakeNode struct {
 	*fakeCluster
 	server        *httptest.Server
 	region, index int
+	life          context.Context
+	die           context.CancelFunc
 
-	frozen           atomic.Bool
-	leaderless       atomic.Bool // it shows life, but holds every write
-	refusal          atomic.Pointer[client.Reason]
-	price            atomic.Pointer[apiv1.Multiplier]
-	sends, misrouted atomic.Int64
+	frozen                         atomic.Bool
+	leaderless                     atomic.Bool // it shows life, but holds every write
+	refusal                        atomic.Pointer[client.Reason]
+	price                          atomic.Pointer[apiv1.Multiplier]
+	sends, misrouted, expressCalls atomic.Int64
 }
 
 func newFakeCluster() *fakeCluster {
@@ -53,13 +61,19 @@ func newFakeCluster() *fakeCluster {
 	for region := range f.regions {
 		for index := range 3 {
 			n := &fakeNode{fakeCluster: f, region: region, index: index}
+			n.life, n.die = context.WithCancel(context.Background())
 			_, api := apiv1connect.NewSurgeHandler(n)
+			shortCut := &express.Server{Life: n.life, Handle: n.serveExpress, SlowLimit: time.Minute, IdleLimit: time.Minute}
 			n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if f.requests.Add(1); n.frozen.Load() {
 					<-r.Context().Done()
 					return
 				}
-				api.ServeHTTP(w, r)
+				if r.URL.Path == express.Path && !f.onlyHTTP.Load() {
+					shortCut.ServeHTTP(w, r)
+				} else {
+					api.ServeHTTP(w, r)
+				}
 			}))
 			n.server.Config.Protocols = new(http.Protocols)
 			n.server.Config.Protocols.SetHTTP1(true)
@@ -108,7 +122,37 @@ func (f *fakeCluster) sends(region int) (sends int64) {
 	return sends
 }
 
-func (n *fakeNode) kill() { n.server.Config.Close() }
+func (n *fakeNode) kill() {
+	n.server.Config.Close()
+	n.die()
+}
+
+func (n *fakeNode) serveExpress(ctx context.Context, call *express.Call) {
+	n.requests.Add(1)
+	n.expressCalls.Add(1)
+	body, _ := io.ReadAll(call)
+	if n.frozen.Load() {
+		<-ctx.Done()
+		return
+	}
+	map[express.Method]func(context.Context, []byte, *express.Call){express.Send: answerWith(n.Send), express.GetRoutes: answerWith(n.GetRoutes),
+		express.GetCell: answerWith(n.GetCell), express.ReadCells: answerWith(n.ReadCells),
+		express.GetMultiplier: answerWith(n.GetMultiplier), express.ReadMultipliers: answerWith(n.ReadMultipliers)}[call.Method](ctx, body, call)
+}
+
+func answerWith[Req, Res any](method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) func(context.Context, []byte, *express.Call) {
+	return func(ctx context.Context, body []byte, call *express.Call) {
+		req := new(Req)
+		proto.Unmarshal(body, any(req).(proto.Message))
+		res, err := method(ctx, connect.NewRequest(req))
+		if failure, ok := errors.AsType[*connect.Error](err); ok {
+			wait, _ := time.ParseDuration(failure.Meta().Get("Retry-After") + "s")
+			call.Refuse(&refusal.Error{Reason: refusal.Reason(cmp.Or(failure.Meta().Get("Twinsurge-Reason"), "unavailable")), Wait: wait})
+		} else if err == nil {
+			call.Answer(any(res.Msg).(proto.Message))
+		}
+	}
+}
 
 func refuse(reason client.Reason) error {
 	err := connect.NewError(connect.CodeUnknown, errors.New("refused"))

@@ -17,10 +17,11 @@ const (
 
 // lane queues the pieces that are due for one node.
 //
-// A request costs a node far more than an event does, so a lane lets one leave
-// in each beat of Config.GatherWrites, unless it is full; a piece that finds the
-// lane quiet leaves at once. All lanes share the beat, so that the logs commit
-// together and each node wakes once for all of them.
+// A request costs a node far more than an event does, and a commit more still.
+// So a lane lets one request leave on each beat of Config.GatherWrites, unless it
+// is full. The beat goes by the time of day: every lane of every Client shares it,
+// so each log commits once for all of them, and each node wakes once. A wrong
+// clock costs only that saving.
 //
 // It also keeps what is unanswered within a window, which halves when answers
 // are slow and grows when they are quick. So an overload waits here, where
@@ -33,8 +34,8 @@ type lane struct {
 	out    int       // and of those that have left, and aren't settled
 	window int       // no request leaves while out is at or above it
 	shrunk time.Time // when it last halved
-	left   time.Time // when the last request left
-	timed  bool      // a timer will call dispatch
+	timed  bool      // a timer will call dispatch on the next beat
+	due    bool      // a beat has passed since the last request left, with pieces waiting
 }
 
 func (p piece) weight() int { return p.events + pieceWeight + p.surcharge }
@@ -50,25 +51,17 @@ func (c *Client) enqueue(n *node, p piece) {
 
 // dispatch sends what may leave now. The caller holds the lane's lock.
 func (c *Client) dispatch(l *lane) {
-	for len(l.pieces) > 0 && l.out < l.window {
-		now, gather := time.Since(processStart), c.cfg.GatherWrites
-		if !l.left.IsZero() && l.left.Sub(processStart) >= now.Truncate(gather) && l.queued < maxRequestEvents {
-			c.dispatchAfter(l, gather-now%gather)
-			return
-		}
+	for len(l.pieces) > 0 && l.out < l.window && (l.due || l.queued >= maxRequestEvents) {
 		go c.deliver(l.take(), newBackoff())
 	}
-}
-
-func (c *Client) dispatchAfter(l *lane, wait time.Duration) {
-	if l.timed {
+	if len(l.pieces) == 0 || l.timed || l.due {
 		return
 	}
 	l.timed = true
-	time.AfterFunc(wait, func() {
+	time.AfterFunc(c.cfg.GatherWrites-time.Duration(time.Now().UnixNano())%c.cfg.GatherWrites, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.timed = false
+		l.timed, l.due = false, len(l.pieces) > 0
 		c.dispatch(l)
 	})
 }
@@ -81,7 +74,7 @@ func (l *lane) take() []piece {
 	}
 	taken := l.pieces[:n:n]
 	taken[0].surcharge = max(0, leastRequestWeight-weight)
-	l.pieces, l.queued, l.out, l.left = l.pieces[n:], l.queued-weight, l.out+weight+taken[0].surcharge, time.Now()
+	l.pieces, l.queued, l.out, l.due = l.pieces[n:], l.queued-weight, l.out+weight+taken[0].surcharge, false
 	return taken
 }
 

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/express"
 )
 
 // suspectProbeGap is how often a suspect that is still wanted is given another chance.
@@ -18,8 +19,9 @@ const suspectProbeGap = 500 * time.Millisecond
 
 // node is what the Client knows of one server.
 type node struct {
-	url string
-	api func() apiv1connect.SurgeClient // made on first use: most nodes of a large cluster are never asked
+	url  string
+	pool *express.Pool
+	api  func() apiv1connect.SurgeClient // made on first use: most nodes of a large cluster are never asked
 
 	heard   atomic.Int64 // when it last answered anything, by sinceStart
 	probed  atomic.Int64 // when it was last probed
@@ -42,8 +44,9 @@ func (c *Client) nodeAt(url string) *node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.nodes[url] == nil {
-		c.nodes[url] = &node{url: url, lane: lane{window: firstWindow}, api: sync.OnceValue(func() apiv1connect.SurgeClient {
-			return apiv1connect.NewSurgeClient(c.calls, url, uncompressed)
+		pool := &express.Pool{URL: url, HTTP: c.calls, Life: c.life}
+		c.nodes[url] = &node{url: url, pool: pool, lane: lane{window: firstWindow}, api: sync.OnceValue(func() apiv1connect.SurgeClient {
+			return expressClient{apiv1connect.NewSurgeClient(c.calls, url, uncompressed), pool}
 		})}
 		c.prepareSharing(c.nodes[url])
 	}

@@ -9,9 +9,10 @@ import (
 )
 
 // maxPlainCalls is how many calls to one node may each have a connection.
-const maxPlainCalls = 24
+const maxPlainCalls = 12
 
-// newCallClient speaks HTTP/1.1 while it can. Calls are gathered into a few, for
+// newCallClient makes the calls that find no express connection free, and opens those.
+// It speaks HTTP/1.1 while it can. Calls are gathered into a few, for
 // which a node spends less than under HTTP/2, and no read waits behind a large
 // write. But a slow node makes calls pile up, and a connection for each would
 // finish off both sides, so those spill over to HTTP/2.

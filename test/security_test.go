@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -16,7 +17,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	reasons "github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 // securedCluster is a cluster whose nodes were given certificates.
@@ -105,6 +109,16 @@ func listeningPorts(t *testing.T, pid int) (ports []int) {
 		}
 	}
 	return ports
+}
+
+type bearer struct {
+	http.RoundTripper
+	token string
+}
+
+func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Authorization", "Bearer "+b.token)
+	return b.RoundTripper.RoundTrip(r)
 }
 
 func oneEventFrom(source string) string {
@@ -200,6 +214,7 @@ func TestSecuredCluster(t *testing.T) {
 			{"/debug/pprof/heap", "", reader},
 			{"/debug/pprof/profile", "", reader},
 			{"/v1/routes", "", ""},
+			{express.Path, "", ""},
 			{"/openapi.yaml", "", ""},
 			{"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "{}", ""},
 		} {
@@ -221,6 +236,28 @@ func TestSecuredCluster(t *testing.T) {
 			t.Errorf("the stream didn't start and end: %d, %v", status, err)
 		}
 		expect(t, 401, "west-1", token, "/v1/status", "")
+	})
+
+	t.Run("an express connection checks its token on every call", func(t *testing.T) {
+		made := execute("", "token", "--certs", c.certs, "--scope", "write", "--source-prefix", "app/", "brief")
+		must(t, made.err)
+		pool := &express.Pool{URL: c.url("east-1"), Life: t.Context(), HTTP: &http.Client{
+			Transport: bearer{&http.Transport{TLSClientConfig: c.trust.Clone()}, strings.TrimSpace(made.stdout)}}}
+		defer pool.CloseIdle()
+		sendAs := func(source string) error {
+			return pool.Call(t.Context(), express.Send, &apiv1.SendRequest{Batches: []*apiv1.Batch{{Source: source,
+				Events: []*apiv1.Event{{TimeMs: time.Now().UnixMilli(), Cell: cells[1], Kind: apiv1.Kind_RIDE_REQUEST}}}}}, new(apiv1.SendResponse))
+		}
+		eventually(t, "a write is taken", func() error { return sendAs("app/" + rand.Text()) })
+		for _, err := range []error{sendAs("other/x"), pool.Call(t.Context(), express.GetCell, &apiv1.GetCellRequest{Cell: cells[1]}, new(apiv1.Cell))} {
+			must(t, unless(reasons.ReasonOf(err) == reasons.Forbidden, "beyond its grant, got %v", err))
+		}
+		id := regexp.MustCompile(`ID (\w+)`).FindStringSubmatch(made.stderr)[1]
+		must(t, os.WriteFile(filepath.Join(c.certs, "nodes", "revoked"), []byte(id), 0o600))
+		eventually(t, "the token is revoked", func() error {
+			err := sendAs("other/x")
+			return unless(reasons.ReasonOf(err) == reasons.Unauthenticated, "got %v", err)
+		})
 	})
 
 	t.Run("the dashboard and alerts use metrics that exist", func(t *testing.T) {

@@ -98,7 +98,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.Float64Var(&opts.maxStep, "price-step", float64(p.MaxStep)/10, "the most that a multiplier moves in a second")
 
 	f.IntVar(&cfg.Resolution, "resolution", cfg.Resolution, "H3 resolution of the cells that lat and lng stand in for")
-	f.DurationVar(&cfg.Log.CommitEvery, "commit-every", cfg.Log.CommitEvery, "how long a log gathers events for one write")
+	f.DurationVar(&cfg.Log.CommitEvery, "commit-every", cfg.Log.CommitEvery, "the least time between two writes to a log, on average")
 	f.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", cfg.CheckpointEvery, "time between checkpoints")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent before others take its share")
 	f.StringVar(&opts.logLevel, "log-level", "info", "debug, info, warn or error")

@@ -67,14 +67,23 @@ func printable(message string) string {
 
 func setRefusalHeaders(h http.Header, r *refusal.Error) {
 	h.Set(reasonHeader, string(r.Reason))
-	switch r.Reason {
-	case refusal.Overloaded:
-		h.Set("Retry-After", strconv.Itoa(1+int(r.Wait/time.Second)))
-	case refusal.DiskFull:
-		h.Set("Retry-After", "5")
-	case refusal.Unauthenticated:
+	if wait := retryAfter(r); wait > 0 {
+		h.Set("Retry-After", strconv.Itoa(int(wait/time.Second)))
+	}
+	if r.Reason == refusal.Unauthenticated {
 		h.Set("WWW-Authenticate", "Bearer")
 	}
+}
+
+// retryAfter returns how long a client is told to stay away, in whole seconds.
+func retryAfter(r *refusal.Error) time.Duration {
+	switch r.Reason {
+	case refusal.Overloaded:
+		return r.Wait.Truncate(time.Second) + time.Second
+	case refusal.DiskFull:
+		return 5 * time.Second
+	}
+	return 0
 }
 
 func connectError(r *refusal.Error) *connect.Error {

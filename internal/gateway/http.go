@@ -10,6 +10,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
@@ -17,6 +18,9 @@ import (
 // slowClientLimit is how long a client may take to send a request, or to take
 // any part of an answer, while it holds a share of the budget.
 const slowClientLimit = 30 * time.Second
+
+// idleClientLimit is how long a connection may go without a request.
+const idleClientLimit = 2 * time.Minute
 
 var (
 	surgeMethods = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
@@ -38,7 +42,7 @@ func (g *Gateway) Server() *http.Server {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       slowClientLimit,
 		WriteTimeout:      2 * slowClientLimit,
-		IdleTimeout:       2 * time.Minute,
+		IdleTimeout:       idleClientLimit,
 		MaxHeaderBytes:    32 << 10,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, WriteByteTimeout: slowClientLimit},
 		ErrorLog:          slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug),
@@ -49,7 +53,7 @@ func (g *Gateway) Server() *http.Server {
 func (g *Gateway) Handler() http.Handler { return g.handler }
 
 func (g *Gateway) newHandler() http.Handler {
-	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
+	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), express: map[express.Method]expressHandler{}, rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
 		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
 			writeError(w, status, noSuchCall(r))
 		}))}
@@ -72,6 +76,7 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, adminMethods.ByName("AbandonReplicas"), security.Admin, nil, plain(g.Admin.AbandonReplicas))
 	serve(r, adminMethods.ByName("ScanRange"), security.Read, nil, g.scanRange)
 
+	r.mountExpress()
 	g.mountExtras(r.mux)
 	return g.forBrowsers(r.mux)
 }

@@ -18,17 +18,20 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // router serves each method of the schema twice: through Connect, which speaks
-// gRPC too, and at the REST path that the method is annotated with.
+// gRPC too, and at the REST path that the method is annotated with. The busy ones
+// are also served on express connections.
 type router struct {
 	gateway *Gateway
 	meters  meters
 	mux     *http.ServeMux
 	rest    *runtime.ServeMux
+	express map[express.Method]expressHandler
 }
 
 var errUndecodable = invalid("body", "it can't be decoded")
@@ -66,7 +69,11 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		}
 		return writeJSON(visitOf(r.Context()), any(res).(proto.Message))
 	}
-	r.mount(method, need, in, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
+	d := r.newDoor(method, need, in)
+	r.mount(method, d, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
+	if number, ok := expressMethods[method.Name()]; ok {
+		r.express[number] = overExpress(d, answer)
+	}
 }
 
 func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
@@ -83,7 +90,7 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 		}
 		return connectError(refusalOf(err))
 	}
-	r.mount(method, security.Read, nil, connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
+	r.mount(method, r.newDoor(method, security.Read, nil), connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
 }
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
@@ -139,12 +146,16 @@ func connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption 
 	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, codecs)
 }
 
-func (r *router) mount(method protoreflect.MethodDescriptor, need security.Scope, in *line, overConnect http.Handler, overREST restHandler) {
-	restDoor := door{r.gateway, need, in, maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
+func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, in *line) *door {
+	d := &door{r.gateway, need, in, maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
 	if need == security.Write {
-		restDoor.bodyLimit = maxSendBytes
+		d.bodyLimit = maxSendBytes
 	}
-	connectDoor := restDoor
+	return d
+}
+
+func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, overConnect http.Handler, overREST restHandler) {
+	connectDoor := *restDoor
 	connectDoor.bodyLimit += envelopeBytes
 
 	errorWriter := connect.NewErrorWriter(codecs)

@@ -17,6 +17,8 @@ const (
 	bodyCopies = 3
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5
+	// maxDiscardBytes is how much of a refused body is still read.
+	maxDiscardBytes = 4 * maxSendBytes
 	// One sent away from a line is told to stay away for waitFactor times as long as it waited there.
 	waitFactor, longestWait = 4, 9 * time.Second
 )
@@ -57,19 +59,25 @@ type door struct {
 // admit starts a visit, which must be ended even if it is refused, and returns
 // the request as its handler should see it. A stranger's body is never decoded.
 func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Request, error) {
-	v := &visit{Context: r.Context(), ReadCloser: r.Body, door: d, writer: w, authorization: r.Header.Get("Authorization"), start: time.Now()}
-	r = r.WithContext(v)
+	v, err := d.enter(r.Context(), r.Header.Get("Authorization"), r.Body, r.ContentLength)
+	v.writer, r = w, r.WithContext(v)
 	r.Body = v
+	return v, r, err
+}
+
+// enter is admit for any protocol.
+func (d *door) enter(ctx context.Context, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
+	v := &visit{Context: ctx, ReadCloser: body, door: d, authorization: authorization, start: time.Now()}
 	if d.line != nil {
 		d.gateway.damper.inFlight.Add(1)
 	}
 	if err := v.authorize(); err != nil {
-		return v, r, err
+		return v, err
 	}
-	if r.ContentLength > int64(d.bodyLimit) {
-		return v, r, v.tooLarge()
+	if announced > int64(d.bodyLimit) {
+		return v, v.tooLarge()
 	}
-	return v, r, v.hold(bytesPerVisit)
+	return v, v.hold(bytesPerVisit)
 }
 
 func (v *visit) authorize() (err error) {
@@ -178,5 +186,5 @@ func (v *visit) release() {
 // clients write all of it before they read, and would see only a broken pipe.
 func (v *visit) discardBody() {
 	v.release()
-	io.CopyN(io.Discard, v.ReadCloser, 4*maxSendBytes)
+	io.CopyN(io.Discard, v.ReadCloser, maxDiscardBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -27,6 +28,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
 
@@ -83,7 +85,7 @@ func Run(ctx context.Context, cfg *Config, logger *slog.Logger) error {
 }
 
 func (n *node) build() (err error) {
-	start := time.Now()
+	start := betweenSends(time.Now())
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
@@ -105,6 +107,15 @@ func (n *node) build() (err error) {
 		Logger:     n.logger, Report: n.report, OnView: n.setView,
 	})
 	return err
+}
+
+// betweenSends returns a moment just before now from which to count Uptime, and so
+// the actors' beats. Go clients send at whole multiples of 50 ms of the time of day.
+// Beats fall once that commit is over, so that feeding the ranges holds up no ack.
+func betweenSends(now time.Time) time.Time {
+	const sendBeat, earliest, latest = 50 * time.Millisecond, 15 * time.Millisecond, 30 * time.Millisecond
+	phase := earliest + rand.N(latest-earliest)
+	return now.Add(-(time.Duration(now.UnixNano()) - phase) % sendBeat)
 }
 
 // spawn adds an actor. The background work of most is to wait for a disk, but
@@ -174,7 +185,7 @@ func (n *node) serve(ctx context.Context) error {
 }
 
 func serveOn(server *http.Server, listener net.Listener) error {
-	if server.TLSConfig != nil {
+	if listener = (socket.Listener{Listener: listener}); server.TLSConfig != nil {
 		return server.ServeTLS(listener, "", "")
 	}
 	return server.Serve(listener)
@@ -211,7 +222,7 @@ func (n *node) setView(view *plan.View) {
 func (n *node) dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	dialer := net.Dialer{Control: mesh.GiveUpWhenStalled}
 	conn, err := n.faults.Dial(dialer.DialContext)(ctx, network, addr)
-	if err == nil && n.acrossWAN(addr) {
+	if conn = socket.Wrap(conn); err == nil && n.acrossWAN(addr) {
 		return n.wan.watch(conn), nil
 	}
 	return conn, err

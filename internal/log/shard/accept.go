@@ -21,6 +21,7 @@ var errQueueFull = refusal.New(refusal.Overloaded, "events are coming faster tha
 type intake struct {
 	waiting      []*Append
 	waitingBytes int
+	admittedAt   time.Duration // when the last of them came
 	throttle     throttle
 	heldBack     bool // the last entry left some waiting
 	timed        bool // a timer will commit them
@@ -65,7 +66,7 @@ func (l *leader) admit(request *Append) {
 		request.Done(Ack{}, err)
 		return
 	}
-	l.waiting, l.waitingBytes = append(l.waiting, request), l.waitingBytes+request.size()
+	l.waiting, l.waitingBytes, l.admittedAt = append(l.waiting, request), l.waitingBytes+request.size(), l.env.Uptime()
 }
 
 // commitWait returns how long the oldest entry has waited for its quorum.

@@ -22,6 +22,8 @@ const (
 	maxProposedEntries = 128
 	maxRenewalsWaiting = 4096
 	assessEvery        = 100 * time.Millisecond
+	// A burst of requests is over when none has come for lull.
+	lull, longestLinger = 2 * time.Millisecond, 12 * time.Millisecond
 )
 
 // leader is a replica's extra state for one spell of leading.
@@ -40,6 +42,7 @@ type leader struct {
 	proposed []*proposal
 	bytes    int // of those
 	lastAt   time.Duration
+	paidAt   time.Duration // when the next entry may be, for the average to hold
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 
@@ -138,23 +141,37 @@ func (l *leader) tick() {
 	l.commitSoon()
 }
 
-// commitSoon has waiting requests committed once CommitEvery has passed since
-// the last entry. So senders that gather for longer than that don't wait again
-// here, and everything else rides along in their entries.
+// commitSoon has waiting requests committed, and everything else rides along in
+// their entries. Go clients all send on one beat, so the first to come waits
+// for the rest. Entries are CommitEvery apart on average, but one may be early:
+// a sender that just missed the beat has already waited once.
 func (l *leader) commitSoon() {
 	if l.timed || len(l.waiting) == 0 || !l.throttle.allows() || !l.canPropose() {
 		return
 	}
-	wait := l.lastAt + l.CommitEvery - l.env.Uptime()
-	if l.waitingBytes >= maxAcceptedPerEntry {
-		wait = 0
-	}
 	l.timed = true
-	l.env.After(wait, func() {
-		if l.timed = false; l.active() && len(l.waiting) > 0 {
-			l.commit()
-			l.commitSoon()
+	l.commitAtLull(l.env.Uptime() + longestLinger)
+}
+
+// commitAtLull commits once requests have stopped coming, or at latest.
+func (l *leader) commitAtLull(latest time.Duration) {
+	due := func() time.Duration {
+		if l.waitingBytes >= maxAcceptedPerEntry {
+			return 0
 		}
+		return max(l.paidAt, min(l.admittedAt+lull, latest)) - l.env.Uptime()
+	}
+	l.env.After(due(), func() {
+		if l.timed = l.active() && len(l.waiting) > 0; !l.timed {
+			return
+		}
+		if due() > 0 {
+			l.commitAtLull(latest)
+			return
+		}
+		l.timed = false
+		l.commit()
+		l.commitSoon()
 	})
 }
 
@@ -200,6 +217,7 @@ func (l *leader) propose(p *proposal) {
 	p.size, p.at = len(data), l.env.Uptime()
 	l.tip.advance(p.Entry)
 	l.proposed, l.bytes, l.lastAt = append(l.proposed, p), l.bytes+p.size, p.at
+	l.paidAt = min(max(l.paidAt+l.CommitEvery, p.at), p.at+l.CommitEvery)
 	if !l.group.Propose(data) {
 		panic("shard: the log refused an entry that it had room for")
 	}

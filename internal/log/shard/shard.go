@@ -30,7 +30,7 @@ import (
 
 // Tuning holds the numbers that may differ from node to node.
 type Tuning struct {
-	CommitEvery time.Duration // the least time between two group commits
+	CommitEvery time.Duration // the least time between two group commits, on average
 	CloseEvery  time.Duration // how often time is closed when nothing is sent
 	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
 	DiskReserve int64         // bytes of the disk that events may not fill

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// expressClient makes each unary call on an express connection if one is free, and otherwise over HTTP.
+type expressClient struct {
+	apiv1connect.SurgeClient
+	pool *express.Pool
+}
+
+func tryExpress[Req, Res any](ctx context.Context, pool *express.Pool, method express.Method, req *connect.Request[Req],
+	overHTTP func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) (*connect.Response[Res], error) {
+	res := new(Res)
+	err := pool.Call(ctx, method, any(req.Msg).(proto.Message), any(res).(proto.Message))
+	switch r, refused := errors.AsType[*refusal.Error](err); {
+	case err == nil:
+		return connect.NewResponse(res), nil
+	case refused:
+		return nil, &Error{Reason: r.Reason, Message: r.Message, Node: pool.URL, RetryAfter: min(r.Wait, longestRetryAfter)}
+	case err == express.ErrUseHTTP:
+		return overHTTP(ctx, req)
+	}
+	return nil, err
+}
+
+func (e expressClient) Send(ctx context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
+	return tryExpress(ctx, e.pool, express.Send, req, e.SurgeClient.Send)
+}
+
+func (e expressClient) GetCell(ctx context.Context, req *connect.Request[apiv1.GetCellRequest]) (*connect.Response[apiv1.Cell], error) {
+	return tryExpress(ctx, e.pool, express.GetCell, req, e.SurgeClient.GetCell)
+}
+
+func (e expressClient) ReadCells(ctx context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	return tryExpress(ctx, e.pool, express.ReadCells, req, e.SurgeClient.ReadCells)
+}
+
+func (e expressClient) GetMultiplier(ctx context.Context, req *connect.Request[apiv1.GetMultiplierRequest]) (*connect.Response[apiv1.Multiplier], error) {
+	return tryExpress(ctx, e.pool, express.GetMultiplier, req, e.SurgeClient.GetMultiplier)
+}
+
+func (e expressClient) ReadMultipliers(ctx context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
+	return tryExpress(ctx, e.pool, express.ReadMultipliers, req, e.SurgeClient.ReadMultipliers)
+}
+
+func (e expressClient) GetRoutes(ctx context.Context, req *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {
+	return tryExpress(ctx, e.pool, express.GetRoutes, req, e.SurgeClient.GetRoutes)
+}

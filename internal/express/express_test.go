@@ -1,0 +1,174 @@
+package express
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// rig is a pool over TLS to a server that echoes. It refuses a GetCell unread,
+// and holds a Send until its caller has gone.
+type rig struct {
+	*Pool
+	server *Server
+	held   atomic.Int64
+	stop   context.CancelFunc
+}
+
+func (r *rig) handle(ctx context.Context, call *Call) {
+	if call.Method == GetCell {
+		call.Refuse(&refusal.Error{Reason: refusal.Overloaded, Message: "not now", Wait: 3 * time.Second})
+		return
+	}
+	var echo wrapperspb.StringValue
+	if err := ReadAll(call, func(body []byte) error { return proto.Unmarshal(body, &echo) }); err != nil {
+		call.Refuse(refusal.New(refusal.Invalid, "%v", err))
+		return
+	}
+	if call.Method == Send {
+		r.held.Add(1)
+		<-ctx.Done()
+		r.held.Add(-1)
+	} else if echo.Value == "slow" {
+		time.Sleep(2 * watchAfter)
+	}
+	call.Answer(&echo)
+}
+
+func newRig(t *testing.T, slowLimit time.Duration) *rig {
+	r := new(rig)
+	r.server = &Server{Handle: r.handle, SlowLimit: slowLimit, IdleLimit: time.Minute, MaxDiscard: 4 << 20}
+	r.server.Life, r.stop = context.WithCancel(t.Context())
+	listener := httptest.NewTLSServer(r.server)
+	t.Cleanup(listener.Close)
+	r.Pool = &Pool{URL: listener.URL, HTTP: listener.Client(), Life: t.Context()}
+	return r
+}
+
+// call waits for a connection.
+func (r *rig) call(ctx context.Context, method Method, text string) error {
+	for ; ; time.Sleep(time.Millisecond) {
+		var echo wrapperspb.StringValue
+		if err := r.Call(ctx, method, wrapperspb.String(text), &echo); err == nil && echo.Value != text {
+			return fmt.Errorf("sent %.20q, and got %.20q back", text, echo.Value)
+		} else if err != ErrUseHTTP {
+			return err
+		}
+	}
+}
+
+func await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > 20*time.Second {
+			t.Fatal("in vain:", what)
+		}
+	}
+}
+
+func TestEachCallGetsItsOwnAnswer(t *testing.T) {
+	r := newRig(t, time.Minute)
+	var callers sync.WaitGroup
+	for caller := range 8 {
+		callers.Go(func() {
+			for _, text := range []string{"", "slow", fmt.Sprint(caller), strings.Repeat(fmt.Sprint(caller), 2<<20), "slow", ""} {
+				if err := r.call(t.Context(), ReadCells, text); err != nil {
+					t.Error(err)
+				}
+				got, _ := errors.AsType[*refusal.Error](r.call(t.Context(), GetCell, text))
+				if want := (refusal.Error{Reason: refusal.Overloaded, Message: "not now", Wait: 3 * time.Second}); got == nil || *got != want {
+					t.Errorf("the refusal came as %+v", got)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp(t *testing.T) {
+	r := newRig(t, time.Minute)
+	ctx, giveUp := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	for range 3 * maxConnections {
+		callers.Go(func() {
+			if err := r.call(ctx, Send, "x"); err != context.Canceled {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+	await(t, "every connection is in use", func() bool { return r.held.Load() >= maxConnections })
+	time.Sleep(5 * dialGap)
+	if held := r.held.Load(); held > maxConnections {
+		t.Errorf("%d calls were held", held)
+	}
+	giveUp()
+	callers.Wait()
+	await(t, "the server lets go", func() bool { return r.held.Load() == 0 })
+	if err := r.call(t.Context(), ReadCells, "a late answer must not be taken for this one's"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACallToAStoppedServerIsLeftToHTTP(t *testing.T) {
+	r := newRig(t, time.Minute)
+	if err := r.call(t.Context(), ReadCells, "x"); err != nil {
+		t.Fatal(err)
+	}
+	r.stop()
+	await(t, "the call is handed back", func() bool {
+		return r.Call(t.Context(), ReadCells, wrapperspb.String("x"), new(wrapperspb.StringValue)) == ErrUseHTTP
+	})
+}
+
+func TestASlowSenderIsDropped(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go near.Write(appendHead(nil, byte(ReadCells), 100))
+	go io.Copy(io.Discard, near)
+	newRig(t, 50*time.Millisecond).server.serve(far, "") // returns, or the test hangs for IdleLimit
+}
+
+// script is a connection that says what it was given, and ends.
+type script struct {
+	net.Conn
+	in io.Reader
+}
+
+func (s script) Read(p []byte) (int, error)     { return s.in.Read(p) }
+func (script) Write(p []byte) (int, error)      { return len(p), nil }
+func (script) Close() error                     { return nil }
+func (script) SetReadDeadline(time.Time) error  { return nil }
+func (script) SetWriteDeadline(time.Time) error { return nil }
+
+func FuzzFrames(f *testing.F) {
+	var answer, refused, calls bytes.Buffer
+	writeMessage(&answer, answered, wrapperspb.String("x"))
+	writeRefusal(&refused, refusal.New(refusal.TooOld, "no"))
+	writeMessage(&calls, byte(GetCell), wrapperspb.String("x"))
+	writeMessage(&calls, byte(ReadCells), wrapperspb.String("x"))
+	for _, seed := range [][]byte{answer.Bytes(), refused.Bytes(), calls.Bytes(), appendHead(nil, byte(ReadCells), 1<<31-1)} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		readAnswer(bytes.NewReader(data), new(wrapperspb.StringValue))
+		handle := func(ctx context.Context, call *Call) {
+			call.Method = GetCell + call.Method%2 // never held
+			new(rig).handle(ctx, call)
+		}
+		(&Server{Life: t.Context(), Handle: handle, MaxDiscard: 100}).serve(script{in: bytes.NewReader(data)}, "")
+	})
+}

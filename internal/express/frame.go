@@ -1,0 +1,139 @@
+// Package express carries the API's unary calls with none of HTTP's work for
+// each, which costs a node more than a small call itself (journal/api-transport.md).
+//
+// A connection starts as an HTTP upgrade on the client port, so it has that
+// port's TLS, and its token is that of the upgrade. It then carries one call at
+// a time, and each end does all of a call on one goroutine. To give a call up is
+// to close its connection. docs/formats/express.md has the layout.
+package express
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	// Path is where connections are upgraded.
+	Path     = "/express/v1"
+	protocol = "twinsurge-express"
+
+	headBytes = 5 // the body's length (4), and a Method or an outcome (1)
+	// A buffer that has grown past this is left to the collector.
+	maxPooledBytes = 1 << 20
+)
+
+// Method says which call a request is.
+type Method byte
+
+// The methods, named as in the schema.
+const (
+	Send Method = iota + 1
+	GetCell
+	ReadCells
+	GetMultiplier
+	ReadMultipliers
+	GetRoutes
+)
+
+// The outcomes.
+const (
+	answered = 0
+	refused  = 1
+)
+
+var errMalformed = errors.New("malformed frame")
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(b *bytes.Buffer) {
+	if b.Reset(); b.Cap() <= maxPooledBytes {
+		buffers.Put(b)
+	}
+}
+
+// ReadAll lends use all that is in r. Memory grows with what arrives, not with
+// what a length claims.
+func ReadAll(r io.Reader, use func([]byte) error) error {
+	b := buffers.Get().(*bytes.Buffer)
+	defer recycle(b)
+	if _, err := b.ReadFrom(r); err != nil {
+		return err
+	}
+	return use(b.Bytes())
+}
+
+// body reads the rest of a frame.
+type body struct {
+	in   io.Reader
+	left int64
+}
+
+func readHead(in io.Reader) (kind byte, _ body, err error) {
+	var head [headBytes]byte
+	_, err = io.ReadFull(in, head[:])
+	return head[4], body{in, int64(binary.LittleEndian.Uint32(head[:]))}, err
+}
+
+func (b *body) Read(p []byte) (n int, err error) {
+	if b.left > 0 {
+		n, err = b.in.Read(p[:min(int64(len(p)), b.left)])
+	}
+	if b.left -= int64(n); b.left == 0 {
+		return n, io.EOF
+	}
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+func appendHead(dst []byte, kind byte, size int) []byte {
+	return append(binary.LittleEndian.AppendUint32(dst, uint32(size)), kind)
+}
+
+func writeMessage(w io.Writer, kind byte, m proto.Message) error {
+	b, size := buffers.Get().(*bytes.Buffer), proto.Size(m)
+	defer recycle(b)
+	b.Grow(headBytes + size)
+	frame, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(appendHead(b.AvailableBuffer(), kind, size), m)
+	if err == nil {
+		_, err = w.Write(frame)
+	}
+	return err
+}
+
+func writeRefusal(w io.Writer, r *refusal.Error) error {
+	frame := append(appendHead(nil, refused, 2+len(r.Reason)+len(r.Message)), byte(min(r.Wait/time.Second, 255)), byte(len(r.Reason)))
+	_, err := w.Write(append(append(frame, r.Reason...), r.Message...))
+	return err
+}
+
+// readAnswer fills m, or returns a *refusal.Error. After any other error the connection is of no more use.
+func readAnswer(in io.Reader, m proto.Message) error {
+	const maxAnswerBytes = 64 << 20
+	outcome, rest, err := readHead(in)
+	if err != nil {
+		return err
+	}
+	if outcome > refused || rest.left > maxAnswerBytes {
+		return errMalformed
+	}
+	return ReadAll(&rest, func(data []byte) error {
+		if outcome == answered {
+			return proto.Unmarshal(data, m)
+		}
+		if len(data) < 2 || data[1] == 0 || len(data) < 2+int(data[1]) {
+			return errMalformed
+		}
+		reason, message := data[2:][:data[1]], data[2:][data[1]:]
+		return &refusal.Error{Reason: refusal.Reason(reason), Message: string(message), Wait: time.Duration(data[0]) * time.Second}
+	})
+}
