@@ -23,6 +23,7 @@ type intake struct {
 	waitingBytes int
 	admittedAt   time.Duration // when the last of them came
 	throttle     throttle
+	leash        leash
 	heldBack     bool // the last entry left some waiting
 	timed        bool // a timer will commit them
 }
@@ -80,7 +81,9 @@ func (l *leader) commitWait() time.Duration {
 // regulate sets the pace of intake for a beat, and refuses the newest requests if that leaves too many waiting.
 func (l *leader) regulate() {
 	delay := max(l.commitWait(), time.Duration(l.lag)*time.Millisecond)
-	l.throttle.beat(quorum.TickInterval, delay, l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), l.heldBack)
+	usual, twinBehind := l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), time.Duration(l.ledger.closed-l.acked)*time.Millisecond
+	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.linked(), twinBehind)
+	l.throttle.beat(quorum.TickInterval, delay, usual, l.heldBack)
 	for last := len(l.waiting) - 1; last >= 0 && l.waitingBytes-l.waiting[last].size() > l.throttle.room(); last-- {
 		request := l.waiting[last]
 		l.waiting[last], l.waiting, l.waitingBytes = nil, l.waiting[:last], l.waitingBytes-request.size()

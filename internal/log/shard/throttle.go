@@ -46,6 +46,7 @@ type throttle struct {
 	standing time.Duration // for how long there has been both a queue and a delay
 	wary     time.Duration // what is left of warySpan
 	strained bool          // the delay is past calmDelay
+	ceiling  float64       // on the rate, unless zero; see leash
 
 	twinUsual, twinCredit float64
 }
@@ -62,6 +63,9 @@ func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bo
 		gain = eased(delay)
 	}
 	t.rate = gain * max(usual, leastUsualRate)
+	if t.ceiling > 0 {
+		t.rate = min(t.rate, t.ceiling)
+	}
 	t.credit = earn(t.credit, t.rate, period)
 
 	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
@@ -70,7 +74,7 @@ func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bo
 	switch {
 	case !queued:
 		t.standing = 0
-	case t.strained:
+	case t.strained || t.ceiling > 0:
 		t.standing += period
 	}
 }

@@ -117,3 +117,56 @@ func TestAJumpFromColdIsRefusedOnlyBriefly(t *testing.T) {
 		t.Errorf("afterwards: lagged by %v, refused %d, held %d", lag, p.refused, p.waiting)
 	}
 }
+
+// twinPlant is a leashed region, and a twin that merges at its own speed, as fluids.
+type twinPlant struct {
+	leash
+	capacity float64 // bytes a second that the twin merges
+	cut      bool
+	backlog  []float64 // what is unmerged of each beat
+	rate     float64
+}
+
+// run offers so many bytes a second, and reports whether any were held back.
+func (p *twinPlant) run(d time.Duration, offered float64) (held bool) {
+	for range d / quorum.TickInterval {
+		ceiling := p.beat(quorum.TickInterval, p.rate, !p.cut, p.behind())
+		if p.rate = offered; ceiling > 0 && ceiling < offered {
+			p.rate, held = ceiling, true
+		}
+		p.backlog = append(p.backlog, p.rate)
+		for room := p.capacity; !p.cut && room > 0 && len(p.backlog) > 0; {
+			if room, p.backlog[0] = room-p.backlog[0], p.backlog[0]-room; room >= 0 {
+				p.backlog = p.backlog[1:]
+			}
+		}
+	}
+	return held
+}
+
+func (p *twinPlant) behind() time.Duration {
+	return time.Duration(len(p.backlog)) * quorum.TickInterval
+}
+
+func TestOnlyAFloodThatOutrunsTheTwinIsHeldForIt(t *testing.T) {
+	const usual = 4 << 20
+	p := &twinPlant{capacity: 4 * usual}
+	if p.run(10*time.Minute, usual) || p.run(10*time.Second, 3*usual) {
+		t.Error("held back what the twin could merge")
+	}
+	if p.run(30*time.Second, 8*usual); p.behind() > 5*time.Second {
+		t.Errorf("after a flood the twin is %v behind", p.behind())
+	}
+	if p.run(10*time.Second, usual); p.behind() > 0 {
+		t.Errorf("10 s later the twin is %v behind", p.behind())
+	}
+	if p.cut = true; p.run(10*time.Minute, usual) || p.run(time.Second, 8*usual) {
+		t.Error("held back in a cut")
+	}
+	if p.cut = false; p.run(time.Minute, 3*usual) {
+		t.Error("held back in a drain")
+	}
+	if p.capacity = 0; p.run(time.Hour, 2*usual) {
+		t.Error("held back ordinary traffic for a twin that has stalled")
+	}
+}
