@@ -188,7 +188,7 @@ func (l *loop) Parallel(n int, fn func(int)) {
 	}
 	var helpers sync.WaitGroup
 	// With every core computing, the network would be polled only every 10 ms.
-	cores := runtime.GOMAXPROCS(0)
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	for range min(n, cores-cores/4, maxWorkers) - 1 {
 		helpers.Go(work)
 	}

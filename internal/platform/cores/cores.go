@@ -8,6 +8,7 @@ package cores
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"sync"
 	"syscall"
@@ -24,12 +25,16 @@ const (
 	crowded, calm = 0.5, 0.3
 	late          = 20 * time.Millisecond
 	calmSamples   = 5
+
+	// loneThreads is the most threads that run on a machine with one core. The kernel
+	// lets one that wakes go ahead of one that computes; Go makes it wait its turn.
+	loneThreads = 4
 )
 
-// Governor sets GOMAXPROCS either to one, or to what it was at the start.
+// Governor sets GOMAXPROCS either to one, or wide: as a rule, to what it was at the start.
 type Governor struct {
-	all int
-	set func(procs int) int
+	all, wide int
+	set       func(procs int) int
 
 	mu      sync.Mutex
 	narrow  bool
@@ -38,7 +43,13 @@ type Governor struct {
 }
 
 // NewGovernor changes nothing until Run.
-func NewGovernor() *Governor { return &Governor{all: runtime.GOMAXPROCS(0), set: runtime.GOMAXPROCS} }
+func NewGovernor() *Governor {
+	all := runtime.GOMAXPROCS(0)
+	if runtime.NumCPU() == 1 && os.Getenv("GOMAXPROCS") == "" {
+		return &Governor{all: all, wide: loneThreads, narrow: true, set: runtime.GOMAXPROCS}
+	}
+	return &Governor{all: all, wide: all, set: runtime.GOMAXPROCS}
+}
 
 // All returns how many cores the process may use.
 func (g *Governor) All() int { return g.all }
@@ -54,7 +65,7 @@ func (g *Governor) Widen() {
 func (g *Governor) widen() {
 	if g.samples, g.used = 0, 0; g.narrow {
 		g.narrow = false
-		g.set(g.all)
+		g.set(g.wide)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 func TestGovernorFollowsTheLoad(t *testing.T) {
 	procs := 8
-	g := &Governor{all: procs, set: func(n int) int { procs = n; return n }}
+	g := &Governor{wide: procs, set: func(n int) int { procs = n; return n }}
 	for _, step := range []struct {
 		name    string
 		samples int
