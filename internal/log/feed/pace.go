@@ -10,8 +10,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// messagesPerBeat is the most that pulls and their answers may cost one node.
-const messagesPerBeat = 70
+const (
+	// messagesPerBeat is the most that pulls and their answers may cost one node.
+	messagesPerBeat = 70
+	// From this many nodes a leader's ranges read from a follower. It would
+	// otherwise unpack its whole log for the sake of a small share.
+	sparedLeaderFrom = 8
+)
 
 // paceOf returns the beats from one round of pulls to the next. Every node with
 // ranges pulls from every shard, so a large region pays for its size in
@@ -48,7 +53,7 @@ func rankReplicas(p *plan.Plan, s event.Shard, self string, pace int) []string {
 	nodes = slices.Insert(nodes, leaderAt, wanted[0])
 	distance := func(node string) int {
 		switch member, _ := p.Member(node); {
-		case node == self:
+		case node == self && (self != wanted[0] || len(p.Members) < sparedLeaderFrom):
 			return 0
 		case member.Down:
 			return 2
