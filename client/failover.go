@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,7 +141,7 @@ func race[T any](ctx context.Context, c *Client, targets []target, wait time.Dur
 	defer cancel()
 	k := contest[T]{c: c, do: do, targets: targets, outcomes: make(chan outcome[T], len(targets))}
 	if !k.askNext(attempts) {
-		return value, from, c.whyEnded(ctx)
+		return value, from, cmp.Or[error](c.whyEnded(ctx), &Error{Reason: Unavailable, Message: "this process stalled before it could ask"})
 	}
 	check := time.NewTicker(c.cfg.Patience/3 + 1)
 	defer check.Stop()
