@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -33,7 +34,9 @@ type caller struct {
 }
 
 func newCaller(recorder *record.Recorder) caller {
-	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 20 * time.Second}
+	// A dial outlives its call. Without a limit, those to a frozen node would use up the process's files.
+	dialer := &net.Dialer{Timeout: callTimeout}
+	transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 64, IdleConnTimeout: 20 * time.Second}
 	return caller{&http.Client{Transport: transport}, recorder, new(atomic.Int64)}
 }
 
