@@ -117,6 +117,18 @@ func TestIdleCellsAreForgottenOnlyUnderANewLoad(t *testing.T) {
 	}
 }
 
+// It could otherwise be handed the lease on its return, before its next step starts its prices afresh.
+func TestAStandbyThatIsCutOffFromTheLogIsOutOfStep(t *testing.T) {
+	g := newRig(t)
+	g.leases.term.Store(0)
+	g.start().ready(2 * time.Second)
+	g.Run(12 * time.Second)
+	g.speed = 0
+	if g.Run(10 * time.Second); g.candidacy[0].Fitness == lease.InStep {
+		t.Fatal("it bids as if it had the publisher's prices")
+	}
+}
+
 func TestOnlyAPriceAtRestHasTheLatestWatermark(t *testing.T) {
 	g := newRig(t).quiet().start().ready(2 * time.Second)
 	g.perEntry = 10

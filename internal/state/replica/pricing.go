@@ -89,7 +89,7 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	case early < clockJump:
 		now += max(early, 0)
 	}
-	if p.inStep++; passed >= 2*slots || !r.progress.level {
+	if p.inStep++; passed >= 2*slots || r.behind(now) {
 		p.inStep = 0
 	}
 	p.turn, p.missed = now, p.missed || passed >= 3*slots || r.behind(now)
