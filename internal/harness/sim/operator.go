@@ -181,8 +181,7 @@ func abandonNode(g *region, d time.Duration) func() {
 // abandonData is the hard case with an operator who won't wait for A. Counts may
 // be wrong from then on, but the cluster must go on and never share an epoch.
 func abandonData(g *region, _ time.Duration) func() {
-	// A survivor must know of any earlier override, and does if all is well.
-	if g.unhealthy() != nil || !g.established || !g.twin().established || g.twin().forfeited || g.run.storm.takingOver {
+	if !g.established || !g.twin().established || g.twin().forfeited || g.run.storm.takingOver {
 		return nil
 	}
 	a := g.strandOneDisk()

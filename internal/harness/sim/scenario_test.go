@@ -307,3 +307,28 @@ func TestSoleVoterOnAnOldDiskAsksTheOthers(t *testing.T) {
 		}
 	})
 }
+
+// Terms used to be kept apart only by counting overrides, and here both are the first.
+func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
+	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
+		east.forfeited, r.prices.Unordered = true, true
+		east.outages++ // so that the plan stays as it is
+		for _, n := range east.nodes {
+			n.Kill()
+			n.givenUp = true
+		}
+		for _, sole := range east.nodes[:2] {
+			sole.givenUp = false
+			sole.start()
+			r.await(east.leaderless)
+			r.pass(8 * time.Second)
+			sole.Kill()
+			sole.givenUp = true
+		}
+		east.outages--
+		for _, n := range east.nodes {
+			n.givenUp = false
+			n.start()
+		}
+	})
+}

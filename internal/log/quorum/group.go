@@ -300,16 +300,15 @@ type Status struct {
 	Voter            bool
 	Voters, Learners []string
 	WaitingFor       []string // nodes without which no election can be held
-	Lineage          uint64
-	Retired          bool // it holds nothing, and isn't wanted
+	Retired          bool     // it holds nothing, and isn't wanted
 }
 
 // Status describes the replica.
 func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
-		WaitingFor: g.waitingFor, Lineage: g.log.State().Lineage.Overrides,
-		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
+		WaitingFor: g.waitingFor,
+		Retired:    !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
 // Leader returns the node believed to lead, or "".

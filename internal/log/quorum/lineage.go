@@ -25,6 +25,12 @@ func forkEra(last uint64, clocks []event.Millis) uint64 {
 	return max(last+overrideEras, uint64(min(max(clocks[(len(clocks)-1)/2]/10, 0), lastEra)))
 }
 
+// Overrides returns how many this log knows of, and the era in which its lineage began.
+func (g *Group) Overrides() (count, era uint64) {
+	l := g.log.State().Lineage
+	return l.Overrides, l.Term / eraTerms
+}
+
 // fork starts a new lineage. That comes only once the election is won, since
 // replicas delete their logs at the news, and before any entry of the new term,
 // which would outrank an abandoned replica's log without its being told.

@@ -204,7 +204,7 @@ func (l *leader) commit() {
 		l.change().Expiries = expired
 	}
 	if p.Ownership, l.ownership = l.ownership, nil; p.Ownership != nil {
-		p.Ownership.Lineage = l.group.Status().Lineage
+		p.Ownership.Overrides, p.Ownership.OverrideEra = l.group.Overrides()
 	}
 	l.propose(p)
 }

@@ -23,7 +23,7 @@ func FuzzTable(f *testing.F) {
 	zones := &leasepb.Zones{Zones: []uint64{uint64(someZone)}, Terms: []uint32{4}}
 	f.Add(marshal(&leasepb.Table{Sessions: renewals[:1], Holdings: []*leasepb.Holding{{Session: 1, Load: 1, Term: 1}}, LastTerm: 1, Leaving: zones}),
 		marshal(&leasepb.Change{Renewals: renewals, Expiries: []*leasepb.Expiry{{Session: 1, Seq: 2}}, Learned: zones,
-			HandOver: zones.Zones, TakeOver: true, TwinRebuilt: true, Lineage: 1}))
+			HandOver: zones.Zones, TakeOver: true, TwinRebuilt: true, Overrides: 1}))
 	f.Fuzz(func(t *testing.T, snapshotBytes, changeBytes []byte) {
 		snapshot, change := new(leasepb.Table), new(leasepb.Change)
 		if proto.Unmarshal(snapshotBytes, snapshot) != nil || proto.Unmarshal(changeBytes, change) != nil {

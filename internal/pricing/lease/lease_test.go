@@ -156,7 +156,7 @@ func TestAnOverrideRevivesNoOldTerm(t *testing.T) {
 	lost.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{bid(1, 2), bid(2, 1, &leasepb.Bid{Load: 1})}}, 0)
 	_, before := lost.Grant(2)
 
-	stale.Apply(&leasepb.Change{Lineage: 1, Renewals: []*leasepb.Renewal{bid(1, 3, &leasepb.Bid{Load: 1})}}, 0)
+	stale.Apply(&leasepb.Change{Overrides: 1, Renewals: []*leasepb.Renewal{bid(1, 3, &leasepb.Bid{Load: 1})}}, 0)
 	if _, after := stale.Grant(1); after.Holdings[0].Term <= before.Holdings[0].Term {
 		t.Fatalf("term %d came after %d", after.Holdings[0].Term, before.Holdings[0].Term)
 	}

@@ -12,9 +12,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
-// lineageTermBits keeps the terms after an operator's override, which may have
-// lost entries, clear of those before it.
-const lineageTermBits = 24
+// termFloor keeps the terms after an operator's override, which may have lost
+// entries, clear of those before it. Counting overrides does that without a clock,
+// unless the count was lost too. Then the era does, which comes from the time of day.
+func termFloor(c *leasepb.Change) uint64 {
+	const termsPerOverride = 1 << 24
+	if c.Overrides == 0 {
+		return 0
+	}
+	return c.Overrides*termsPerOverride + c.OverrideEra%(termsPerOverride/2)
+}
 
 // Table is one shard's replicated record of who may publish.
 //
@@ -96,7 +103,7 @@ func (t *Table) home(z event.Cell) event.Region {
 // Apply makes a committed change, and returns the sessions that should hear of it.
 func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	digest, reshuffle := t.digest, false
-	if floor := c.Lineage << lineageTermBits; floor > t.lastTerm { // any range may have moved on in the entries that were lost
+	if floor := termFloor(c); floor > t.lastTerm { // any range may have moved on in the entries that were lost
 		clear(t.holdings)
 		t.lastTerm, reshuffle = floor, true
 	}

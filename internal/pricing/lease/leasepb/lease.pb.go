@@ -405,7 +405,9 @@ type Change struct {
 	HandOver    []uint64 `protobuf:"fixed64,4,rep,packed,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
 	TakeOver    bool     `protobuf:"varint,5,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	TwinRebuilt bool     `protobuf:"varint,6,opt,name=twin_rebuilt,json=twinRebuilt,proto3" json:"twin_rebuilt,omitempty"`
-	Lineage     uint64   `protobuf:"varint,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// How many times an operator has overridden the log, and the era that the last time opened.
+	Overrides   uint64 `protobuf:"varint,7,opt,name=overrides,proto3" json:"overrides,omitempty"`
+	OverrideEra uint64 `protobuf:"varint,9,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
 	// The leader's time of day.
 	NowMs         int64 `protobuf:"varint,8,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -484,9 +486,16 @@ func (x *Change) GetTwinRebuilt() bool {
 	return false
 }
 
-func (x *Change) GetLineage() uint64 {
+func (x *Change) GetOverrides() uint64 {
 	if x != nil {
-		return x.Lineage
+		return x.Overrides
+	}
+	return 0
+}
+
+func (x *Change) GetOverrideEra() uint64 {
+	if x != nil {
+		return x.OverrideEra
 	}
 	return 0
 }
@@ -659,15 +668,16 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xb3\x02\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xda\x02\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
 	"\alearned\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\alearned\x12\x1b\n" +
 	"\thand_over\x18\x04 \x03(\x06R\bhandOver\x12\x1b\n" +
 	"\ttake_over\x18\x05 \x01(\bR\btakeOver\x12!\n" +
-	"\ftwin_rebuilt\x18\x06 \x01(\bR\vtwinRebuilt\x12\x18\n" +
-	"\alineage\x18\a \x01(\x04R\alineage\x12\x15\n" +
+	"\ftwin_rebuilt\x18\x06 \x01(\bR\vtwinRebuilt\x12\x1c\n" +
+	"\toverrides\x18\a \x01(\x04R\toverrides\x12!\n" +
+	"\foverride_era\x18\t \x01(\x04R\voverrideEra\x12\x15\n" +
 	"\x06now_ms\x18\b \x01(\x03R\x05nowMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
