@@ -46,6 +46,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | A first or late step was stamped with its slot's time, so a quote had inputs newer than its `published_ms`. | chaos, `price_inputs` | 6e57d1b |
 | pricing/price | A read vouched for 1.0 in a cell whose first events were still waiting to be counted. | chaos, `price_stale` | 8bbc1c2 |
 | pricing/price | Once an idle cell was forgotten, every unpriced cell of its range showed a higher version with no publication. | chaos, `price_step`, beside the full load | 9308841 |
+| pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | *Keep epochs apart after overrides…* |
+| state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | *Count a standby that is cut off…* |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
 
 ## Gateway and client

@@ -66,11 +66,11 @@ one whose clocks jump during the cut. [The guarantees](../docs/guarantees.md#one
 
 A second reading of the faults found one more. The override that gives up data strikes only a healthy region. With that rule taken out, a disk from just after an override,
 which named no voter but itself, came back and elected itself unasked. A script (`TestSoleVoterOnAnOldDiskAsksTheOthers`) then lost acknowledged events
-with one old disk, after an override that had lost none. A sole voter now needs every replica in its plan. The rule stays, for [a limit that is left](../docs/guarantees.md#two-limits-of-epochs).
+with one old disk, after an override that had lost none. A sole voter now needs every replica in its plan. The rule has [since gone](restart-rule.md#overrides-that-know-nothing-of-each-other).
 
 Then a change of timing made `TestOverrideAsksWhereTheLogWent` fail: the stale node took the order itself, so its roster and both plans were all out of date.
 The real log had been calling it all the while, under its former ID. An override now also needs every node that has called in the last 30 s.
-It can still miss the real log, if all three are out of date and no replica has reached the candidate.
+It can still miss the real log, if all three are out of date and no replica has reached the candidate; the command asks the twin about that.
 
 The 100,000 have not been run again since. Seeds 1 to 7,000 pass on 8961142, and 984 of them had an override.
 
@@ -118,5 +118,5 @@ and at this size is past the 1,000 a second that a one-core machine has room for
 
 - The gateway, the mesh, etcd, the clock filter and the client library. The plan reaches nodes through a stand-in. `twinsurge chaos` runs all of these.
 - Volume. No queue fills, and a seed sends about a thousand events.
-- Counts after an override that gives up acknowledged data: only recovery and unique epochs are checked. Epochs stay unique only if a survivor knows of the previous override.
+- Counts after an override that gives up acknowledged data: only recovery and unique epochs are checked.
 - Recovery after most of a region's clocks jump, since commit time may be an hour ahead: only answers are checked.

@@ -26,7 +26,12 @@ If %[2]s is alive, both regions will publish different multipliers for the same 
 until they are in touch again. They never share an epoch, but a client that reads
 from both without the client library can see a multiplier go back.
 Events that %[2]s had not passed on are missing from the prices until it returns.
+If %[2]s has itself taken over and %[1]s never heard of it, only the time of day puts
+this takeover after that one: with wrong clocks, an epoch can go back.
 `
+
+// clocksAgreeWithin allows for a slow answer.
+const clocksAgreeWithin = 5 * time.Second
 
 func newTakeoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -45,6 +50,11 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		risk := fmt.Sprintf(takeoverRisk, survivor, dead)
 		if status, err := cluster[dead].Status(ctx); err == nil {
 			risk += fmt.Sprintf("\nWARNING: %s is NOT dead. Its node %s answered just now.\n", dead, status.Node)
+		}
+		if status, err := cluster[survivor].Status(ctx); err == nil {
+			if off := time.Since(time.UnixMilli(status.NowMs)).Abs(); off > clocksAgreeWithin {
+				risk += fmt.Sprintf("\nWARNING: the clock of %s is %v from this machine's.\n", status.Node, off.Round(time.Second))
+			}
 		}
 		if err := consent(ctx, risk); err != nil {
 			return err
@@ -83,6 +93,11 @@ func newResumeCommand() *cobra.Command {
 	})
 }
 
+const rebuildCaution = `If most of the lost region's clocks were ahead, it may have given out watermarks that
+are still in the future, and new events can be committed behind them. Then either wait
+until that time has passed before you rebuild, or have readers forget those watermarks.
+`
+
 func newRebuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebuild REGION",
@@ -92,7 +107,9 @@ empty disks first; they take no events until they are refilled. A region that is
 still paired with its twin is left as it is.
 
 Events that the lost region acknowledged but had not passed on are gone with its
-disks, unless their senders send them again. Its old disks are refused from now on.`,
+disks, unless their senders send them again. Its old disks are refused from now on.
+
+` + rebuildCaution,
 		Example: `  twinsurge region rebuild west --addr https://east-1.example.com:7600,https://west-1.example.com:7600
   twinsurge compare --addr https://east-1.example.com:7600`,
 		Args:      cobra.ExactArgs(1),
@@ -108,6 +125,7 @@ disks, unless their senders send them again. Its old disks are refused from now 
 				return fmt.Errorf("no node of %s is known; add one to --addr", event.Region(r))
 			}
 		}
+		fmt.Fprintln(cmd.ErrOrStderr(), rebuildCaution)
 		return confirmed(cmd, cluster.Rebuild(ctx, lost, progressTo(cmd)),
 			"%s has caught up with %s. 'twinsurge compare' checks every cell.", lost, lost.Twin())
 	})
@@ -118,10 +136,16 @@ const abandonRisk = `ACKNOWLEDGED EVENTS MAY BE LOST FOR GOOD.
 A restarted replica can't tell whether its disk is an old copy, so when too few are
 left running, a log waits for all of them. An abandoned node may hold the only copy
 of the last events that were acknowledged, and of the last leases: totals may then
-fall, the regions may differ, and an epoch may be used twice. Nothing is lost if the
+fall, the regions may differ, and an epoch may go back. Nothing is lost if the
 disks of the other nodes are as they were when they stopped, and none was away.
 
 If the node can be started again, on any disk that it had, do that instead.
+`
+
+const unconfirmedRisk = `
+WARNING: %s doesn't answer, so nothing confirms that these logs have stopped. If %s came
+back on an old disk, they may be running on nodes that it has never heard of, and this would
+start a second log beside the real one. Go on only if its status lists every node that you have.
 `
 
 func newAbandonCommand() *cobra.Command {
@@ -147,7 +171,13 @@ func newAbandonCommand() *cobra.Command {
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
 		}
-		if err := consent(ctx, fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, abandonRisk)); err != nil {
+		risk := fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, abandonRisk)
+		if twinAnswered, err := cluster.ConfirmStopped(ctx, region, status, shards); err != nil {
+			return err
+		} else if !twinAnswered {
+			risk += fmt.Sprintf(unconfirmedRisk, region.Twin(), status.Node)
+		}
+		if err := consent(ctx, risk); err != nil {
 			return err
 		}
 		return confirmed(cmd, cluster[region].Abandon(ctx, nodes, progressTo(cmd)),
