@@ -31,6 +31,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/quorum | After an override had left one voter, that node came back on a disk from that time and elected itself unasked, losing acknowledged events. | review, then the simulator with one of its rules taken out | 2ae3bea |
 | log/quorum | A log with four voters waited for a dead node although two voters still ran. One node that died twice could bring that about. | chaos seed 312329132, `stuck` | *Let two running voters of four restart a log…* |
 | log/quorum | Two voters that an override had left took each other for everyone, even after both had restarted. | review of 2ae3bea, with Spin's `NO_SEAT` | *Ask the plan's nodes whenever a roster names fewer than three* |
+| log/quorum | When a sole voter's disk went back, the next election didn't count as an override, so the epochs in the lost entries were used again. | simulator, 4 of 2,500 seeds thick with overrides | *Count an election as an override…* |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
 

@@ -54,6 +54,17 @@ What still waits: one of three voters dead and a second restarted, which safety 
 survivors were voters before; a tie whose best log has been trimmed past its last two rosters since it was opened; and a tie-break that is interrupted, since to pledge is to stop being a running voter.
 A replica that a full disk restarts *within* its process could keep its ID, having forgotten nothing. That is not built, since it would be a second kind of restart to prove.
 
+## Overrides that know nothing of each other
+
+An override may lose the entries that gave out leases, so the terms after it start 2^24 higher for each override so far. That failed when the count was lost too, and the simulator avoided the case by
+giving up data only in a healthy region. Raising the *region* term by the clock, as a takeover does, would have taken zones back from a twin that had taken them over unheard. Instead the lower
+23 bits of the first publisher term are the override's era, which is the time of day in hundredths of a second. Two overrides with the same count collide only if their clocks read
+the same, modulo 23 hours, to within a hundredth of a second for each term used. With a known count nothing depends on a clock, as before.
+
+With the simulator's rule gone, and the fault drawn in nearly every seed, 4 of 2,500 seeds still shared an epoch, for another reason. An override had left one voter, whose disk then went back. The election that
+followed was unanimous and no override, yet entries were gone. Such an election now counts as one, and the same 2,500 pass. Since that can happen unasked while leases run, holders now keep their ranges and get
+new terms, where the table used to be cleared.
+
 ## Making the models small enough
 
 The first ownership model had a reader that could pause between its two checks of the fence, and did not finish

@@ -332,3 +332,27 @@ func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 		}
 	})
 }
+
+// What a sole voter committed is on no other disk. When that one went back, the
+// next election took no notice, and the terms that it had lost were used again.
+func TestSoleVoterThatLosesItsEntriesSharesNoEpoch(t *testing.T) {
+	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
+		east.forfeited, r.prices.Unordered = true, true
+		sole := east.nodes[0]
+		east.outages++ // so that the plan stays as it is
+		for _, n := range east.nodes {
+			n.Kill()
+			n.givenUp = n != sole
+		}
+		sole.start()
+		r.await(east.leaderless)
+		old := diskCopy{sole.Disk.Copy(), sole.view}
+		r.pass(8 * time.Second)
+		sole.restore(old)
+		east.outages--
+		for _, n := range east.nodes {
+			n.givenUp = false
+			n.start()
+		}
+	})
+}

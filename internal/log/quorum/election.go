@@ -61,9 +61,10 @@ type campaign struct {
 	last     wal.ID
 	clocks   []event.Millis // of those who have answered
 	synced   bool
+	unbacked bool // see mayHaveLostSoleCopy
 }
 
-func (c *campaign) override() bool { return len(c.excused) > 0 }
+func (c *campaign) override() bool { return len(c.excused) > 0 || c.unbacked }
 func (c *campaign) forks() bool    { return c.override() || c.last.Index == 0 }
 
 // Abandon lets the next election do without those nodes, on an operator's word.
@@ -242,6 +243,7 @@ func (g *Group) tally() {
 	if !g.leaderless() || g.log.Last() != c.last {
 		return
 	}
+	c.unbacked = g.mayHaveLostSoleCopy(c)
 	if c.term = (term/eraTerms + 1) * eraTerms; c.forks() {
 		c.term = forkEra(term/eraTerms, append(c.clocks, g.env.Now())) * eraTerms
 	}

@@ -31,6 +31,15 @@ func (g *Group) Overrides() (count, era uint64) {
 	return l.Overrides, l.Term / eraTerms
 }
 
+// mayHaveLostSoleCopy reports whether an override may have left one voter to commit
+// by itself, beyond the candidate's log. Its disk may have gone back since, and no
+// election could tell, so this one counts as a further override.
+func (g *Group) mayHaveLostSoleCopy(c *campaign) bool {
+	lineage := g.log.State().Lineage
+	sole := func(r roster) bool { return len(r.nodes(true)) == 1 }
+	return lineage.Overrides > 0 && (c.last.Term < lineage.Term || slices.ContainsFunc(c.rosters, sole))
+}
+
 // fork starts a new lineage. That comes only once the election is won, since
 // replicas delete their logs at the news, and before any entry of the new term,
 // which would outrank an abandoned replica's log without its being told.

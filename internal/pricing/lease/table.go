@@ -103,10 +103,6 @@ func (t *Table) home(z event.Cell) event.Region {
 // Apply makes a committed change, and returns the sessions that should hear of it.
 func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	digest, reshuffle := t.digest, false
-	if floor := termFloor(c); floor > t.lastTerm { // any range may have moved on in the entries that were lost
-		clear(t.holdings)
-		t.lastTerm, reshuffle = floor, true
-	}
 	for _, e := range c.Expiries {
 		if s := t.sessions[e.Session]; s != nil && s.Seq == e.Seq {
 			delete(t.sessions, e.Session)
@@ -123,11 +119,25 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	if reshuffle {
 		notify = append(notify, t.assign()...)
 	}
+	if floor := termFloor(c); floor > t.lastTerm { // any range may have moved on in the entries that were lost
+		notify = append(notify, t.renumber(floor)...)
+	}
 	if t.applyZones(c); t.digest != digest {
 		return slices.Sorted(maps.Keys(t.sessions))
 	}
 	slices.Sort(notify)
 	return slices.Compact(notify)
+}
+
+// renumber gives every holding a term beyond floor, and returns their sessions.
+// They keep their ranges, since their leases may still be running.
+func (t *Table) renumber(floor uint64) (sessions []uint64) {
+	t.lastTerm = floor + 1
+	for r, h := range t.holdings {
+		t.holdings[r] = &leasepb.Holding{Range: h.Range, Session: h.Session, Load: h.Load, Term: t.lastTerm}
+		sessions = append(sessions, h.Session)
+	}
+	return sessions
 }
 
 func sameBid(a, b *leasepb.Bid) bool {
