@@ -125,7 +125,7 @@ disks, unless their senders send them again. Its old disks are refused from now 
 				return fmt.Errorf("no node of %s is known; add one to --addr", event.Region(r))
 			}
 		}
-		fmt.Fprintln(cmd.ErrOrStderr(), rebuildCaution)
+		fmt.Fprint(cmd.ErrOrStderr(), rebuildCaution)
 		return confirmed(cmd, cluster.Rebuild(ctx, lost, progressTo(cmd)),
 			"%s has caught up with %s. 'twinsurge compare' checks every cell.", lost, lost.Twin())
 	})
