@@ -31,7 +31,7 @@ var Bugs = []Bug{
 		"s.ledger.checkpointed-millis(s.TrimSlack)", "s.ledger.closed-millis(s.TrimSlack)", "stuck: (?s:.*)serving on 0 nodes"},
 
 	{"a majority of pledges is enough", "log/quorum/election.go",
-		"electors: g.others(nodes)", "electors: g.others(nodes)[:1]", "lost:"},
+		"g.excuse(c)", "c.electors = c.electors[:1]; g.excuse(c)", "lost:"},
 	{"trimming what the twin needs", "log/shard/shard.go",
 		", s.ledger.twinSaw)\n\tfor len(s.marks)", ")\n\tfor len(s.marks)", "stuck:"},
 	{"identities forgotten during a cut", "log/shard/ledger.go",
