@@ -29,6 +29,7 @@ const (
 
 var (
 	columnPool = sync.Pool{New: func() any { return new([]uint64) }}
+	bytePool   = sync.Pool{New: func() any { return new([]byte) }}
 	eventPool  = sync.Pool{New: func() any { return new([]Event) }}
 )
 
@@ -77,33 +78,35 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 	if err != nil {
 		return dst, err
 	}
-	loan, times, cells, tags, actors, fares := borrowColumns(n)
-	defer columnPool.Put(loan)
+	// A copy with room after it lets every value be read as a whole word.
+	loan := bytePool.Get().(*[]byte)
+	defer bytePool.Put(loan)
+	*loan = append(append(slices.Grow((*loan)[:0], len(block)+overread), block...), make([]byte, overread)...)
 	_, size := binary.Uvarint(block)
-	r := columnReader{rest: block[size:]}
-	r.read(times)
-	r.read(cells)
-	r.read(tags)
-	r.read(actors)
-	var withFare, allTags uint64
-	for _, tag := range tags {
-		withFare += tag / tagHasFare & 1
-		allTags |= tag
-	}
-	fares = fares[:withFare]
-	r.read(fares)
-	if r.bad || len(r.rest) > 0 || allTags >= tagLimit || len(fares) > 0 && slices.Max(fares) > math.MaxUint32 {
+	r := columnReader{rest: (*loan)[size:len(block)]}
+	times, cells, tags, actors := r.next(n), r.next(n), r.next(n), r.next(n)
+	if r.bad {
 		return dst, ErrBadBlock
 	}
 	dst = slices.Grow(dst, n)
 	out := dst[len(dst) : len(dst)+n]
-	for i, tag := range tags {
+	var withFare, allTags, allFares uint64
+	for i := range out {
+		tag := tags.at(i)
 		e := &out[i]
-		e.Time, e.Cell, e.Actor, e.FareCents = Millis(times[i]), Cell(cells[i]), actors[i], 0
-		e.Kind, e.Origin = Kind(tag&tagKind), Origin(tag>>tagOriginShift)
-		if tag&tagHasFare != 0 {
-			e.FareCents, fares = uint32(fares[0]), fares[1:]
+		e.Time, e.Cell, e.Actor = Millis(times.at(i)), Cell(cells.at(i)), actors.at(i)
+		e.FareCents, e.Kind, e.Origin = uint32(tag&tagHasFare), Kind(tag&tagKind), Origin(tag>>tagOriginShift)
+		withFare, allTags = withFare+tag/tagHasFare&1, allTags|tag
+	}
+	fares := r.next(int(withFare))
+	for i, taken := 0, 0; taken < int(withFare) && !r.bad; i++ {
+		if out[i].FareCents != 0 {
+			fare := fares.at(taken)
+			out[i].FareCents, allFares, taken = uint32(fare), allFares|fare, taken+1
 		}
+	}
+	if r.bad || len(r.rest) > 0 || allTags >= tagLimit || allFares > math.MaxUint32 {
+		return dst, ErrBadBlock
 	}
 	return dst[:len(dst)+n], nil
 }
@@ -145,36 +148,45 @@ func appendColumn(dst []byte, values []uint64) []byte {
 	return binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+int(filled+7)/8]
 }
 
+// overread is how far past the end of a column at may look.
+const overread = 9
+
+type column struct {
+	data              []byte
+	base, scale, mask uint64
+	width             uint
+}
+
+func (c *column) at(i int) uint64 {
+	bit := uint(i) * c.width
+	bytes := (*[overread]byte)(c.data[bit/8:])
+	v := binary.LittleEndian.Uint64(bytes[:]) >> (bit % 8)
+	if c.width > 56 {
+		v |= uint64(bytes[8]) << (64 - bit%8)
+	}
+	return c.base + v&c.mask*c.scale
+}
+
+// columnReader reads bytes that have overread more in their capacity.
 type columnReader struct {
 	rest []byte
 	bad  bool
 }
 
-func (r *columnReader) read(values []uint64) {
-	if r.bad || len(values) == 0 {
-		return
+// next finds a column of n values.
+func (r *columnReader) next(n int) column {
+	if r.bad || n == 0 {
+		return column{}
 	}
-	base, n := binary.Uvarint(r.rest)
-	if r.bad = n <= 0 || len(r.rest) < n+2; r.bad {
-		return
+	base, size := binary.Uvarint(r.rest)
+	if r.bad = size <= 0 || len(r.rest) < size+2; r.bad {
+		return column{}
 	}
-	shift, width, data := uint(r.rest[n]), uint(r.rest[n+1]), r.rest[n+2:]
-	size := (len(values)*int(width) + 7) / 8
+	shift, width, data := uint(r.rest[size]), uint(r.rest[size+1]), r.rest[size+2:]
+	size = (n*int(width) + 7) / 8
 	if r.bad = shift > 63 || width > 64 || len(data) < size; r.bad {
-		return
+		return column{}
 	}
 	r.rest = data[size:]
-	mask := uint64(1)<<width - 1
-	i, bit := 0, uint(0)
-	if width <= 56 { // one load holds the whole value
-		for ; i < len(values) && int(bit/8)+8 <= len(data); i, bit = i+1, bit+width {
-			values[i] = base + binary.LittleEndian.Uint64(data[bit/8:])>>(bit%8)&mask<<(shift%64)
-		}
-	}
-	for ; i < len(values); i, bit = i+1, bit+width {
-		var padded [9]byte
-		copy(padded[:], data[bit/8:])
-		v := binary.LittleEndian.Uint64(padded[:])>>(bit%8) | uint64(padded[8])<<(64-bit%8)
-		values[i] = base + v&mask<<shift
-	}
+	return column{data[:size+overread], base, 1 << shift, 1<<width - 1, width}
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -216,4 +218,30 @@ func FuzzProgress(f *testing.F) {
 			}
 		}
 	})
+}
+
+// BenchmarkSplit goes round more memory than a core's cache holds, as a node does between two pulls.
+func BenchmarkSplit(b *testing.B) {
+	for _, size := range []int{50, 500} {
+		b.Run(fmt.Sprint(size, " events a span"), func(b *testing.B) {
+			const spans = 50
+			s, entries := &Server{cluster: &settings.Cluster{Ranges: 128}}, make([]*split, 4e6/size/spans)
+			for i := range entries {
+				var batches []Batch
+				for range spans {
+					events := make([]event.Event, size)
+					for j := range events {
+						events[j] = event.Event{Time: rand.N[event.Millis](60_000), Cell: rand.N[event.Cell](1 << 34), Actor: rand.Uint64N(40e6)}
+					}
+					batches = append(batches, Batch{Block: event.AppendBlock(nil, events)})
+				}
+				entries[i] = s.split(batches)
+			}
+			for i := 0; b.Loop(); i = (i + 1) % len(entries) {
+				splitPool.Put(entries[i])
+				entries[i] = s.split(entries[i].batches)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*spans), "ns/event")
+		})
+	}
 }

@@ -74,6 +74,7 @@ var splitPool = sync.Pool{New: func() any { return new(split) }}
 type unsorted struct {
 	events []event.Event
 	ranges []event.Range
+	order  []uint32
 }
 
 // unsortedPool is shared by a node's Servers, which run one after another and so find it in the cache.
@@ -261,11 +262,16 @@ func (s *Server) split(batches []Batch) *split {
 	for r := 2; r < len(starts); r++ {
 		starts[r] += starts[r-1]
 	}
-	events := slices.Grow(entry.events[:0], len(decoded))[:len(decoded)]
+	// The events' new home is cold, so it is written in order, and only their numbers are scattered.
+	order := slices.Grow(loan.order[:0], len(decoded))[:len(decoded)]
 	for i, r := range ranges {
-		events[starts[r+1]] = decoded[i]
+		order[starts[r+1]] = uint32(i)
 		starts[r+1]++
 	}
-	entry.events, loan.events, loan.ranges = events, decoded, ranges
+	events := slices.Grow(entry.events[:0], len(decoded))[:len(decoded)]
+	for place, i := range order {
+		events[place] = decoded[i]
+	}
+	entry.events, *loan = events, unsorted{decoded, ranges, order}
 	return entry
 }

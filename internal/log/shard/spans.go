@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -21,7 +22,8 @@ func appendSpan(buf []byte, s *event.Span) []byte {
 	return append(buf, s.Block...)
 }
 
-// eachSpan calls fn for each span in buf, reusing one Span.
+// eachSpan calls fn for each span in buf, reusing one Span. Its source and block
+// are parts of buf, which like any entry or message is never changed.
 func eachSpan(buf []byte, fn func(*event.Span) error) error {
 	var s event.Span
 	for len(buf) > 0 {
@@ -29,9 +31,7 @@ func eachSpan(buf []byte, fn func(*event.Span) error) error {
 		if size == 0 || size > event.MaxSourceBytes || len(buf) < 1+size+4 {
 			return errBadSpans
 		}
-		if source := buf[1:][:size]; s.Source != string(source) {
-			s.Source = string(source)
-		}
+		s.Source = unsafe.String(&buf[1], size)
 		s.Digest, buf = binary.LittleEndian.Uint32(buf[1+size:]), buf[1+size+4:]
 		var v [4]uint64
 		for i := range v {
