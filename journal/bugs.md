@@ -63,6 +63,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
 | client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |
 | client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |
+| client | A call that stalled for 10 s before it asked its first node returned no answer and no error, and the caller crashed. | `bench`, among 200 starved processes | af77674 |
 | client | A call whose context had already ended returned a nil `*Error`, and the caller crashed. | `bench` on separate machines | 06b7aa7 |
 | client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
 

@@ -16,8 +16,8 @@ Each duty depends only on those before it, so they can't chase each other. A nod
 
 **No rule for roles.** We first meant to switch to dedicated log nodes at some size. Counting a log replica and a coordinator as load
 gives the same result with no threshold to flap around: among 3 nodes all do everything, and among 100 the 12 log nodes and 5 coordinators
-get no ranges. The weights are guesses: all logs together count as half of all range replicas. At light load on 100 nodes a log node
-used about five times the CPU of a state node, which agrees in kind; they have not been fitted at full load.
+get no ranges. All logs together count as half of all range replicas up to 8 nodes, which is a guess, and as equal to them
+from 16, which is close to [what was measured](fan-out.md).
 
 ## What keeps it still
 

@@ -111,8 +111,8 @@ the actors' messages, in and out, and not those of the coordinator or the gatewa
 | 100 | 4, 128 | 103 | 550 | 13.25 s | 15 s |
 | 1,000 | 16, 1,024 | 102 | 1,280 | 14.25 s | 22.25 s |
 
-The busiest of the 1,000 reached 2,023 while 2% of a region was down. Every node pulls from every shard, so a log replica's rate grows with the region,
-and at this size is past the 1,000 a second that a one-core machine has room for.
+The busiest of the 1,000 reached 2,023 while 2% of a region was down. Every node pulls from every shard, so a log replica's rate grew with the region,
+and at this size was past the 1,000 a second that a one-core machine has room for. [fan-out](fan-out.md) has the remedy, and the figures since.
 
 ## What it doesn't cover
 

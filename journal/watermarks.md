@@ -30,5 +30,5 @@ The simulator beat the median once: a late copy of an old message made two clock
 
 ## Pull, not push
 
-Ranges pull from any replica of each shard every 100 ms. A push would save about 50 ms, which nobody needs, and would give the log per-reader state, flow control and a failover protocol.
+Ranges pull from any replica of each shard every 100 ms, and [less often](fan-out.md) in a large region. A push would save about 50 ms, which nobody needs, and would give the log per-reader state, flow control and a failover protocol.
 With a pull, a reader that is slow, dead or new is the same as any other. Measured from an event being due until the other region shows it, p99 is 250-350 ms at 80 ms between regions.
