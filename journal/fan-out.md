@@ -22,7 +22,7 @@ A reader's own 2S messages a round are a floor under all but the relay, so at th
 
 ## What we do
 
-- **The pace comes from a budget** of 700 messages a second for a node that both serves and reads (`feed/pace.go`). It is 100 ms up to about 40 nodes a region, 200 ms at 50, and 600 ms at 480.
+- **The pace comes from a budget** of 700 messages a second for a node that both serves and reads (`feed/pace.go`). With the advised shards it is 100 ms up to 25 nodes a region, 200 ms at 50, and 600 ms at 480.
   All pulls together are then bounded by the number of shards, and not by the nodes.
 - **A dead follower's readers are split** between the other follower and the leader.
 - **A leader's ranges read from a follower**, from 8 nodes up. Unpacking its own log was 17% of a leader's profile.
@@ -41,6 +41,8 @@ A reader's own 2S messages a round are a floor under all but the relay, so at th
 | **479, 64, 512** | 565 / 570; 0.95 s | 582 / 730; 1.50 s | 575 / 604; 1.25 s | 672 / 841; 1.67 s |
 | 50, 20, 128 | 780 / 790; 0.54 s | 779 / 782; 0.55 s | 778 / 811; 0.60 s | 779 / 839; 0.55 s |
 | 10, 4, 128 | 442 / 509; 0.40 s | 439 / 445; 0.37 s | 454 / 484; 0.37 s | 425 / 442; 0.41 s |
+
+The first budget forgot that one node may follow two logs. Sixty real processes with 20 shards showed it, at 1,100 to 1,270 messages a second.
 
 More shards help twice: they take nodes away from reading, and each leader has fewer leases to renew.
 

@@ -22,8 +22,8 @@ const (
 // ranges pulls from every shard, so a large region pays for its size in
 // freshness, and no node in messages (journal/fan-out.md).
 //
-// In a round a log's follower answers half of the readers, and a reader asks each
-// shard that it has no replica of. One node may do both.
+// In a round a log's follower answers half of the readers that have no replica of
+// their own, and a reader asks every shard. One node may read, and follow several logs.
 func paceOf(p *plan.Plan) int {
 	readers := make(map[string]bool, len(p.Members))
 	for _, r := range p.Ranges {
@@ -31,7 +31,8 @@ func paceOf(p *plan.Plan) int {
 			readers[node] = true
 		}
 	}
-	messages := len(readers) + 2*min(len(p.Shards), len(readers))
+	logsPerNode := 1 + (plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1)
+	messages := logsPerNode*max(len(readers)-plan.Copies, 0) + 2*min(len(p.Shards), len(readers))
 	return 1 + messages/messagesPerBeat
 }
 

@@ -49,3 +49,9 @@ func TestNoReplicaOfALargeRegionIsAskedTooOften(t *testing.T) {
 		}
 	}
 }
+
+func TestThePaceAllowsForNodesThatFollowTwoLogs(t *testing.T) {
+	if pace := paceOf(regionOf(24, 20)); pace != 2 {
+		t.Errorf("60 log replicas on 27 nodes are pulled from every %d beats", pace)
+	}
+}
