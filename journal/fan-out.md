@@ -38,12 +38,13 @@ A reader's own 2S messages a round are a floor under all but the relay, so at th
 |---|---|---|---|---|
 | 470, 32, 1,024, before | 1,047 | 1,396 | 1,182 | 1,168 |
 | 470, 32, 1,024 | 608 / 622; 1.05 s | 838 / 972; 1.57 s | 691 / 710; 1.07 s | 693 / 813; 1.69 s |
-| **479, 64, 512** | 565 / 570; 0.95 s | 582 / 730; 1.50 s | 575 / 604; 1.25 s | 672 / 841; 1.67 s |
-| 50, 20, 128 | 780 / 790; 0.54 s | 779 / 782; 0.55 s | 778 / 811; 0.60 s | 779 / 839; 0.55 s |
+| **479, 64, 512** | 566 / 571; 0.96 s | 643 / 772; 1.14 s | 579 / 597; 1.28 s | 692 / 829; 1.67 s |
+| 50, 20, 128 | 780 / 790; 0.54 s | 779 / 782; 0.55 s | 781 / 793; 0.77 s | 780 / 789; 0.54 s |
 | 10, 4, 128 | 442 / 509; 0.40 s | 439 / 445; 0.37 s | 454 / 484; 0.37 s | 425 / 442; 0.41 s |
 
 The first budget forgot that one node may follow two logs. Sixty real processes with 20 shards showed it, at 1,100 to 1,270 messages a second.
 
+What a death costs depends on whom it hits: in another run of the bold row the watermark reached 1.50 s.
 More shards help twice: they take nodes away from reading, and each leader has fewer leases to renew.
 
 ## What limits a shard
