@@ -69,5 +69,5 @@ It costs about 8% more CPU, and `GOMAXPROCS=1` turns it off.
 ## Limits
 
 - The pace passes 1.5 s at about 900 readers, and the gate with it. Beyond that it has to be relays, or fewer and larger nodes for the ranges.
-- **A node that serves a watch holds a stream from every range node of both regions**, about 560 at 1,000 nodes, each with a message a second or more. That is linear for a few such nodes, and squared if
-  subscribers are spread over all. It needs a tree of its own; until then, point watchers at a few nodes.
+- A node that gathers a watch holds a stream from every range node of both regions, about 560 at 1,000 nodes, each with a message a second or more. Any node used to, which is squared if
+  subscribers are spread over all. Above 32 nodes a region only the five coordinators gather, and the others pass their streams through. Every subscriber's bytes then leave one of those five.

@@ -121,15 +121,31 @@ func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteReques
 }
 
 func (r relay) Watch(ctx context.Context, req *connect.Request[relaypb.WatchRequest], stream *connect.ServerStream[relaypb.Quotes]) error {
-	return r.g.publicationsHere(ctx, event.Cell(req.Msg.Zone), func(quotes []quote) error {
+	return r.g.publicationsHere(ctx, event.Cell(req.Msg.Zone), inBatches(func(quotes []quote) error {
+		return stream.Send(encodeQuotes(quotes, r.g.Node))
+	}))
+}
+
+func (r relay) WatchAll(ctx context.Context, req *connect.Request[relaypb.WatchRequest], stream *connect.ServerStream[relaypb.Gathered]) error {
+	if err := r.g.placed(); err != nil {
+		return err
+	}
+	return r.g.gather(ctx, event.Cell(req.Msg.Zone), inBatches(func(multipliers []*apiv1.Multiplier) error {
+		return stream.Send(&relaypb.Gathered{Multipliers: multipliers})
+	}))
+}
+
+// inBatches keeps each message to maxBatch, and still sends an empty one.
+func inBatches[T any](send func([]T) error) func([]T) error {
+	return func(all []T) error {
 		for {
-			n := min(len(quotes), maxBatch)
-			if err := stream.Send(encodeQuotes(quotes[:n], r.g.Node)); err != nil || n == len(quotes) {
+			n := min(len(all), maxBatch)
+			if err := send(all[:n]); err != nil || n == len(all) {
 				return err
 			}
-			quotes = quotes[n:]
+			all = all[n:]
 		}
-	})
+	}
 }
 
 func (r relay) Scan(_ context.Context, req *connect.Request[apiv1.ScanRangeRequest]) (*connect.Response[apiv1.ScanRangeResponse], error) {

@@ -31,6 +31,20 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if err := g.placed(); err != nil {
 		return err
 	}
+	guarded := func(messages []*apiv1.Multiplier) error {
+		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
+			return err
+		}
+		return send(messages)
+	}
+	if gatherers := g.gatherers(); gatherers != nil {
+		return g.watchThrough(ctx, gatherers, zone, guarded)
+	}
+	return g.gather(ctx, zone, guarded)
+}
+
+// gather is watch from this node's own feeds.
+func (g *Gateway) gather(ctx context.Context, zone event.Cell, send func([]*apiv1.Multiplier) error) error {
 	box := newMailbox(zone, g.watches.budget)
 	defer box.close(errStopping)
 	defer context.AfterFunc(g.life, func() { box.close(errStopping) })()
@@ -42,9 +56,6 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	case <-ctx.Done():
 	}
 	return box.drain(ctx, func(quotes []quote) error {
-		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
-			return err
-		}
 		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(quotes))
 		for i := range quotes {
 			messages[i] = quotes[i].message(now)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
@@ -100,6 +102,40 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 				return first.subscriptions()+local.subscriptions() == 0 && local.watches.budget.used.Load() == 0
 			})
 		})
+	}
+}
+
+func TestInALargeRegionOnlyCoordinatorsListenToEveryPublisher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	large := *w.view[event.West]
+	large.Members = append(slices.Clone(large.Members), make([]plan.Member, gatherFrom)...)
+	large.Members[0].Coordinator, large.Members[3] = true, plan.Member{Name: "dead", PeerAddr: "127.0.0.1:1", Coordinator: true}
+	for _, n := range w.nodes[event.West] {
+		n.SetView(&plan.View{Local: &large, Twin: w.view[event.East]})
+	}
+	ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
+	defer hangUp()
+	var streams []func() *apiv1.Multiplier
+	for _, n := range w.nodes[event.West] {
+		streams = append(streams, watchers["REST"](ctx, t, n), watchers["gRPC"](ctx, t, n))
+	}
+	publisher := w.nodes[event.East][1]
+	eventually(t, "one stream from the publisher", func() bool { return publisher.subscriptions() == 1 })
+	publisher.publish(publication(testCell, 1, 8, 15))
+	for _, next := range streams {
+		if m := next(); m.OwnerNode != publisher.Node || m.Version != 8 {
+			t.Fatalf("got %v", m)
+		}
+	}
+
+	stream, err := w.nodes[event.West][1].client.WatchMultipliers(ctx, connect.NewRequest(&apiv1.WatchMultipliersRequest{}))
+	if err != nil || stream.ResponseHeader() == nil {
+		t.Fatal(err)
+	}
+	w.nodes[event.West][0].Close()
+	if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
+		t.Fatalf("without its gatherer, a stream gave %v", stream.Err())
 	}
 }
 

@@ -122,19 +122,25 @@ func (p *peer) quote(cells []event.Cell) ([]quote, error) {
 
 // publications passes on what the peer publishes in a zone, until it fails or falls silent.
 func (p *peer) publications(ctx context.Context, zone event.Cell, deliver func([]quote) error) error {
+	return listen(ctx, p.oneOff.Watch, zone, func(res *relaypb.Quotes) error { return deliver(decodeQuotes(res, p.region)) })
+}
+
+// listen opens one of a peer's streams, and hangs up if it misses its heartbeats.
+func listen[Res any](ctx context.Context, open func(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[Res], error),
+	zone event.Cell, deliver func(*Res) error) error {
 	const silence = 2 * heartbeat
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	watchdog := time.AfterFunc(silence, hangUp)
 	defer watchdog.Stop()
-	stream, err := p.oneOff.Watch(ctx, connect.NewRequest(&relaypb.WatchRequest{Zone: uint64(zone)}))
+	stream, err := open(ctx, connect.NewRequest(&relaypb.WatchRequest{Zone: uint64(zone)}))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	for stream.Receive() {
-		watchdog.Reset(silence)
-		if err := deliver(decodeQuotes(stream.Msg(), p.region)); err != nil {
+	for ; stream.Receive(); watchdog.Reset(silence) {
+		watchdog.Stop() // a slow subscriber is no fault of the peer's
+		if err := deliver(stream.Msg()); err != nil {
 			return err
 		}
 	}

@@ -456,6 +456,50 @@ func (x *Quotes) GetNode() string {
 	return ""
 }
 
+type Gathered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Multipliers   []*v1.Multiplier       `protobuf:"bytes,1,rep,name=multipliers,proto3" json:"multipliers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gathered) Reset() {
+	*x = Gathered{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gathered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gathered) ProtoMessage() {}
+
+func (x *Gathered) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gathered.ProtoReflect.Descriptor instead.
+func (*Gathered) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Gathered) GetMultipliers() []*v1.Multiplier {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for every zone.
@@ -466,7 +510,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +522,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +535,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRequest) GetZone() uint64 {
@@ -512,7 +556,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +568,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +615,7 @@ type AppendRequest_Part struct {
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +627,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +662,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +674,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +738,7 @@ type Quotes_Quote struct {
 
 func (x *Quotes_Quote) Reset() {
 	*x = Quotes_Quote{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +750,7 @@ func (x *Quotes_Quote) String() string {
 func (*Quotes_Quote) ProtoMessage() {}
 
 func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +847,7 @@ var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x18twinsurge/v1/admin.proto\"V\n" +
+	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"V\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
@@ -854,15 +898,18 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\fpublished_ms\x18\t \x01(\x03R\vpublishedMs\x12!\n" +
 	"\fwatermark_ms\x18\n" +
 	" \x01(\x03R\vwatermarkMs\x12\"\n" +
-	"\rsince_step_ms\x18\v \x01(\x03R\vsinceStepMs\"\"\n" +
+	"\rsince_step_ms\x18\v \x01(\x03R\vsinceStepMs\"F\n" +
+	"\bGathered\x12:\n" +
+	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\"\"\n" +
 	"\fWatchRequest\x12\x12\n" +
-	"\x04zone\x18\x01 \x01(\x06R\x04zone2\xa9\x03\n" +
+	"\x04zone\x18\x01 \x01(\x06R\x04zone2\xf1\x03\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12I\n" +
 	"\x06Append\x12\x1e.twinsurge.relay.AppendRequest\x1a\x1f.twinsurge.relay.AppendResponse\x12C\n" +
 	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12?\n" +
 	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12A\n" +
-	"\x05Watch\x12\x1d.twinsurge.relay.WatchRequest\x1a\x17.twinsurge.relay.Quotes0\x01\x12G\n" +
+	"\x05Watch\x12\x1d.twinsurge.relay.WatchRequest\x1a\x17.twinsurge.relay.Quotes0\x01\x12F\n" +
+	"\bWatchAll\x12\x1d.twinsurge.relay.WatchRequest\x1a\x19.twinsurge.relay.Gathered0\x01\x12G\n" +
 	"\x04Scan\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponseB9Z7github.com/twinsurge/twinsurge/internal/gateway/relaypbb\x06proto3"
 
 var (
@@ -877,7 +924,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),            // 1: twinsurge.relay.PingRequest
@@ -888,41 +935,46 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*ReadResponse)(nil),           // 6: twinsurge.relay.ReadResponse
 	(*QuoteRequest)(nil),           // 7: twinsurge.relay.QuoteRequest
 	(*Quotes)(nil),                 // 8: twinsurge.relay.Quotes
-	(*WatchRequest)(nil),           // 9: twinsurge.relay.WatchRequest
-	(*AppendRequest_Span)(nil),     // 10: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),     // 11: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil), // 12: twinsurge.relay.AppendResponse.Receipt
-	nil,                            // 13: twinsurge.relay.ReadResponse.RefusalsEntry
-	(*Quotes_Quote)(nil),           // 14: twinsurge.relay.Quotes.Quote
-	(*v1.ScanRangeRequest)(nil),    // 15: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),   // 16: twinsurge.v1.ScanRangeResponse
+	(*Gathered)(nil),               // 9: twinsurge.relay.Gathered
+	(*WatchRequest)(nil),           // 10: twinsurge.relay.WatchRequest
+	(*AppendRequest_Span)(nil),     // 11: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),     // 12: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil), // 13: twinsurge.relay.AppendResponse.Receipt
+	nil,                            // 14: twinsurge.relay.ReadResponse.RefusalsEntry
+	(*Quotes_Quote)(nil),           // 15: twinsurge.relay.Quotes.Quote
+	(*v1.Multiplier)(nil),          // 16: twinsurge.v1.Multiplier
+	(*v1.ScanRangeRequest)(nil),    // 17: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),   // 18: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
-	11, // 0: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	12, // 1: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	13, // 2: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	14, // 3: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	10, // 4: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 5: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 6: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 7: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
-	1,  // 8: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 9: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.AppendRequest
-	5,  // 10: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	7,  // 11: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	9,  // 12: twinsurge.relay.Relay.Watch:input_type -> twinsurge.relay.WatchRequest
-	15, // 13: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	2,  // 14: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 15: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
-	6,  // 16: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	8,  // 17: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	8,  // 18: twinsurge.relay.Relay.Watch:output_type -> twinsurge.relay.Quotes
-	16, // 19: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 0: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	13, // 1: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	14, // 2: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	15, // 3: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	16, // 4: twinsurge.relay.Gathered.multipliers:type_name -> twinsurge.v1.Multiplier
+	11, // 5: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 6: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 7: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 8: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	1,  // 9: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 10: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.AppendRequest
+	5,  // 11: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	7,  // 12: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	10, // 13: twinsurge.relay.Relay.Watch:input_type -> twinsurge.relay.WatchRequest
+	10, // 14: twinsurge.relay.Relay.WatchAll:input_type -> twinsurge.relay.WatchRequest
+	17, // 15: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	2,  // 16: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 17: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
+	6,  // 18: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	8,  // 19: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	8,  // 20: twinsurge.relay.Relay.Watch:output_type -> twinsurge.relay.Quotes
+	9,  // 21: twinsurge.relay.Relay.WatchAll:output_type -> twinsurge.relay.Gathered
+	18, // 22: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -936,7 +988,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

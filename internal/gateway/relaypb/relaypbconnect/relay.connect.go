@@ -44,6 +44,8 @@ const (
 	RelayQuoteProcedure = "/twinsurge.relay.Relay/Quote"
 	// RelayWatchProcedure is the fully-qualified name of the Relay's Watch RPC.
 	RelayWatchProcedure = "/twinsurge.relay.Relay/Watch"
+	// RelayWatchAllProcedure is the fully-qualified name of the Relay's WatchAll RPC.
+	RelayWatchAllProcedure = "/twinsurge.relay.Relay/WatchAll"
 	// RelayScanProcedure is the fully-qualified name of the Relay's Scan RPC.
 	RelayScanProcedure = "/twinsurge.relay.Relay/Scan"
 )
@@ -56,6 +58,8 @@ type RelayClient interface {
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
 	// Sends a message at once, and then at least once a second, even if empty.
 	Watch(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Quotes], error)
+	// The same, of what the node gathers from every publisher's Watch.
+	WatchAll(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Gathered], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 }
 
@@ -100,6 +104,12 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(relayMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		watchAll: connect.NewClient[relaypb.WatchRequest, relaypb.Gathered](
+			httpClient,
+			baseURL+RelayWatchAllProcedure,
+			connect.WithSchema(relayMethods.ByName("WatchAll")),
+			connect.WithClientOptions(opts...),
+		),
 		scan: connect.NewClient[v1.ScanRangeRequest, v1.ScanRangeResponse](
 			httpClient,
 			baseURL+RelayScanProcedure,
@@ -111,12 +121,13 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // relayClient implements RelayClient.
 type relayClient struct {
-	ping   *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
-	append *connect.Client[relaypb.AppendRequest, relaypb.AppendResponse]
-	read   *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
-	quote  *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
-	watch  *connect.Client[relaypb.WatchRequest, relaypb.Quotes]
-	scan   *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
+	ping     *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
+	append   *connect.Client[relaypb.AppendRequest, relaypb.AppendResponse]
+	read     *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
+	quote    *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
+	watch    *connect.Client[relaypb.WatchRequest, relaypb.Quotes]
+	watchAll *connect.Client[relaypb.WatchRequest, relaypb.Gathered]
+	scan     *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
 }
 
 // Ping calls twinsurge.relay.Relay.Ping.
@@ -144,6 +155,11 @@ func (c *relayClient) Watch(ctx context.Context, req *connect.Request[relaypb.Wa
 	return c.watch.CallServerStream(ctx, req)
 }
 
+// WatchAll calls twinsurge.relay.Relay.WatchAll.
+func (c *relayClient) WatchAll(ctx context.Context, req *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Gathered], error) {
+	return c.watchAll.CallServerStream(ctx, req)
+}
+
 // Scan calls twinsurge.relay.Relay.Scan.
 func (c *relayClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error) {
 	return c.scan.CallUnary(ctx, req)
@@ -157,6 +173,8 @@ type RelayHandler interface {
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
 	// Sends a message at once, and then at least once a second, even if empty.
 	Watch(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Quotes]) error
+	// The same, of what the node gathers from every publisher's Watch.
+	WatchAll(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Gathered]) error
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 }
 
@@ -197,6 +215,12 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(relayMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relayWatchAllHandler := connect.NewServerStreamHandler(
+		RelayWatchAllProcedure,
+		svc.WatchAll,
+		connect.WithSchema(relayMethods.ByName("WatchAll")),
+		connect.WithHandlerOptions(opts...),
+	)
 	relayScanHandler := connect.NewUnaryHandler(
 		RelayScanProcedure,
 		svc.Scan,
@@ -215,6 +239,8 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 			relayQuoteHandler.ServeHTTP(w, r)
 		case RelayWatchProcedure:
 			relayWatchHandler.ServeHTTP(w, r)
+		case RelayWatchAllProcedure:
+			relayWatchAllHandler.ServeHTTP(w, r)
 		case RelayScanProcedure:
 			relayScanHandler.ServeHTTP(w, r)
 		default:
@@ -244,6 +270,10 @@ func (UnimplementedRelayHandler) Quote(context.Context, *connect.Request[relaypb
 
 func (UnimplementedRelayHandler) Watch(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Quotes]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Watch is not implemented"))
+}
+
+func (UnimplementedRelayHandler) WatchAll(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Gathered]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.WatchAll is not implemented"))
 }
 
 func (UnimplementedRelayHandler) Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error) {
