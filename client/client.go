@@ -122,7 +122,8 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
-	detours [64]detour // by shard
+	detours [64]detour   // by shard
+	stuck   atomic.Int64 // requests that are resting after a long failure
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 

@@ -20,6 +20,9 @@ const (
 	// twinAfter is how long the own region may answer "unavailable" before the
 	// other is asked first. Elections are over well before that.
 	twinAfter = 2 * time.Second
+	// Requests that have failed for longer than that share one round in each stuckGap.
+	// In an outage reads pile up, and their retries would take the CPU that writes need.
+	stuckGap = time.Millisecond
 )
 
 // call is one attempt at a request. Attempts may overlap.
@@ -55,10 +58,19 @@ func (c *Client) retry(ctx context.Context, round func(failing time.Duration) er
 			return explain(err, last)
 		}
 		last = err
-		if err := c.sleep(ctx, pause); err != nil {
+		if err := c.rest(ctx, pause, b.failing()); err != nil {
 			return explain(err, last)
 		}
 	}
+}
+
+// rest sleeps between two rounds, and for longer the more requests are stuck.
+func (c *Client) rest(ctx context.Context, pause, failing time.Duration) error {
+	if failing > twinAfter {
+		defer c.stuck.Add(-1)
+		pause = max(pause, jitter(min(time.Duration(c.stuck.Add(1))*stuckGap, twinAfter)))
+	}
+	return c.sleep(ctx, pause)
 }
 
 // explain adds the last failure to an error that says only that time ran out.
