@@ -100,7 +100,7 @@ against 0.8 before. Read p99 was 400 to 2,200 ms and ack p99 200 ms. Counting wa
   every range. Now 256 may wait, and a large frame lets go of the lock every 2,048 events. With 256 everywhere, ranges that nobody reads went
   from 123 to 193 ns an event at scale 0.1, so they keep the larger rounds.
 - **The allowance could find its limit only by doing harm.** It grew until the ranges lagged, and work done by readers never showed as lag.
-  Now a heavy backlog is merged at four to five times real time, and the allowance only slows it from there. A light one still goes faster.
+  A heavy backlog was then held to four or five times real time, and the allowance only slows it from there. A light one still goes faster.
   A node that is keeping up counts on two cores at most, and one that isn't leaves a quarter of them.
 
     go test ./internal/state/window -run - -bench Backlog -benchtime 8x -scale 1 -fill 20 -reads 25000
@@ -113,3 +113,36 @@ against 0.8 before. Read p99 was 400 to 2,200 ms and ack p99 200 ms. Counting wa
 The windows were not full in these runs, so the backlog met only its own tallies. The longest call is no shorter: the benchmark
 passes whole deliveries, where a node passes slices, and first use of a huge page is still a suspect. The pace is checked in simulated time
 (`TestAHeavyBacklogDrainsAtASteadySpeed`). None of these figures says whether the gates hold at full size.
+
+## What a drain still took from live traffic
+
+The second full-size drain still had acks at 211 ms and reads at 250 ms. A tenth of the load on a tenth of the cores was far worse, which made it easy to study: six nodes pinned to
+three cores, with their disks in memory, under `bench --scenario long-cut --cut 90s --fill 1m --settle 3s --fault-at 5s --seed 1` (the first row with a cut of 100 s and a fill of 3m).
+One run each; times are the p99 of the worst 10 s.
+
+| | drained in | ack | single read | 300 cells | fresh |
+|---|---|---|---|---|---|
+| before (`d29d64e`) | 17 s | 1,338 ms | 896 ms | 4,403 ms | 2,957 ms |
+| only a light backlog goes faster | 27 s | 156 | 50 | 126 | 357 |
+| and the other three changes, at 3.25 times real time | 32 s | 84 | 31 | 71 | 270 |
+| as it is, at 3.5 times, and with cheaper requests from other work | 30 s | 67 | **22** | 30 | 245 |
+
+- **"Light" was not light.** Any backlog could go at 512 KiB an entry, 1.7M events a second, whatever the nodes. That is no help at full size, and all the CPU at a tenth. It is now 2 MiB a second.
+- **A backlog had entries of its own**, and a sender that came just after one waited out the 30 ms between commits. At full size most of the drain had acks near 95 ms, against 62 before it.
+  Now the backlog rides in the entries that are made anyway.
+- **A heal began with a flood**: a whole window of 8 MiB a shard, in shipments of 1 MiB. Now at most 2.5 s of log is out, in shipments of 256 KiB.
+- **Touching a new huge page stopped the node.** A trace showed the goroutine that readies them running for 59 ms on end, while others waited 64 ms. A thread in a page fault keeps its share of
+  Go's scheduler, and can't be stopped for the collector. Pages are now made resident by a system call, and a node with large windows keeps more of them ready. The worst
+  intervals at full size were those in which memory grew, so we suspect the same there; that is not proved.
+
+**Wrong guess: long holds of a range's lock.** Of the waits over 3 ms in two traces of one node, 23 were for a lock, 29 ms at most, and 795 were for a core. So reads were not sent to the other replica,
+which is draining too, and can't give a multiplier anyway.
+
+Single reads still miss their 20 ms by a little. Many of the long runs in the traces come at one moment of each second, when every range takes its sheets off the windows and combines the stirred ones;
+spreading that out was not tried. Nor has any of this been run at full size. The speed can't go much lower: at 3.5 times real time, ten minutes take four to drain.
+
+## A backlog that doesn't fit
+
+If one region's disks are smaller, the other can take more in a cut than they hold. The merge then stops, and nothing can be trimmed: our own entries of the cut are needed until the whole backlog
+has been compared with them, and all that is merged lies behind them in the log. Trimming them anyway would leave only digests to compare, and the regions could then disagree about a reused identity.
+Copying them forward needs a new kind of entry for a rare case. So it waits, and status says what to do (`TestABacklogThatDoesNotFitSaysSoAndWaitsForRoom`).

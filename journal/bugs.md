@@ -34,6 +34,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/quorum | When a sole voter's disk went back, the next election didn't count as an override, so the epochs in the lost entries were used again. | simulator, 4 of 2,500 seeds thick with overrides | *Count an election as an override…* |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
+| log/shard | A small cluster drained a backlog as fast as its CPU allowed, with acks and reads taking a second. | `long-cut` on three cores | 91523da |
+| log/shard | The stronger region took a flood faster than its twin could count it, so an overload went on as a backlog. | a full-size `paused-owner` | 3499d73 |
 
 ## Prices
 
@@ -50,6 +52,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | *Keep epochs apart after overrides…* |
 | state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | *Count a standby that is cut off…* |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
+| pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 
 ## Gateway and client
 
@@ -66,6 +69,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | client | A call that stalled for 10 s before it asked its first node returned no answer and no error, and the caller crashed. | `bench`, among 200 starved processes | af77674 |
 | client | A call whose context had already ended returned a nil `*Error`, and the caller crashed. | `bench` on separate machines | 06b7aa7 |
 | client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
+| client | After a failover, the writes that tried the way home filled the window, and little else left. | a full-size power cut | 84ec7d6 |
 
 ## Control plane
 

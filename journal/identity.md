@@ -13,7 +13,8 @@ noticed for an hour. At the standard load that is 7 billion events in 14 million
 | **A record for each batch** | 28.5 B and 320 ns a batch (`BenchmarkBatch`); 410 MB | |
 
 So the cost follows batches, not events, and **levels off only after the age limit**. Many tiny sources are the worst case, at about 110 bytes each.
-A shard refuses with 429 at 1 GiB, and says why.
+A shard refuses with 429 at 1 GiB, and says why. That bounds a cluster that runs for ever, and a cut, in which nothing is forgotten. What the twin took
+is merged regardless, but is under the same limit there, so the worst is about 2 GiB.
 
 The records form one list in log order, linked by page. We first drew a map of sorted slices. The list won because three hard things become trivial: a
 leader enters identities as it proposes and, if deposed, pops them; a snapshot at any past commit time is a prefix; expiry drops whole chunks. A search

@@ -58,6 +58,29 @@ In the model a jump from nothing to 16 MB/s has 22 MB refused on the way; 4 MB/s
 - **That the last round of checkpoints predicts the next.** As an overload began, a copy reached 23 s. A node that is 750 ms behind now starts them after half the interval.
 - **That slowing new connections after any refusal would do.** By the first refusal they were all open. It now goes by the requests in flight.
 
+## A flood that outruns the twin
+
+At full size `paused-owner` was never steady again. Its series shows two things.
+
+- **The watermark went on ageing after the overload**, to 13.5 s, and was not level until 15 to 25 s after it. Each region paced itself by its own ranges only. So the healthy one took more than the one with the
+  frozen node could count, and that part of the overload waited in the log, where nobody sheds it, instead of at the edge.
+- **Later intervals missed only the single reads' gate**, with 20.4 and 26.1 ms, as did the interval before the overload. Recovery counts from the last miss, so it can't hold until the steady gate has some slack.
+
+With all nodes on the same three cores neither region is the weaker, and recovery took 10 s, with three nodes a region and with four. So the east was pinned to one core and the west to two:
+`bench --scenario paused-owner --scale 0.03 --fill 1m --settle 5s --seed 3 --overload 5000000`, one run each.
+
+| | oldest watermark | steady again in |
+|---|---|---|
+| before | 45 s | 55 s |
+| `shard/leash.go`, never below 2 MiB/s a shard | 23 s | 25 s |
+| **never below 1 MiB/s** | 21 s | 25 s |
+| the same, with the overload after 90 s instead of 10 | 24 s | 30 s |
+
+While a linked twin is 2 s further behind than it has been, a shard takes at most twice its average of five minutes. Holding it to what the twin merges would be tighter, but then a sick twin could stop
+a healthy region. The backlog that remains is, we think, from the seconds before the leash holds, and from its floor, which is about all that one core can count. In the last run a checkpoint reached 17 s.
+
+Two guesses were wrong. The plan did not change after the overload, so the planner was not rebalancing on its rates. And memory took 30 s to come back in the runs that were steady after 10.
+
 ## What it doesn't do
 
 - A sender of tiny requests that never waits for an answer can still take a node's whole core in being refused. 12,000 single-event
