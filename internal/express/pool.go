@@ -109,13 +109,6 @@ func (p *Pool) dial() {
 
 // upgrade returns a connection or nil, and the time until the next dial.
 func (p *Pool) upgrade() (*connection, time.Duration) {
-	switch trial {
-	case "http":
-		return nil, declinedGap
-	case "connect-stream":
-		stream := p.overConnect()
-		return &connection{WriteCloser: stream, in: bufio.NewReader(stream)}, dialGap
-	}
 	ctx, cancel := context.WithTimeout(p.Life, dialLimit)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.URL+Path, nil)
@@ -131,9 +124,6 @@ func (p *Pool) upgrade() (*connection, time.Duration) {
 	if !ok || response.StatusCode != http.StatusSwitchingProtocols {
 		response.Body.Close()
 		return nil, declinedGap
-	}
-	if trial != "" {
-		stream = overDRPC(stream)
 	}
 	return &connection{WriteCloser: stream, in: bufio.NewReader(stream)}, dialGap
 }

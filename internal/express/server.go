@@ -48,10 +48,6 @@ type Call struct {
 
 // ServeHTTP upgrades a connection, and returns when that has ended.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if trial == "connect-stream" {
-		s.serveConnect(w, r)
-		return
-	}
 	if r.Header.Get("Upgrade") != protocol || r.ProtoMajor != 1 {
 		http.Error(w, "this path is for the Go client: docs/api.md lists the calls", http.StatusUpgradeRequired)
 		return
@@ -68,11 +64,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serve(conn net.Conn, authorization string) {
-	if trial != "" {
-		conn.SetDeadline(never)
-		s.serveDRPC(conn)
-		return
-	}
 	ctx, cancel := context.WithCancel(s.Life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
