@@ -29,9 +29,9 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard, state | A drain sped up until ranges lagged, and its events were counted inside reads: a read p99 of 400 to 2,200 ms. | `bench --scenario long-cut` at full size | 5e68269 |
 | platform/mesh | A new node that led a log before the twin's plan listed it got no receipts, so the watermark passed 2 s during an add. | chaos, `stale` | b64f0b3 |
 | log/quorum | After an override had left one voter, that node came back on a disk from that time and elected itself unasked, losing acknowledged events. | review, then the simulator with one of its rules taken out | 2ae3bea |
-| log/quorum | A log with four voters waited for a dead node although two voters still ran. One node that died twice could bring that about. | chaos seed 312329132, `stuck` | *Let two running voters of four restart a log…* |
-| log/quorum | Two voters that an override had left took each other for everyone, even after both had restarted. | review of 2ae3bea, with Spin's `NO_SEAT` | *Ask the plan's nodes whenever a roster names fewer than three* |
-| log/quorum | When a sole voter's disk went back, the next election didn't count as an override, so the epochs in the lost entries were used again. | simulator, 4 of 2,500 seeds thick with overrides | *Count an election as an override…* |
+| log/quorum | A log with four voters waited for a dead node although two voters still ran. One node that died twice could bring that about. | chaos seed 312329132, `stuck` | a9a5771 |
+| log/quorum | Two voters that an override had left took each other for everyone, even after both had restarted. | review of 2ae3bea, with Spin's `NO_SEAT` | 0d87236 |
+| log/quorum | When a sole voter's disk went back, the next election didn't count as an override, so the epochs in the lost entries were used again. | simulator, 4 of 2,500 seeds thick with overrides | 6954eee |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
 | log/shard | A small cluster drained a backlog as fast as its CPU allowed, with acks and reads taking a second. | `long-cut` on three cores | 91523da |
@@ -49,8 +49,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | A first or late step was stamped with its slot's time, so a quote had inputs newer than its `published_ms`. | chaos, `price_inputs` | 6e57d1b |
 | pricing/price | A read vouched for 1.0 in a cell whose first events were still waiting to be counted. | chaos, `price_stale` | 8bbc1c2 |
 | pricing/price | Once an idle cell was forgotten, every unpriced cell of its range showed a higher version with no publication. | chaos, `price_step`, beside the full load | 9308841 |
-| pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | *Keep epochs apart after overrides…* |
-| state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | *Count a standby that is cut off…* |
+| pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | d65e7aa |
+| state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | a58c78b |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 

@@ -65,6 +65,8 @@ With the simulator's rule gone, and the fault drawn in nearly every seed, 4 of 2
 followed was unanimous and no override, yet entries were gone. Such an election now counts as one, and the same 2,500 pass. Since that can happen unasked while leases run, holders now keep their ranges and get
 new terms, where the table used to be cleared.
 
+Seeds 200,001 to 205,000 pass on 75731db. A tie was broken in 104 of them, and 684 had an override.
+
 ## Making the models small enough
 
 The first ownership model had a reader that could pause between its two checks of the fence, and did not finish
