@@ -38,8 +38,8 @@ type Candidate struct {
 	Fitness Fitness
 }
 
-// Fitness ranks a bid before the plan does. Even the least fit range bids,
-// because under overload all of them lag, and an old price is better than none.
+// Fitness ranks a bid before the plan does. A publisher that lags still bids,
+// because under overload all ranges do, and its prices are the latest there are.
 type Fitness uint32
 
 // From best to worst.

@@ -92,6 +92,29 @@ func TestAStandbyThatMissedASurgeDoesNotClimbItAgain(t *testing.T) {
 	}
 }
 
+// If the publisher is dead any bid wins, and this one would bring back the price from before the surge.
+func TestAStandbyDoesNotBidWhileItCatchesUp(t *testing.T) {
+	for _, leased := range []bool{false, true} { // a lease may be granted before it hears how far behind it is
+		g, id := newRig(t).quiet(), stadium.Range(cluster.Ranges)
+		g.leases.term.Store(0)
+		g.start().ready(2 * time.Second).Run(time.Second)
+		load := g.candidacy[id].Load
+		g.speed, g.perEntry = 0, 10
+		if g.Run(10 * time.Second); leased {
+			g.leases.term.Store(1)
+		}
+		g.speed = 2
+		g.Run(300 * time.Millisecond)
+		if !g.RunUntil(15*time.Second, func() bool { return g.candidacy[id].Load != 0 }) || g.candidacy[id].Load == load {
+			t.Fatalf("leased %t: it bids %v, and its old prices have load %d", leased, g.candidacy, load)
+		}
+		g.leases.term.Store(1)
+		if p, err := g.host.Multiplier(stadium); err != nil || p.Value != 50 {
+			t.Fatalf("leased %t: got %+v, %v; want 5.0", leased, p, err)
+		}
+	}
+}
+
 func TestIdleCellsAreForgottenOnlyUnderANewLoad(t *testing.T) {
 	g := newRig(t).quiet().start().ready(2 * time.Second)
 	id := stadium.Range(cluster.Ranges)

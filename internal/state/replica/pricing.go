@@ -28,8 +28,10 @@ type pricing struct {
 	turn      event.Millis // the time given to the last step
 	inStep    int          // steps in a row taken on time and level with the log
 	missed    bool         // since it was last in step, it has lagged or skipped seconds
+	outdated  bool         // and another node may have moved the prices on meanwhile
 	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
 	steppedAt time.Duration
+	heldAt    time.Duration // the last step under the lease
 	fresh     []price.Quote // from that step, until subscribers have been told
 	announced announced
 }
@@ -58,13 +60,13 @@ func (h *Host) tick() {
 	var work uint64
 	for _, r := range h.running {
 		if r.measure(h.heads, uptime); r.takeTurn(now, uptime) {
-			h.restartIfMissed(r)
+			h.restartIfMissed(r, uptime)
 			h.boundIdleQuotes(r)
 			due, work = append(due, r), work+r.applied
 		}
 	}
 	h.each(len(due), int(work), func(i int) { due[i].step(h.cfg.Policy, now, uptime, listening) })
-	h.stand(uptime)
+	h.stand(now, uptime)
 	h.publish()
 	h.boundUnsaved()
 	h.warnOfStrain(now, uptime)
@@ -103,13 +105,26 @@ func (r *running) behind(now event.Millis) bool {
 
 // restartIfMissed has a standby that missed some steps start again at the
 // targets, where the publisher will have got to. Were it handed the lease while
-// still climbing there by itself, the price would seem to fall back.
-func (h *Host) restartIfMissed(r *running) {
-	if p := &r.pricing; p.missed && !r.behind(p.turn) {
-		if p.missed = false; h.cfg.Leases.Term(r.id, r.load) == 0 {
+// still climbing there by itself, the price would seem to fall back. A publisher
+// whose lease lapses for a moment is not outdated by that.
+func (h *Host) restartIfMissed(r *running, uptime time.Duration) {
+	p, holds := &r.pricing, h.cfg.Leases.Term(r.id, r.load) != 0
+	if holds {
+		p.heldAt = uptime
+	}
+	p.outdated = p.outdated || p.missed && uptime-p.heldAt > 2*h.cfg.Cluster.Lease
+	if p.missed && !r.behind(p.turn) {
+		if p.outdated || !holds {
 			p.nextLoad = h.env.Rand().Uint64() | 1
 		}
+		p.missed, p.outdated = false, false
 	}
+}
+
+// awaitsRestart reports whether r's prices are outdated, and better ones are on
+// their way. If the log itself stands still, or a clock is wrong, there are none.
+func (r *running) awaitsRestart(now event.Millis) bool {
+	return r.pricing.outdated && (!r.progress.level || !r.behind(now))
 }
 
 // boundIdleQuotes keeps a range from remembering every cell that has ever surged.
@@ -146,11 +161,11 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 }
 
 // stand tells the lease actor which ranges this node is fit to publish.
-func (h *Host) stand(uptime time.Duration) {
+func (h *Host) stand(now event.Millis, uptime time.Duration) {
 	c := &h.candidacy
 	next := make(lease.Candidacy, len(h.running))
 	for _, r := range h.running {
-		if r.board != nil && !r.retired {
+		if r.board != nil && !r.retired && !r.awaitsRestart(now) {
 			next[r.id] = lease.Candidate{Load: r.load, Fitness: h.fitness(r)}
 		}
 	}
