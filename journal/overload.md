@@ -78,6 +78,7 @@ With all nodes on the same three cores neither region is the weaker, and recover
 
 While a linked twin is 2 s further behind than it has been, a shard takes at most twice its average of five minutes. Holding it to what the twin merges would be tighter, but then a sick twin could stop
 a healthy region. The backlog that remains is, we think, from the seconds before the leash holds, and from its floor, which is about all that one core can count. In the last run a checkpoint reached 17 s.
+A twin can also answer and merge nothing, with full disks or in a one-way cut, just when its senders come over. After 5 s of that the leash lets go; the runs above were made before this rule.
 
 Two guesses were wrong. The plan did not change after the overload, so the planner was not rebalancing on its rates. And memory took 30 s to come back in the runs that were steady after 10.
 

@@ -82,7 +82,7 @@ func (l *leader) commitWait() time.Duration {
 func (l *leader) regulate() {
 	delay := max(l.commitWait(), time.Duration(l.lag)*time.Millisecond)
 	usual, twinBehind := l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), time.Duration(l.ledger.closed-l.acked)*time.Millisecond
-	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.linked(), twinBehind)
+	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
 	l.throttle.beat(quorum.TickInterval, delay, usual, l.heldBack)
 	for last := len(l.waiting) - 1; last >= 0 && l.waitingBytes-l.waiting[last].size() > l.throttle.room(); last-- {
 		request := l.waiting[last]

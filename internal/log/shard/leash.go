@@ -8,6 +8,8 @@ const (
 	// Intake is then held to leashGain times its average over leashMemory.
 	leashGain   = 2
 	leashMemory = 5 * time.Minute
+	// A twin that answers but has merged nothing for this long is as good as cut off.
+	stalledAfter = 5 * time.Second
 )
 
 // leash keeps a flood from outrunning the twin.
@@ -15,23 +17,25 @@ const (
 // Both regions count every event, so what the stronger takes beyond the other's
 // capacity becomes a backlog, and keeps reads partial long after the flood.
 // But a region must not depend on its twin: its ordinary traffic is never held,
-// and nor is any in a cut, or while a backlog is shrinking.
+// and nor is any in a cut or a stall, or while a backlog is shrinking.
 type leash struct {
 	age     time.Duration
 	average float64       // bytes a second
-	excused time.Duration // the least that the twin has been behind, and the time unlinked since
+	excused time.Duration // the least that the twin has been behind, and the time without merging since
 }
 
+func (l *leader) twinMerges() bool { return l.linked() && l.env.Uptime()-l.ackedAt < stalledAfter }
+
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
-func (l *leash) beat(period time.Duration, usual float64, linked bool, behind time.Duration) (ceiling float64) {
+func (l *leash) beat(period time.Duration, usual float64, merging bool, behind time.Duration) (ceiling float64) {
 	if l.age == 0 {
 		l.excused = behind
-	} else if !linked {
+	} else if !merging {
 		l.excused += period
 	}
 	l.age, l.excused = min(l.age+period, leashMemory), min(l.excused, behind)
 	l.average += (usual - l.average) * period.Seconds() / l.age.Seconds()
-	if !linked || behind-l.excused < leashLength {
+	if !merging || behind-l.excused < leashLength {
 		return 0
 	}
 	return max(leashGain*l.average, leastUsualRate)

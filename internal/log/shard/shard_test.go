@@ -222,6 +222,32 @@ func TestAHeavyBacklogDrainsAtASteadySpeed(t *testing.T) {
 	}
 }
 
+// Such a twin's senders come here, and may well be more than this region's own.
+func TestATwinThatAnswersButMergesNothingHoldsNothingBack(t *testing.T) {
+	for name, stall := range map[string]func(*twins){
+		"its disks are full": func(w *twins) {
+			for _, n := range w.nodes[west] {
+				n.FS = sizedDisk{n.FS, new(int64)}
+			}
+		},
+		"it changes leader in a one-way cut": func(w *twins) {
+			w.Lose = func(from, to actor.Addr, _ proto.Message) bool { return from.Region == east && to.Region == west }
+			w.kill(w.nodes[west][slices.IndexFunc(w.nodes[west][:], func(n *testNode) bool { return n.leader != nil })])
+		},
+	} {
+		w := newTwins(t, 1)
+		w.Run(5 * time.Second)
+		stall(w)
+		for seq := range 20 {
+			w.send(east, []event.Span{span("s", seq, seq+1)})
+			w.Run(time.Second)
+		}
+		if l := w.leader(east); !l.linked() || l.throttle.ceiling != 0 {
+			t.Errorf("%s: linked is %t, and east takes at most %.0f bytes a second", name, l.linked(), l.throttle.ceiling)
+		}
+	}
+}
+
 // sizedDisk is a disk that holds only the log, and has so many bytes.
 type sizedDisk struct {
 	vfs.FS

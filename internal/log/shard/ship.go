@@ -29,6 +29,7 @@ const (
 type outbox struct {
 	target      string // the twin's leader; empty while probing
 	sent, acked event.Millis
+	ackedAt     time.Duration // when acked last moved
 	reading     bool
 
 	receiptAt, probedAt, rewoundAt time.Duration
@@ -122,7 +123,10 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 	if node != l.target || r.Restart && now-l.rewoundAt > rewindEvery {
 		l.target, l.sent, l.rewoundAt = node, event.Millis(r.Received), now
 	}
-	l.acked, l.receiptAt = event.Millis(r.Merged), now
+	if merged := event.Millis(r.Merged); merged != l.acked {
+		l.acked, l.ackedAt = merged, now
+	}
+	l.receiptAt = now
 	l.shipBacklog()
 }
 
