@@ -22,3 +22,7 @@ cut at any step because there is only one step, the local commit of the next ter
 
 A successor needs the last price. Streaming publications to the standby and the twin is a second replicated stream that still lags in a cut. Instead all four replicas run the same rule over the same windows, and only the
 holder speaks. That was too simple once: a node woken from a freeze took its lease back at once and showed 2.0 in the middle of a 5.0 surge. `twinsurge chaos` caught it. A replica now bids last until it has priced ten seconds in step.
+
+Bidding last is no help when the publisher is dead. A standby that was still catching up then got the lease, brought back the price from before its gap, and climbed from there a step at a time: a reset.
+Now one that has missed steps, and has not held the lease for two leases' length, doesn't bid until it has caught up and started afresh at the targets. Meanwhile the multiplier is `unavailable`.
+It does bid while it knows of nothing newer, as when the log stands still, or a wrong clock would stop all prices. So one that was cut off can still give its old price, marked partial, until its first news from the log.
