@@ -62,6 +62,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | `too_old` became `unavailable` while a hedged append was out, and a hedge that had stored the events could go unnoticed. | `TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer` | 68b2ce8 |
 | gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | review | 1ce0406 |
 | gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
+| gateway | On nodes short of CPU, requests in search of a leader kept one from being elected, for as long as clients kept coming. | an outside check | *Let fewer requests in while the node starves* |
 | gateway | A stream that had lost a publisher made up for it with reads. A read's watermark says that the value is still right, so a fresh price appeared with a later watermark than its demand and supply had. | chaos seed 864176399 (`price_inputs`) | *Give what a stream missed the watermark of its step* |
 | gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
 | client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |

@@ -82,12 +82,26 @@ A twin can also answer and merge nothing, with full disks or in a one-way cut, j
 
 Two guesses were wrong. The plan did not change after the overload, so the planner was not rebalancing on its rates. And memory took 30 s to come back in the runs that were steady after 10.
 
+## An outage that fed itself
+
+An outside check added two nodes on a machine that left each about a quarter of a core, and both regions took almost nothing for five minutes. It ended when the check's plain HTTP clients,
+which hung up after 6 s and came back, were stopped. We could repeat it: eight nodes on two cores, steady at 40,000 events/s and 1,000 such requests a second, and then 15 s of busy loops beside them.
+
+The lines never saw an overload, since little of the work was in a turn. It was requests going from peer to peer in search of a leader or a lease, and dialling again after each timeout. Our first idea was to
+search less while a log has no leader, but the profile had reads and multipliers doing as much of it as sends. What they share is the symptom: a goroutine waits long to run. So `gateway/doorman.go` measures that wait,
+and while it stays over 40 ms halves the number of requests let in.
+
+| two runs each, in turn | after the busy loops end |
+|---|---|
+| Before (0e187e9) | Not recovered when the runs ended, 30 and 45 s later: 0 to 35,000 events/s, and a watermark 10 to 40 s old |
+| With the doorman | Level within 5 s |
+
 ## What it doesn't do
 
 - A sender of tiny requests that never waits for an answer can still take a node's whole core in being refused. 12,000 single-event
   requests a second, at a one-core node that serves 2,600, got 830 to 2,100 through (5 to 1,000 before connections were slowed) and cost
   5 leaderships; it was over 10 s after the flood. The client as it was before its window still collapses the two-core cluster, where
-  a node has a third of a core, and it didn't recover within the run. Such senders need a limit in a proxy.
+  a node has a third of a core, and it didn't recover within the run. Both were measured before the doorman.
 - Refusals fall on all senders alike, so a polite one waits seconds while another floods.
 - Intake follows each range's better replica. The other may fall 3 s behind, and then hands over its leases; a few moved in most runs.
 - The watermark passes 2 s at times during an overload, and reads then say that they are partial.

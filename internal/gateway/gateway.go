@@ -75,6 +75,7 @@ type Gateway struct {
 	requests *budget
 	lines
 	damper  damper
+	doorman doorman
 	watches *hub
 	handler http.Handler
 }

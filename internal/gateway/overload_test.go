@@ -158,3 +158,35 @@ func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestACrowdIsBoundedOnlyWhileTheNodeStarves(t *testing.T) {
+	var c doorman
+	c.watching.Store(true) // the test takes the samples
+	admitted := func(arrivals int) (n int) {
+		for range arrivals {
+			if c.enter() {
+				n++
+			}
+		}
+		return n
+	}
+	c.adjust(starvedSamples - 1)
+	if n := admitted(1000); n != 1000 {
+		t.Fatalf("after a short stall, %d of 1000 were let in", n)
+	}
+	for starved := range 10 {
+		c.adjust(starvedSamples + starved)
+	}
+	for range 1000 {
+		c.leave()
+	}
+	if n := admitted(1000); n != leastCrowd {
+		t.Fatalf("a starved node let in %d", n)
+	}
+	for range 4 * time.Second / crowdSampleEvery {
+		c.adjust(0)
+	}
+	if n := admitted(1000); n != 1000 {
+		t.Fatalf("four seconds later, %d of 1000 were let in", n)
+	}
+}

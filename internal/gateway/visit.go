@@ -42,6 +42,7 @@ type visit struct {
 	held          int
 	bodyBytes     int
 	turn          turn
+	letIn         bool           // by the doorman
 	queued        bool           // it has been in its line
 	damped        bool           // its refusal has been held
 	refused       *refusal.Error // the outcome, for the metrics
@@ -76,6 +77,11 @@ func (d *door) enter(ctx context.Context, authorization string, body io.ReadClos
 	}
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
+	}
+	if d.line != nil {
+		if v.letIn = d.gateway.doorman.enter(); !v.letIn {
+			return v, errBusy
+		}
 	}
 	return v, v.hold(bytesPerVisit)
 }
@@ -179,7 +185,10 @@ func (v *visit) end() {
 func (v *visit) release() {
 	v.turn.end()
 	v.gateway.requests.give(v.held)
-	v.held = 0
+	if v.letIn {
+		v.gateway.doorman.leave()
+	}
+	v.held, v.letIn = 0, false
 }
 
 // discardBody reads what is left of a refused request, within reason. Simple
