@@ -36,6 +36,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
 | log/shard | A small cluster drained a backlog as fast as its CPU allowed, with acks and reads taking a second. | `long-cut` on three cores | 91523da |
 | log/shard | The stronger region took a flood faster than its twin could count it, so an overload went on as a backlog. | a full-size `paused-owner` | 3499d73 |
+| log/shard | The fix for that also held a healthy region to twice its usual traffic while its twin answered but merged nothing: with full disks, or after a change of leader in a one-way cut. | review, then `TestATwinThatAnswersButMergesNothingHoldsNothingBack` | ff52b62 |
 
 ## Prices
 
@@ -52,6 +53,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | d65e7aa |
 | state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | a58c78b |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
+| state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 
 ## Gateway and client

@@ -51,3 +51,14 @@ No wrong count, and no epoch or owner out of order. All four bugs were in prices
   log was right to wait. Now it starts the node if status asks for it, and only if another node of that region has restarted.
 - We first suspected the cluster when three of them turned `stale` in the same second. The machine had a load average of 194. A run now times a sleep and an fsync
   of its own and reports stalls. They excuse nothing, but they say where to look.
+
+## Changes to the checks, read a second time
+
+Each was read by someone who had not written it, with two questions: was the old check wrong, and is the new one as strict?
+
+| change | the old check | the new one |
+|---|---|---|
+| c04973b, a full disk counts as a restart | Wrong for a log of three voters: one dead and one restarted must wait, whatever restarted it. Right for four, which was the seed's case. | Looser: it would have excused the very wait that a9a5771 ended. Now a full disk doesn't excuse a log with four voters on four nodes. That also fails the [waits that are left](restart-rule.md#two-of-four) to such a log, as the old check did. |
+| 0d81cc6, 64 nodes a region on separate machines | Not wrong, but heavy. | Looser beyond 64 nodes, since a standby that nobody forwards to was never read. Now the load stays on 64, and the final reads go to every node again. Making them in parallel changes no rule. |
+| 4527c0a, a limit on dials | Wrong: the checker ran out of files. | As strict. The limit is the call's own, so no call ends sooner. |
+| 7cc6c30, `price_inputs` on a stream | Kept. It asks more than the contract, which lets a watermark be later than the inputs. | Unchanged. The only other way onto a stream is the publisher's own, and a line counts as prompt for half a second, so no later step can have moved the watermark. |

@@ -120,3 +120,10 @@ and at this size was past the 1,000 a second that a one-core machine has room fo
 - Volume. No queue fills, and a seed sends about a thousand events.
 - Counts after an override that gives up acknowledged data: only recovery and unique epochs are checked.
 - Recovery after most of a region's clocks jump, since commit time may be an hour ahead: only answers are checked.
+
+## Changes to the checks, read a second time
+
+- 75731db moved a planted bug. A later line had begun to refill the electors, which undid it. It is the same bug, and must still be caught as `lost`.
+- d65e7aa lets an operator give up data in an unhealthy region, which is stricter.
+- 5eef7c6 makes preallocation do nothing on the simulated disk. The real call leaves the length alone too, so a crash shows the same bytes; only the 8 MiB a log that it sets aside go uncounted.
+- 045b0b2 and 1512910 change only what the test of scale prints.

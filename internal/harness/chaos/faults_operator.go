@@ -70,30 +70,36 @@ func (n *nemesis) removeNode() (func() error, error) {
 	time.Sleep(after)
 	_ = n.cluster.Kill(node.Name) // It may have gone by then.
 	return func() error {
-		if !n.restartedBeside(node) {
+		restarted := n.restartedBeside(node)
+		if !restarted && !n.filledBeside(node) {
 			return await()
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		go n.reviveIfAwaited(ctx, node)
+		go n.reviveIfAwaited(ctx, node, restarted)
 		return await()
 	}, nil
 }
 
-// restartedBeside reports whether the log replicas of another node of its region have restarted in this round.
+// restartedBeside reports whether another node of its region has restarted in this round.
 func (n *nemesis) restartedBeside(node local.Node) bool {
 	return slices.ContainsFunc(n.nodesOf(node.Region), func(other local.Node) bool {
 		pid, veteran := n.veterans[other.Name]
-		return veteran && other.Name != node.Name && (other.PID != pid || other.Name == n.filled)
+		return veteran && other.Name != node.Name && other.PID != pid
 	})
+}
+
+func (n *nemesis) filledBeside(node local.Node) bool {
+	return n.filled != node.Name && slices.ContainsFunc(n.nodesOf(node.Region), func(other local.Node) bool { return other.Name == n.filled })
 }
 
 // reviveIfAwaited does what status tells an operator to. If a second replica
 // restarted while the leaving node was dead, their log may rightly wait for it.
-func (n *nemesis) reviveIfAwaited(ctx context.Context, node local.Node) {
+// A full disk alone is no excuse for a log of four nodes, two of which still run.
+func (n *nemesis) reviveIfAwaited(ctx context.Context, node local.Node, restarted bool) {
 	for load.Sleep(ctx, 5*time.Second) {
 		for _, url := range n.cluster.URLs(node.Region) {
-			if s, err := n.status(ctx, url); err == nil && s.waitsFor(node.Name) == nil {
+			if s, err := n.status(ctx, url); err == nil && s.waitsFor(node.Name) == nil && (restarted || !s.fourWaitFor(node.Name)) {
 				n.say("  a log waits for %s; starting it: %v", node.Name, n.cluster.Start(node.Name))
 				return
 			}

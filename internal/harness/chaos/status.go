@@ -19,11 +19,8 @@ type status struct {
 	Moves    []string
 	Clashes  int64 `json:"identity_clashes,string"`
 	Nodes    []listedNode
-	Shards   []struct {
-		WaitingFor []string `json:"waiting_for"`
-		Pairing    string
-	}
-	Ranges []struct {
+	Shards   []listedShard
+	Ranges   []struct {
 		Range  int
 		Copies []struct {
 			CheckpointMS int64 `json:"checkpoint_ms,string"`
@@ -32,6 +29,12 @@ type status struct {
 }
 
 type listedNode struct{ Name, URL string }
+
+type listedShard struct {
+	Voters     []string
+	WaitingFor []string `json:"waiting_for"`
+	Pairing    string
+}
 
 func (r *run) status(ctx context.Context, url string) (s status, err error) {
 	if err = r.load.Ask(ctx, url+"/v1/status", nil, &s); s.Clashes > 0 {
@@ -62,6 +65,14 @@ func (s status) checkpointedSince(since record.Time) error {
 		}
 	}
 	return nil
+}
+
+// fourWaitFor reports whether a log that waits for node has four voters, each on a node of its own.
+func (s status) fourWaitFor(node string) bool {
+	return slices.ContainsFunc(s.Shards, func(shard listedShard) bool {
+		nodes := slices.Compact(slices.Sorted(slices.Values(shard.Voters)))
+		return slices.Contains(shard.WaitingFor, node) && len(shard.Voters) == 4 && len(nodes) == 4
+	})
 }
 
 func (s status) waitsFor(node string) error {
