@@ -87,6 +87,7 @@ func TestZoneMoveSurvivesCutsAndCrashes(t *testing.T) {
 	})
 
 	// The new owner starts, but the old one can't hear of it, and a node of each crashes.
+	time.Sleep(12 * time.Second) // or the handover would wait for steady prices, and so for the heal
 	must(t, c.CutFrom(west))
 	move(west, func() {
 		time.Sleep(2 * lease)

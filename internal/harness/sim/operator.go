@@ -39,7 +39,7 @@ func (r *run) attend() {
 				}
 			}
 		}
-		if g.forfeited && g.established && g.twin().saysTwinLost() {
+		if g.forfeited && g.established && !g.spared && g.twin().saysTwinLost() {
 			r.strike(fault{"rebuild after an override", loseRegion}, g, time.Second)
 		}
 		if refused && !g.established {

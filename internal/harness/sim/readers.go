@@ -32,6 +32,9 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 	if err == nil {
 		r.Reached["multiplier read"]++
 		r.fail(r.prices.Saw(n.id, got))
+		if windows := new(replica.Reading); n.State.Read(cell, r.Now().Second()+1, windows) == nil {
+			r.fail(r.prices.CarriedOn(n.id, got, windows.Watermarks[n.Region], r.Elapsed(), 2*r.shape.cluster.Lease))
+		}
 	}
 	return err == nil
 }

@@ -32,6 +32,7 @@ type region struct {
 	incarnation int  // the times that it has been lost for good
 	established bool // it has been paired since it last started from nothing
 	forfeited   bool // an operator has given up some of its acknowledged data
+	spared      bool // the operator doesn't wipe it for that yet
 	diskBudget
 }
 

@@ -313,6 +313,7 @@ func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
 		east.forfeited, r.prices.Unordered = true, true
 		east.outages++ // so that the plan stays as it is
+		east.spared = true
 		for _, n := range east.nodes {
 			n.Kill()
 			n.givenUp = true
@@ -326,6 +327,7 @@ func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 			sole.givenUp = true
 		}
 		east.outages--
+		east.spared = false
 		for _, n := range east.nodes {
 			n.givenUp = false
 			n.start()

@@ -58,6 +58,7 @@ type leader struct {
 	assessedAt time.Duration
 	lag        event.Millis
 	trimmable  event.Millis
+	steady     bool // the prices of the ranges whose leases are kept here
 }
 
 // proposal is an entry in the making, or on its way to being committed.
@@ -119,6 +120,7 @@ func (l *leader) tick() {
 	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
+		l.steady = l.ledger.ownership.Steady(l.env.Self().Shard)
 	}
 	l.regulate()
 	l.tendLink()

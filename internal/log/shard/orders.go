@@ -30,7 +30,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 	outcome := &shardpb.Outcome{Id: msg.Id}
 	if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg)
-	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" {
+	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg})
 	}
 	l.env.Send(from, outcome)
@@ -54,6 +54,13 @@ func (l *leader) objection(msg *shardpb.Order) string {
 		}
 	}
 	return ""
+}
+
+// ripe holds a zone back until both regions' prices are steady, and so the same.
+// After a cut or an outage the new owner would otherwise carry on from its own old ones.
+func (l *leader) ripe(msg *shardpb.Order) bool {
+	_, ok := msg.What.(*shardpb.Order_HandOver)
+	return !ok || l.settled(msg) || l.steady && l.theirsSteady
 }
 
 // settled reports whether a committed order has had its whole effect.

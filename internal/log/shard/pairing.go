@@ -40,6 +40,7 @@ type twin struct {
 
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64
+	theirsSteady     bool
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they have sent their zones since hearing from this leader
 
@@ -50,7 +51,7 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo,
-		ZonesDigest: l.ledger.ownership.ZonesDigest()}
+		ZonesDigest: l.ledger.ownership.ZonesDigest(), Steady: l.steady}
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
 	}
@@ -75,7 +76,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	if !known || theirs.TwinIncarnation != ours.Incarnation {
 		return false
 	}
-	l.theirNonce, l.theirZones = g.Nonce, g.ZonesDigest
+	l.theirNonce, l.theirZones, l.theirsSteady = g.Nonce, g.ZonesDigest, g.Steady
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if g.Echo == l.nonce && (same || g.Zones != nil) {
 		l.answered = true

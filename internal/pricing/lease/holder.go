@@ -36,6 +36,10 @@ type Candidate struct {
 	// epoch never spans two runs of version numbers.
 	Load    uint64
 	Fitness Fitness
+	// Priced is how far the region's logs had been read at the last step.
+	Priced event.Millis
+	// Steady prices have followed both regions' events for long enough to be the twin's too.
+	Steady bool
 }
 
 // Fitness ranks a bid before the plan does. A publisher that lags still bids,
@@ -56,6 +60,7 @@ const (
 type Right struct {
 	Owner event.Region // the region that prices the cell, as far as this node knows
 	Epoch Epoch        // zero unless this node may publish the cell now
+	Floor event.Millis // and then only from prices that have come this far
 }
 
 // Parts of a lease's length.
@@ -177,7 +182,8 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 			b = bid{h.candidacy[r].Load, t.seq}
 		}
 		bids[r] = b
-		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.load, Rank: h.rank(r)})
+		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.load, Rank: h.rank(r),
+			Priced: int64(h.candidacy[r].Priced), Steady: h.candidacy[r].Steady})
 	}
 	t.bids = bids
 	held := *t.standing.Load()
@@ -248,7 +254,7 @@ func (h *Holder) install(t *tenancy, next standing, holdings []*leasepb.Holding,
 func (h *Holder) Right(r event.Range, load uint64, z event.Cell) Right {
 	s, home := h.standing(r), h.cluster.Home(z)
 	regionTerm, publisherTerm := s.zones.Term(z, home), h.term(s, r, load)
-	right := Right{Owner: regionTerm.Owner()}
+	right := Right{Owner: regionTerm.Owner(), Floor: event.Millis(s.holdings[r].GetFloor())}
 	if right.Owner == h.env.Self().Region && publisherTerm != 0 && s.leaving.Term(z, home) <= regionTerm {
 		right.Epoch = Epoch(regionTerm)<<publisherTermBits | Epoch(publisherTerm)
 	}
@@ -258,6 +264,12 @@ func (h *Holder) Right(r event.Range, load uint64, z event.Cell) Right {
 // Term returns the publisher term under which this node holds r now, or zero.
 // It may be called from any goroutine.
 func (h *Holder) Term(r event.Range, load uint64) uint64 { return h.term(h.standing(r), r, load) }
+
+// Floor returns how far r had been priced when this node was granted it, or zero.
+// It may be called from any goroutine.
+func (h *Holder) Floor(r event.Range) event.Millis {
+	return event.Millis(h.standing(r).holdings[r].GetFloor())
+}
 
 func (h *Holder) standing(r event.Range) *standing {
 	return h.shards[r.LeaseShard(len(h.shards))].standing.Load()

@@ -38,6 +38,7 @@ type Table struct {
 	cluster  *settings.Cluster
 	sessions map[uint64]*session
 	holdings map[event.Range]*leasepb.Holding
+	floors   map[event.Range]int64 // how far each range's holders have priced it
 	lastTerm uint64
 
 	zones, leaving zone.Table
@@ -53,12 +54,15 @@ type session struct {
 // NewTable returns the table that a snapshot describes; nil is an empty one.
 func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.Table) *Table {
 	t := &Table{region: region, cluster: cluster, lastTerm: snapshot.GetLastTerm(),
-		sessions: map[uint64]*session{}, holdings: map[event.Range]*leasepb.Holding{}}
+		sessions: map[uint64]*session{}, holdings: map[event.Range]*leasepb.Holding{}, floors: map[event.Range]int64{}}
 	for _, r := range snapshot.GetSessions() {
 		t.sessions[r.Session] = &session{Renewal: r}
 	}
 	for _, h := range snapshot.GetHoldings() {
 		t.holdings[event.Range(h.Range)] = h
+	}
+	for _, f := range snapshot.GetFloors() {
+		t.floors[event.Range(f.Range)] = f.Priced
 	}
 	t.setZones(decodeZones(snapshot.GetZones()), decodeZones(snapshot.GetLeaving()))
 	return t
@@ -72,6 +76,9 @@ func (t *Table) Snapshot() *leasepb.Table {
 	}
 	for _, r := range slices.Sorted(maps.Keys(t.holdings)) {
 		snapshot.Holdings = append(snapshot.Holdings, t.holdings[r])
+	}
+	for _, r := range slices.Sorted(maps.Keys(t.floors)) {
+		snapshot.Floors = append(snapshot.Floors, &leasepb.Floor{Range: uint32(r), Priced: t.floors[r]})
 	}
 	return snapshot
 }
@@ -113,6 +120,7 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 		if s := t.sessions[r.Session]; s == nil || r.Seq > s.Seq {
 			reshuffle = reshuffle || s == nil || !slices.EqualFunc(s.Bids, r.Bids, sameBid)
 			t.sessions[r.Session] = &session{r, seen}
+			t.raiseFloors(r)
 			notify = append(notify, r.Session)
 		}
 	}
@@ -129,12 +137,30 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	return slices.Compact(notify)
 }
 
+func (t *Table) raiseFloors(renewal *leasepb.Renewal) {
+	for _, bid := range renewal.Bids {
+		if r := event.Range(bid.Range); t.holdings[r] != nil && t.holdings[r].Session == renewal.Session {
+			t.floors[r] = max(t.floors[r], bid.Priced)
+		}
+	}
+}
+
+// Steady reports whether each of the shard's ranges has a holder whose prices are steady.
+func (t *Table) Steady(shard event.Shard) bool {
+	for r := range event.Range(t.cluster.Ranges) {
+		if h := t.holdings[r]; r.LeaseShard(t.cluster.Shards) == shard && (h == nil || !t.sessions[h.Session].bid(h.Range).GetSteady()) {
+			return false
+		}
+	}
+	return true
+}
+
 // renumber gives every holding a term beyond floor, and returns their sessions.
 // They keep their ranges, since their leases may still be running.
 func (t *Table) renumber(floor uint64) (sessions []uint64) {
 	t.lastTerm = floor + 1
 	for r, h := range t.holdings {
-		t.holdings[r] = &leasepb.Holding{Range: h.Range, Session: h.Session, Load: h.Load, Term: t.lastTerm}
+		t.holdings[r] = &leasepb.Holding{Range: h.Range, Session: h.Session, Load: h.Load, Term: t.lastTerm, Floor: h.Floor}
 		sessions = append(sessions, h.Session)
 	}
 	return sessions
@@ -175,7 +201,8 @@ func (t *Table) assign() (gained []uint64) {
 	for _, o := range offers {
 		if t.holdings[event.Range(o.Range)] == nil {
 			t.lastTerm++
-			t.holdings[event.Range(o.Range)] = &leasepb.Holding{Range: o.Range, Session: o.session, Load: o.Load, Term: t.lastTerm}
+			t.holdings[event.Range(o.Range)] = &leasepb.Holding{Range: o.Range, Session: o.session, Load: o.Load, Term: t.lastTerm,
+				Floor: t.floors[event.Range(o.Range)]}
 			gained = append(gained, o.session)
 		}
 	}

@@ -37,6 +37,7 @@ const (
 type Leases interface {
 	Right(r event.Range, load uint64, zone event.Cell) lease.Right
 	Term(r event.Range, load uint64) uint64
+	Floor(r event.Range) event.Millis
 	Changes() uint64
 }
 

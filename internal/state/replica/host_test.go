@@ -115,6 +115,55 @@ func TestAStandbyDoesNotBidWhileItCatchesUp(t *testing.T) {
 	}
 }
 
+// A replica of the log that is itself catching up names an old head, so the range takes itself to be level.
+func TestANewOwnerWaitsUntilItHasSeenWhatTheLastHad(t *testing.T) {
+	g, id := newRig(t).quiet(), stadium.Range(cluster.Ranges)
+	g.Run(time.Second)
+	g.hidden, g.perEntry = g.Now(), 0
+	g.Run(time.Second)
+	g.perEntry = 10
+	g.Run(10 * time.Second)
+	g.leases.floor.Store(int64(g.Now()))
+	g.start()
+	seen, _ := g.subscribe()
+	priced := func() bool { _, err := g.host.Multiplier(stadium); return err == nil }
+	if g.RunUntil(10*time.Second, priced) || !g.host.Ready() || g.candidacy[id].Load != 0 {
+		t.Fatalf("behind the last owner: priced %t, ready %t, bids %v", priced(), g.host.Ready(), g.candidacy)
+	}
+	g.hidden = 0
+	g.RunUntil(2*time.Second, priced)
+	if p, err := g.host.Multiplier(stadium); err != nil || p.Value != 50 || len(*seen) == 0 || (*seen)[0].Value != 50 {
+		t.Fatalf("got %+v, %v, and streamed %+v; want 5.0", p, err, *seen)
+	}
+}
+
+func TestAStandbyThatCatchesUpWithAStalledLogStartsAfresh(t *testing.T) {
+	g := newRig(t).quiet()
+	g.leases.term.Store(0)
+	g.start().ready(2 * time.Second).Run(time.Second)
+	g.hidden, g.perEntry = g.Now(), 10
+	g.Run(20 * time.Second)
+	g.hidden = g.Now() - 10_000
+	g.Run(1200 * time.Millisecond)
+	g.leases.term.Store(1)
+	if p, err := g.host.Multiplier(stadium); err != nil || p.Value != 50 {
+		t.Fatalf("got %+v, %v; want 5.0", p, err)
+	}
+}
+
+func TestPricesAreSteadyOnlyAfterTenStepsWithTheTwinsEvents(t *testing.T) {
+	g := newRig(t)
+	g.twinAt = g.Now()
+	g.start().ready(2 * time.Second).Run(20 * time.Second)
+	if _, err := g.host.Multiplier(stadium); err != nil || g.candidacy[0].Steady {
+		t.Fatalf("in a cut: %v, %v", err, g.candidacy)
+	}
+	g.twinAt = 0
+	if steady := func() bool { return g.candidacy[0].Steady }; g.RunUntil(8*time.Second, steady) || !g.RunUntil(4*time.Second, steady) {
+		t.Fatalf("after the heal: %v", g.candidacy)
+	}
+}
+
 func TestIdleCellsAreForgottenOnlyUnderANewLoad(t *testing.T) {
 	g := newRig(t).quiet().start().ready(2 * time.Second)
 	id := stadium.Range(cluster.Ranges)

@@ -20,6 +20,9 @@ const (
 	// instead of waiting for it.
 	clockJump event.Millis = 2000
 
+	// stepApart is how much later than a replica in step another may have taken its step.
+	stepApart event.Millis = 1200
+
 	rateSmoothing = 0.3
 )
 
@@ -27,6 +30,10 @@ const (
 type pricing struct {
 	turn      event.Millis // the time given to the last step
 	inStep    int          // steps in a row taken on time and level with the log
+	steady    int          // those of them that had the twin's events too
+	priced    event.Millis // how far the region's logs had been read at the last step
+	levelAt   event.Millis // and at the last one that was level
+	owed      event.Millis // if not zero, another node has priced this far, and these prices haven't
 	missed    bool         // since it was last in step, it has lagged or skipped seconds
 	outdated  bool         // and another node may have moved the prices on meanwhile
 	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
@@ -59,6 +66,7 @@ func (h *Host) tick() {
 	var due []*running
 	var work uint64
 	for _, r := range h.running {
+		h.heedFloor(r)
 		if r.measure(h.heads, uptime); r.takeTurn(now, uptime) {
 			h.restartIfMissed(r, uptime)
 			h.boundIdleQuotes(r)
@@ -94,6 +102,9 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	if p.inStep++; passed >= 2*slots || r.behind(now) {
 		p.inStep = 0
 	}
+	if p.steady++; p.inStep == 0 || now-r.leastMark() > laggingBy {
+		p.steady = 0
+	}
 	p.turn, p.missed = now, p.missed || passed >= 3*slots || r.behind(now)
 	return true
 }
@@ -101,6 +112,16 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 // behind also goes by the clock, since a range that is cut off from the log hears of no newer head.
 func (r *running) behind(now event.Millis) bool {
 	return !r.progress.level || now-r.at.Least() > laggingBy
+}
+
+// heedFloor gives up a lease that came with word of later prices than r's. Heads
+// are hearsay and clocks may be wrong, so nothing else need have told r that it is behind.
+func (h *Host) heedFloor(r *running) {
+	if floor := h.cfg.Leases.Floor(r.id); r.board != nil && r.pricing.owed == 0 && r.reach < floor {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.pricing.owed, r.reach = floor, 0
+	}
 }
 
 // restartIfMissed has a standby that missed some steps start again at the
@@ -113,18 +134,22 @@ func (h *Host) restartIfMissed(r *running, uptime time.Duration) {
 		p.heldAt = uptime
 	}
 	p.outdated = p.outdated || p.missed && uptime-p.heldAt > 2*h.cfg.Cluster.Lease
-	if p.missed && !r.behind(p.turn) {
-		if p.outdated || !holds {
+	own, caughtUp := r.at.Least(), !r.behind(p.turn)
+	if r.progress.level { // if a shard stands still, it gets no nearer the clock than this
+		caughtUp, p.levelAt = caughtUp || own-p.levelAt > laggingBy, own
+	}
+	if p.owed != 0 && own >= p.owed || p.owed == 0 && p.missed && caughtUp {
+		if p.owed != 0 || p.outdated || !holds {
 			p.nextLoad = h.env.Rand().Uint64() | 1
 		}
-		p.missed, p.outdated = false, false
+		p.missed, p.outdated, p.owed = false, false, 0
 	}
 }
 
 // awaitsRestart reports whether r's prices are outdated, and better ones are on
 // their way. If the log itself stands still, or a clock is wrong, there are none.
 func (r *running) awaitsRestart(now event.Millis) bool {
-	return r.pricing.outdated && (!r.progress.level || !r.behind(now))
+	return r.pricing.owed != 0 || r.pricing.outdated && (!r.progress.level || !r.behind(now))
 }
 
 // boundIdleQuotes keeps a range from remembering every cell that has ever surged.
@@ -158,6 +183,9 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 		r.eventRate += rateSmoothing * (rate - r.eventRate)
 	}
 	r.pricedAt, r.applied, p.steppedAt = r.leastMark(), 0, uptime
+	if p.priced = r.at.Least(); p.owed == 0 {
+		r.reach = max(r.reach, p.priced+stepApart*event.Millis(min(p.inStep, 1)))
+	}
 }
 
 // stand tells the lease actor which ranges this node is fit to publish.
@@ -166,7 +194,7 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 	next := make(lease.Candidacy, len(h.running))
 	for _, r := range h.running {
 		if r.board != nil && !r.retired && !r.awaitsRestart(now) {
-			next[r.id] = lease.Candidate{Load: r.load, Fitness: h.fitness(r)}
+			next[r.id] = lease.Candidate{Load: r.load, Fitness: h.fitness(r), Priced: r.pricing.priced, Steady: r.pricing.steady >= h.stepsToAgree()}
 		}
 	}
 	if uptime-c.sentAt >= h.cfg.Cluster.Lease/3 || !maps.Equal(next, c.sent) {
@@ -175,12 +203,16 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 	}
 }
 
-// fitness keeps a change of owner from resetting prices. Each price steps from
-// the one before, so a range that was just loaded, or missed seconds, may differ
-// from the holder until it has taken enough steps to cross the whole scale.
-func (h *Host) fitness(r *running) lease.Fitness {
+// stepsToAgree is enough steps to cross the whole scale. Each price steps from
+// the one before, so two replicas may differ until both have taken that many alike.
+func (h *Host) stepsToAgree() int {
 	policy := &h.cfg.Policy
-	steps := int((policy.Max-policy.Min)/policy.MaxStep) + 2
+	return int((policy.Max-policy.Min)/policy.MaxStep) + 2
+}
+
+// fitness has a range that was just loaded, or missed seconds, bid after one that has the holder's prices.
+func (h *Host) fitness(r *running) lease.Fitness {
+	steps := h.stepsToAgree()
 	switch {
 	case !r.progress.level:
 		return lease.Lagging

@@ -127,7 +127,7 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	if r == nil {
 		return Publication{}, errNotServing
 	}
-	zone, load := cell.Zone(), r.load
+	zone, load, reach := cell.Zone(), r.load, r.reach
 	before := h.cfg.Leases.Right(r.id, load, zone)
 	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt, Stepped: r.pricedAt}
 	if before.Epoch != 0 && r.board.AtRest(cell) { // which spares most answers the age of the last step
@@ -137,7 +137,7 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	switch after := h.cfg.Leases.Right(r.id, load, zone); {
 	case after.Owner != h.region:
 		return Publication{}, errNotOwner
-	case after.Epoch == 0 || after != before:
+	case after.Epoch == 0 || after != before || reach < after.Floor:
 		return Publication{}, errNoLease
 	}
 	return p, nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -46,7 +47,9 @@ type rig struct {
 	perEntry int
 	riders   uint64
 	stalled  [shards]bool
-	speed    int // entries a range may read from a shard at a time
+	hidden   event.Millis // the log's replica knows nothing after this, if it is not zero
+	twinAt   event.Millis // the twin's log is merged no further than this, if it is not zero
+	speed    int          // entries a range may read from a shard at a time
 	at       map[event.Range][]feed.Position
 	replayed int
 }
@@ -136,12 +139,15 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 		return
 	}
 	for _, e := range g.log[s][next:min(next+g.speed, len(g.log[s]))] {
-		*at = feed.Position{Incarnation: 1, Closed: e.closed, TwinClosed: e.closed - twinLag}
+		if g.hidden != 0 && e.closed > g.hidden {
+			break
+		}
+		*at = feed.Position{Incarnation: 1, Closed: e.closed, TwinClosed: cmp.Or(g.twinAt, e.closed-twinLag)}
 		if r == stadium.Range(cluster.Ranges) {
 			part.Events, g.replayed = append(part.Events, e.events), g.replayed+len(e.events)
 		}
 	}
-	(*sink)(g.host).Apply(feed.Frame{Shard: s, Through: *at, Head: g.TrueTime(), Parts: []feed.Part{part}})
+	(*sink)(g.host).Apply(feed.Frame{Shard: s, Through: *at, Head: cmp.Or(g.hidden, g.TrueTime()), Parts: []feed.Part{part}})
 }
 
 func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
@@ -177,11 +183,13 @@ func (g *rig) checkLevel() {
 
 type fakeLeases struct {
 	term, zoneTerm atomic.Uint64
+	floor          atomic.Int64
 	twinOwns       atomic.Bool
 	onRight        func()
 }
 
 func (l *fakeLeases) Term(event.Range, uint64) uint64 { return l.term.Load() }
+func (l *fakeLeases) Floor(event.Range) event.Millis  { return event.Millis(l.floor.Load()) }
 func (l *fakeLeases) Changes() uint64                 { return l.zoneTerm.Load() }
 
 func (l *fakeLeases) Right(event.Range, uint64, event.Cell) lease.Right {
@@ -194,6 +202,6 @@ func (l *fakeLeases) Right(event.Range, uint64, event.Cell) lease.Right {
 	case term == 0:
 		return lease.Right{Owner: event.West}
 	default:
-		return lease.Right{Owner: event.West, Epoch: lease.Epoch(l.zoneTerm.Load()<<32 | term)}
+		return lease.Right{Owner: event.West, Epoch: lease.Epoch(l.zoneTerm.Load()<<32 | term), Floor: l.Floor(0)}
 	}
 }

@@ -44,6 +44,7 @@ type running struct {
 	at        checkpoint.Positions
 	board     *price.Board // nil until it is level; until then it serves nothing
 	pricedAt  event.Millis // the least watermark at the board's last step
+	reach     event.Millis // the highest floor under which the board may publish
 	applied   uint64       // events since the last step
 	eventRate float64
 

@@ -127,6 +127,17 @@ var doctorings = []struct {
 	{"demand is short", PriceInputs, func(s *story) { priceOf(s.handedOver).Demand-- }},
 	{"a price stops short of its target", PriceStale, func(s *story) { priceOf(s.settled).Multiplier = 4.9 }},
 	{"a new owner starts from scratch", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 1, 15, 14_900) }},
+	{"a new owner is behind the last", PriceReset, func(s *story) {
+		s.conditions = append(s.conditions, record.Conditions{At: at(13_000), Mode: record.Faulty})
+		behind := priceOf(s.readPrice(east, 15_000, 4, 1, 50, 14_900))
+		behind.WatermarkMS, behind.Partial = t0+3000, true
+	}},
+	{"a zone is handed back at an old price", PriceReset, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty})
+		survivor := priceOf(s.readPrice(east, 13_000, 3, 3, 50, 8000))
+		survivor.WatermarkMS, survivor.Partial = t0, true
+		s.readPrice(east, 15_000, 1<<32, 1, 15, 14_900)
+	}},
 	{"a multiplier crosses a cut", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Cut: true}) }},
 	{"a region publishes before it hears from its twin", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Muted: "east"}) }},
 	{"not_owner with nothing broken", AcrossCut, func(s *story) { refuse(s.price2, 503, "not_owner") }},

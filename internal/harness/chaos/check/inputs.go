@@ -69,16 +69,30 @@ func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 }
 
 // checkCarriedOn fails a new owner's price if it is more than a step outside
-// both the old owner's and every target that there can have been since.
+// both the old owner's and every target that there can have been since. An old
+// watermark would widen those targets, so it is no excuse where the new owner had to wait for a better one.
 func (c *Checker) checkCarriedOn(call *record.Call, h *priceHistory, got record.Multiplier) {
 	from := h.lastAt.Add(-standbyLead)
 	if !c.timeline.throughout(from, call.End, clocksRight) {
 		return
 	}
-	demand, supply := c.inputs(got.Cell, vantageOf(call.End, min(h.last.WatermarkMS-standbyLead.Milliseconds(), got.WatermarkMS)), from, call.End)
+	watermarkMS := min(h.last.WatermarkMS-standbyLead.Milliseconds(), got.WatermarkMS)
+	switch zoneTerm(got) - zoneTerm(h.last) {
+	case 0: // the log has recorded how far the old owner had come before the fault
+		calm := c.timeline.faultySince(h.lastAt).Add(-time.Millisecond)
+		if owed := min(h.last.WatermarkMS, calm.MS()) - standbyLead.Milliseconds(); got.WatermarkMS < owed && c.timeline.throughout(calm, calm, connected) {
+			c.blame(call, PriceReset, "%+v has seen less than %+v of %v", got, h.last, h.lastAt)
+		}
+	case 1: // a zone is moved only between regions that have had each other's events for ten seconds
+		watermarkMS = max(watermarkMS, min(from.MS(), got.WatermarkMS))
+	}
+	demand, supply := c.inputs(got.Cell, vantageOf(call.End, watermarkMS), from, call.End)
 	old := tenths(h.last.Multiplier)
 	least, most := min(old, target(demand.least, supply.most)), max(old, target(demand.most, supply.least))
 	if value := tenths(got.Multiplier); value < least-maxStep || value > most+maxStep {
 		c.blame(call, PriceReset, "%+v follows %+v of %v, with targets since of %d to %d tenths", got, h.last, h.lastAt, least, most)
 	}
 }
+
+// zoneTerm rises by one when a zone is moved, and leaps in a takeover or a rebuild.
+func zoneTerm(m record.Multiplier) uint64 { return m.Epoch >> 32 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
@@ -19,6 +20,7 @@ type Prices struct {
 	EpochChanges int
 
 	last   map[event.Cell]sighted
+	floors map[event.Cell]floor
 	owners map[cellEpoch]string
 	quotes map[cellVersion]price.Quote
 }
@@ -26,6 +28,14 @@ type Prices struct {
 type sighted struct {
 	replica.Publication
 	owner string
+}
+
+// floor follows how far a cell's owner has priced it. What an owner had done a
+// whole lease ago it has since reported in a renewal.
+type floor struct {
+	epoch            lease.Epoch
+	at               time.Duration
+	recent, reported event.Millis
 }
 
 type cellEpoch struct {
@@ -40,7 +50,7 @@ type cellVersion struct {
 
 // NewPrices has seen nothing.
 func NewPrices() *Prices {
-	return &Prices{last: map[event.Cell]sighted{}, owners: map[cellEpoch]string{}, quotes: map[cellVersion]price.Quote{}}
+	return &Prices{last: map[event.Cell]sighted{}, floors: map[event.Cell]floor{}, owners: map[cellEpoch]string{}, quotes: map[cellVersion]price.Quote{}}
 }
 
 // Saw judges what one life of a node gave out.
@@ -60,5 +70,24 @@ func (p *Prices) Saw(owner string, got replica.Publication) error {
 		p.EpochChanges++
 	}
 	p.last[got.Cell], p.owners[epoch], p.quotes[cellVersion{epoch, got.Version}] = sighted{got, owner}, owner, got.Quote
+	return nil
+}
+
+// CarriedOn fails an owner that has read less of its region's logs than an earlier
+// one there had priced. reportedIn is how long an owner can publish without saying how far it is.
+func (p *Prices) CarriedOn(owner string, got replica.Publication, read event.Millis, at, reportedIn time.Duration) error {
+	const stepApart = 1200
+	f := p.floors[got.Cell]
+	switch {
+	case p.Unordered || got.Epoch>>32 != f.epoch>>32:
+		f = floor{got.Epoch, at, got.Stepped, 0}
+	case read+stepApart < f.reported:
+		return fmt.Errorf("price reset: %s published %v having read to %d, after it had been priced at %d", owner, got.Cell, read, f.reported)
+	case got.Epoch != f.epoch:
+		f = floor{got.Epoch, at, got.Stepped, f.reported}
+	case at-f.at > reportedIn:
+		f = floor{got.Epoch, at, got.Stepped, max(f.reported, f.recent)}
+	}
+	p.floors[got.Cell] = f
 	return nil
 }

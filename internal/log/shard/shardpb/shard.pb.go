@@ -376,7 +376,9 @@ type Greeting struct {
 	Echo        uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
 	ZonesDigest uint64 `protobuf:"varint,5,opt,name=zones_digest,json=zonesDigest,proto3" json:"zones_digest,omitempty"`
 	// Left out when the twin's digest is the same.
-	Zones         *leasepb.Zones `protobuf:"bytes,6,opt,name=zones,proto3" json:"zones,omitempty"`
+	Zones *leasepb.Zones `protobuf:"bytes,6,opt,name=zones,proto3" json:"zones,omitempty"`
+	// Every range whose lease is kept here has a holder with a steady bid.
+	Steady        bool `protobuf:"varint,7,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *Greeting) GetZones() *leasepb.Zones {
 		return x.Zones
 	}
 	return nil
+}
+
+func (x *Greeting) GetSteady() bool {
+	if x != nil {
+		return x.Steady
+	}
+	return false
 }
 
 // Shipment holds every event that the sender accepted in (after, through].
@@ -1197,14 +1206,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vshadow_from\x18\x04 \x01(\x03R\n" +
 	"shadowFrom\x12\x1b\n" +
 	"\tshadow_to\x18\x05 \x01(\x03R\bshadowTo\x12&\n" +
-	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\"\xd5\x01\n" +
+	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\"\xed\x01\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12!\n" +
 	"\fzones_digest\x18\x05 \x01(\x04R\vzonesDigest\x12,\n" +
-	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\"\xf8\x01\n" +
+	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
+	"\x06steady\x18\a \x01(\bR\x06steady\"\xf8\x01\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +

@@ -105,7 +105,11 @@ type Bid struct {
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	Load  uint64                 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
 	// Lower is better: the node's place among the range's replicas.
-	Rank          uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	// How far it had read the region's logs when it last priced the range.
+	Priced int64 `protobuf:"varint,4,opt,name=priced,proto3" json:"priced,omitempty"`
+	// It has priced every recent second from both regions' events.
+	Steady        bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +163,20 @@ func (x *Bid) GetRank() uint32 {
 		return x.Rank
 	}
 	return 0
+}
+
+func (x *Bid) GetPriced() int64 {
+	if x != nil {
+		return x.Priced
+	}
+	return 0
+}
+
+func (x *Bid) GetSteady() bool {
+	if x != nil {
+		return x.Steady
+	}
+	return false
 }
 
 // Grant answers a committed Renewal.
@@ -275,11 +293,13 @@ func (x *Grant) GetMuted() bool {
 }
 
 type Holding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Load          uint64                 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Range   uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Load    uint64                 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
+	Term    uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// How far the range's earlier holders had priced it.
+	Floor         int64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +358,13 @@ func (x *Holding) GetLoad() uint64 {
 func (x *Holding) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Holding) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -566,6 +593,7 @@ type Table struct {
 	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Zones         *Zones                 `protobuf:"bytes,4,opt,name=zones,proto3" json:"zones,omitempty"`
 	Leaving       *Zones                 `protobuf:"bytes,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Floors        []*Floor               `protobuf:"bytes,6,rep,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +663,66 @@ func (x *Table) GetLeaving() *Zones {
 	return nil
 }
 
+func (x *Table) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+// Floor is the greatest Bid.priced of a range's holders.
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Priced        int64                  `protobuf:"varint,2,opt,name=priced,proto3" json:"priced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Floor) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Floor) GetPriced() int64 {
+	if x != nil {
+		return x.Priced
+	}
+	return 0
+}
+
 var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
 
 const file_twinsurge_lease_lease_proto_rawDesc = "" +
@@ -646,11 +734,13 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12(\n" +
 	"\x04bids\x18\x04 \x03(\v2\x14.twinsurge.lease.BidR\x04bids\x12\x1d\n" +
 	"\n" +
-	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"C\n" +
+	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"s\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
-	"\x04rank\x18\x03 \x01(\rR\x04rank\"\xae\x02\n" +
+	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
+	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x16\n" +
+	"\x06steady\x18\x05 \x01(\bR\x06steady\"\xae\x02\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -660,12 +750,13 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\fzones_digest\x18\x06 \x01(\x04R\vzonesDigest\x12,\n" +
 	"\x05zones\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
 	"\aleaving\x18\b \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12\x14\n" +
-	"\x05muted\x18\t \x01(\bR\x05muted\"a\n" +
+	"\x05muted\x18\t \x01(\bR\x05muted\"w\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x04R\x04load\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"3\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05floor\x18\x05 \x01(\x03R\x05floor\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xda\x02\n" +
@@ -681,13 +772,17 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06now_ms\x18\b \x01(\x03R\x05nowMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xf0\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa0\x02\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12,\n" +
 	"\x05zones\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
-	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleavingB?Z=github.com/twinsurge/twinsurge/internal/pricing/lease/leasepbb\x06proto3"
+	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12.\n" +
+	"\x06floors\x18\x06 \x03(\v2\x16.twinsurge.lease.FloorR\x06floors\"5\n" +
+	"\x05Floor\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
+	"\x06priced\x18\x02 \x01(\x03R\x06pricedB?Z=github.com/twinsurge/twinsurge/internal/pricing/lease/leasepbb\x06proto3"
 
 var (
 	file_twinsurge_lease_lease_proto_rawDescOnce sync.Once
@@ -701,7 +796,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 	return file_twinsurge_lease_lease_proto_rawDescData
 }
 
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Renewal)(nil), // 0: twinsurge.lease.Renewal
 	(*Bid)(nil),     // 1: twinsurge.lease.Bid
@@ -711,6 +806,7 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Change)(nil),  // 5: twinsurge.lease.Change
 	(*Expiry)(nil),  // 6: twinsurge.lease.Expiry
 	(*Table)(nil),   // 7: twinsurge.lease.Table
+	(*Floor)(nil),   // 8: twinsurge.lease.Floor
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	1,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -724,11 +820,12 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	3,  // 8: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
 	4,  // 9: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
 	4,  // 10: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 11: twinsurge.lease.Table.floors:type_name -> twinsurge.lease.Floor
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -742,7 +839,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,55 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
+)
+
+// crowd sends a hundred people to a cell.
+func (r *run) crowd(g *region, cell event.Cell, kind event.Kind) {
+	s := &source{name: fmt.Sprint("crowd-", kind)}
+	for actor := range uint64(100) {
+		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: r.Now(), Cell: cell, Kind: kind, Actor: actor}))
+	}
+	r.send(s, 0, len(s.facts), g.id)
+}
+
+// expectPrice waits for a region's first multiplier of a cell.
+func (g *region) expectPrice(cell event.Cell, want price.Tenths) {
+	g.run.await(func() error {
+		for _, n := range g.nodes {
+			if got, err := n.State.Multiplier(cell); err == nil {
+				if got.Value != want {
+					g.run.fail(fmt.Errorf("%s published %+v, not %d tenths", n.Name, got, want))
+				}
+				return nil
+			}
+		}
+		return fmt.Errorf("%s doesn't price %v", g.id, cell)
+	})
+}
+
+// The new owner used to step down from the 5.0 that it had kept through the cut.
+func TestZoneMovedAfterACutKeepsItsPrice(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.wildClocks = false }, func(r *run, _, _ *region) {
+		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+		owner := r.regions[r.shape.cluster.Home(cell.Zone())]
+		r.crowd(owner, cell, event.RideRequest)
+		r.pass(15 * time.Second)
+		owner.expectPrice(cell, 50)
+		heal := cutRegions(owner, 0)
+		r.crowd(owner, cell, event.DriverAvailable)
+		r.pass(15 * time.Second)
+		owner.expectPrice(cell, 10)
+		heal()
+		owner.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, func() {})
+		owner.twin().expectPrice(cell, 10)
+	})
+}
