@@ -93,6 +93,6 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | where | what was wrong | found by | fix |
 |---|---|---|---|
 | harness/local | `cluster up` could not resume once a node had been drained, and `--nodes 1` or `2` waited for ever. | the commands, by hand | 643d833 |
-| harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. | chaos seed 4121505647 | *Give the checker's dials a time limit* |
+| harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. The first fix was to its own dials, and the seed failed again: the link between the regions made more. | chaos seed 4121505647 | 4527c0a, *Give the link's dials a time limit too* |
 | harness/bench | The fill never ended if acks took over 50 ms. | `bench --scenario concert` | 5868bb2 |
 | harness/bench | Two seconds without an answer ended a drain, so one of 200 s was reported as 107. | a full-size long cut | 8961142 |

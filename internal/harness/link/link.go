@@ -15,6 +15,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
+// dialLimit ends a dial to a frozen node whose backlog is full. Its caller has
+// given up by then, and the system's own limit would let such dials use up our files.
+const dialLimit = 5 * time.Second
+
 // Link joins the two regions.
 type Link struct {
 	rtt   time.Duration
@@ -76,7 +80,7 @@ func (l *Link) carry(caller net.Conn, to event.Region, target string) {
 	if !l.handshake(ctx, out.gate, hungUp) {
 		return
 	}
-	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	callee, err := (&net.Dialer{Timeout: dialLimit}).DialContext(ctx, "tcp", target)
 	if err != nil {
 		l.from[to].pass(ctx, hungUp) // the refusal has to cross the link too
 		return
