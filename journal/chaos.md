@@ -61,4 +61,6 @@ Each was read by someone who had not written it, with two questions: was the old
 | c04973b, a full disk counts as a restart | Wrong for a log of three voters: one dead and one restarted must wait, whatever restarted it. Right for four, which was the seed's case. | Looser: it would have excused the very wait that a9a5771 ended. Now a full disk doesn't excuse a log with four voters on four nodes. That also fails the [waits that are left](restart-rule.md#two-of-four) to such a log, as the old check did. |
 | 0d81cc6, 64 nodes a region on separate machines | Not wrong, but heavy. | Looser beyond 64 nodes, since a standby that nobody forwards to was never read. Now the load stays on 64, and the final reads go to every node again. Making them in parallel changes no rule. |
 | 4527c0a, a limit on dials | Wrong: the checker ran out of files. | As strict. The limit is the call's own, so no call ends sooner. |
+| 3c677b2, the same limit in the link | Wrong in the same way. | As strict. A connection to a frozen node is closed after 5 s, which is when the mesh gives up on a silent one by itself. |
+| a8d71cc, `price_reset` | Too lenient: an old watermark excused an old price. | Stricter, here and in the simulator. The wait that it adds to `TestZoneMoveSurvivesCutsAndCrashes` lets the handover start before the crashes, as it used to. |
 | 7cc6c30, `price_inputs` on a stream | Kept. It asks more than the contract, which lets a watermark be later than the inputs. | Unchanged. The only other way onto a stream is the publisher's own, and a line counts as prompt for half a second, so no later step can have moved the watermark. |

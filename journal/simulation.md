@@ -125,5 +125,6 @@ and at this size was past the 1,000 a second that a one-core machine has room fo
 
 - 75731db moved a planted bug. A later line had begun to refill the electors, which undid it. It is the same bug, and must still be caught as `lost`.
 - d65e7aa lets an operator give up data in an unhealthy region, which is stricter.
+- a8d71cc keeps the operator from wiping a region in the middle of one scenario's two overrides. Its checks are the same.
 - 5eef7c6 makes preallocation do nothing on the simulated disk. The real call leaves the length alone too, so a crash shows the same bytes; only the 8 MiB a log that it sets aside go uncounted.
 - 045b0b2 and 1512910 change only what the test of scale prints.
