@@ -96,3 +96,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. The first fix was to its own dials, and the seed failed again: the link between the regions made more. | chaos seed 4121505647 | 4527c0a, *Give the link's dials a time limit too* |
 | harness/bench | The fill never ended if acks took over 50 ms. | `bench --scenario concert` | 5868bb2 |
 | harness/bench | Two seconds without an answer ended a drain, so one of 200 s was reported as 107. | a full-size long cut | 8961142 |
+| log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
+| state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
+| harness/chaos | `price_reset` let an old watermark excuse an old price, and saw neither of those. | an outside check | a8d71cc |
+| harness/sim | In one script the simulated operator could wipe the region while the script waited for its leader. | a shifted seed | a8d71cc |
+| cluster/health | Status offered `region abandon` for nodes that were up, and blamed the link when a log only waited for a replica. | an outside check | *Offer and allow abandon only for nodes that are down* |

@@ -26,3 +26,20 @@ holder speaks. That was too simple once: a node woken from a freeze took its lea
 Bidding last is no help when the publisher is dead. A standby that was still catching up then got the lease, brought back the price from before its gap, and climbed from there a step at a time: a reset.
 Now one that has missed steps, and has not held the lease for two leases' length, doesn't bid until it has caught up and started afresh at the targets. Meanwhile the multiplier is `unavailable`.
 It does bid while it knows of nothing newer, as when the log stands still, or a wrong clock would stop all prices. So one that was cut off can still give its old price, marked partial, until its first news from the log.
+
+## A new owner must have seen what the last one had
+
+An outside check broke "a change of owner doesn't reset the price" twice more. A zone handed back after a takeover stepped down from the returned region's old 5.0, though the survivor had reached 1.0.
+And after a stale majority, a restarted replica published 1.9 after 1.0, at a watermark 5 s behind. Each replica had judged its own fitness, from its clock and from heads that are hearsay. Neither knew anything of the last owner.
+Now both changes of owner go by what the holders say in their renewals.
+
+- **Within a region**, a bid says how far the range has been priced, and the log keeps the holders' greatest as its *floor*. A new holder is told the floor and can't publish below it: it gives the lease back,
+  catches up, and starts at the targets. A replica in step may be one step short, or every planned handover would pause. This also covers the standby that is cut off, above, if the publisher got further than it did.
+- **Between regions**, a bid says whether its prices are *steady*: ten steps in a row with both regions' events, after which any two replicas agree. A shard takes a handover on only while all holders
+  in both regions are. The old owner publishes meanwhile, so the wait costs no price. The cost is that zones can't be moved out of a region that lags.
+
+Not built: the grant's commit time as the floor, which needs no reports, but would refuse prices for as long as a shard stalls or a region lags, though the last owner knew no more.
+Nor a leap to the targets when a zone arrives, which is a jump whenever the old owner is still on its way there.
+
+`price_reset` had allowed any target that the *older* of the two watermarks allowed. So an owner that was behind excused itself, and a survivor's partial watermark excused any price since the outage began.
+It now holds a new owner to the last one's watermark, and a moved zone to all events. The simulator checked no such thing; it now checks the floor in every seed, and a move after a cut in a script.

@@ -171,6 +171,9 @@ func newAbandonCommand() *cobra.Command {
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
 		}
+		if err := cluster[region].ConfirmSilent(ctx, status, nodes); err != nil {
+			return err
+		}
 		risk := fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, abandonRisk)
 		if twinAnswered, err := cluster.ConfirmStopped(ctx, region, status, shards); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,10 +22,17 @@ func Main() int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "twinsurge:", err)
+		fmt.Fprintln(os.Stderr, errorLine(err))
 		return 1
 	}
 	return 0
+}
+
+// errorLine names the program once, though the client library's errors name it too.
+func errorLine(err error) string {
+	const prefix = "twinsurge: "
+	text := strings.ReplaceAll(err.Error(), ": "+prefix, ": ")
+	return prefix + strings.TrimPrefix(text, prefix)
 }
 
 func newRootCommand() *cobra.Command {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -173,7 +174,11 @@ func blame(object []byte, m proto.Message) *refusal.Error {
 			if refused := blameElement(name, fields[name], m); refused != nil {
 				return refused
 			}
-			return invalid(fmt.Sprintf("%.64s", name), "%s", complaint(err, false))
+			text := complaint(err, false)
+			if field := m.ProtoReflect().Descriptor().Fields().ByTextName(name); field != nil { // protojson spells it in camel case
+				text = strings.Replace(text, "field "+field.JSONName(), "field "+name, 1)
+			}
+			return invalid(fmt.Sprintf("%.64s", name), "%s", text)
 		}
 	}
 	return nil

@@ -39,6 +39,21 @@ func (c Cluster) ConfirmStopped(ctx context.Context, region event.Region, status
 	return twinAnswered, nil
 }
 
+// ConfirmSilent fails if one of the named nodes answers. Each is asked directly,
+// as one that is busy may be missing from status.
+func (r Region) ConfirmSilent(ctx context.Context, status *apiv1.Status, names []string) error {
+	for _, n := range status.Nodes {
+		if !slices.Contains(names, n.Name) {
+			continue
+		}
+		r.URLs = []string{n.Url}
+		if _, err := ask(ctx, r, node.GetRoutes, &apiv1.GetRoutesRequest{}); n.Up || err == nil {
+			return fmt.Errorf("%s is up, so nothing was done; wait for the election, or stop that node first if its disk is beyond use", n.Name)
+		}
+	}
+	return nil
+}
+
 // seesAdvance returns a node of r by whose account the time of one of the shards moves on, or "".
 func (r Region) seesAdvance(ctx context.Context, shards []uint32, timeOf func(*apiv1.ShardStatus) int64) string {
 	before, err := r.Status(ctx)

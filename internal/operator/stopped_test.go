@@ -71,3 +71,13 @@ func TestALogThatRunsElsewhereIsNotTakenForStopped(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatAnswersIsNotTakenForGone(t *testing.T) {
+	status := &apiv1.Status{Nodes: []*apiv1.NodeStatus{
+		{Name: "listed", Up: true}, {Name: "busy", Url: new(witness).serve(t)}, {Name: "gone", Url: "http://127.0.0.1:1"}}}
+	for _, n := range status.Nodes {
+		if err := (Region{}).ConfirmSilent(t.Context(), status, []string{n.Name}); (err == nil) != (n.Name == "gone") {
+			t.Errorf("%s: %v", n.Name, err)
+		}
+	}
+}

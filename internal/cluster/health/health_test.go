@@ -40,6 +40,19 @@ func TestHealthy(t *testing.T) {
 	}
 }
 
+func TestALogWithoutALeaderDoesNotBlameTheLink(t *testing.T) {
+	f := healthy()
+	delete(f.Reports, "a")
+	for _, r := range f.Reports {
+		r.Shards[0].WaitingFor, r.Shards[0].PricingMuted = []string{"a"}, true
+	}
+	for _, p := range Assess(f).Problems {
+		if strings.Contains(p.What+p.NextStep, "link") {
+			t.Error(p)
+		}
+	}
+}
+
 func TestProblems(t *testing.T) {
 	leader := func(f *Facts) *apiv1.ShardStatus { return f.Reports["a"].Shards[0] }
 	lag := func(f *Facts) {
@@ -55,6 +68,12 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "waiting for a", "twinsurge region abandon a", func(f *Facts) {
 			delete(f.Reports, "a")
 			f.Reports["c"].Shards[0].WaitingFor = []string{"a"}
+		}},
+		{"unavailable", "are up (a)", "election is under way", func(f *Facts) {
+			leader(f).Role = "follower"
+			for _, r := range f.Reports {
+				r.Shards[0].WaitingFor = []string{"a"}
+			}
 		}},
 		{"unavailable", "shard 0: no leader", "election", func(f *Facts) { leader(f).Role = "follower" }},
 		{"unavailable", "west remembers", "twinsurge region rebuild", func(f *Facts) { leader(f).Pairing = "refused" }},

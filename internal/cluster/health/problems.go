@@ -72,8 +72,13 @@ func (a *assessment) checkLogs() {
 			nodes = append(nodes, s.WaitingFor...)
 		}
 		nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
-		a.add(unavailable, fmt.Sprintf("%s: waiting for %s, which may hold acknowledged events that no other node has", named, list(nodes)),
-			fmt.Sprintf("start %s; if gone for good, `twinsurge region abandon %s` goes on without, and loses any such events", list(nodes), strings.Join(nodes, " ")))
+		if down := slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return a.Reports[n] != nil }); len(down) > 0 {
+			a.add(unavailable, fmt.Sprintf("%s: waiting for %s, which may hold acknowledged events that no other node has", named, list(down)),
+				fmt.Sprintf("start %s; if gone for good, `twinsurge region abandon %s` goes on without, and loses any such events", list(down), strings.Join(down, " ")))
+		} else {
+			a.add(unavailable, fmt.Sprintf("%s: no leader yet, though the nodes that it needs are up (%s)", named, list(nodes)),
+				"an election is under way, or they are too busy to answer; if this lasts, look at their load, disks and logs")
+		}
 	}
 	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) == 0 && !a.handingOver(s) }); leaderless != nil {
 		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down")
@@ -112,9 +117,9 @@ func (a *assessment) checkPairing() {
 			a.add(state.severity, named+": "+state.what, state.nextStep)
 		}
 	}
-	if muted, named := a.shardsWhere((*apiv1.ShardStatus).GetPricingMuted); muted != nil {
+	if muted, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.PricingMuted }); muted != nil {
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin),
-			fmt.Sprintf("restore the link; or, if %s took nothing over meanwhile, `twinsurge region resume`", twin))
+			fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume`", twin))
 	}
 }
 
@@ -184,7 +189,7 @@ func (a *assessment) checkLag() {
 		worst := slices.MinFunc(cut, func(s, t *apiv1.ShardStatus) int { return cmp.Compare(s.TwinClosedMs, t.TwinClosedMs) })
 		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",
 			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)),
-			fmt.Sprintf("restore the link, and both regions catch up by themselves; if %s is dead, `twinsurge region takeover` prices its zones here", twin))
+			fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting; if %[1]s is dead, `twinsurge region takeover` prices its zones here", twin))
 	case a.status.LagMs >= partialAfterMs:
 		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
 			"if it does not catch up, add nodes")
