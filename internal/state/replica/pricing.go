@@ -20,25 +20,14 @@ const (
 	// instead of waiting for it.
 	clockJump event.Millis = 2000
 
-	// stepApart is how much later than a replica in step another may have taken its step.
-	stepApart event.Millis = 1200
-
 	rateSmoothing = 0.3
 )
 
 // pricing is the actor's record of a range's publishing.
 type pricing struct {
 	turn      event.Millis // the time given to the last step
-	inStep    int          // steps in a row taken on time and level with the log
-	steady    int          // those of them that had the twin's events too
-	priced    event.Millis // how far the region's logs had been read at the last step
-	levelAt   event.Millis // and at the last one that was level
-	owed      event.Millis // if not zero, another node has priced this far, and these prices haven't
-	missed    bool         // since it was last in step, it has lagged or skipped seconds
-	outdated  bool         // and another node may have moved the prices on meanwhile
 	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
 	steppedAt time.Duration
-	heldAt    time.Duration // the last step under the lease
 	fresh     []price.Quote // from that step, until subscribers have been told
 	announced announced
 }
@@ -99,57 +88,29 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	case early < clockJump:
 		now += max(early, 0)
 	}
-	if p.inStep++; passed >= 2*slots || r.behind(now) {
-		p.inStep = 0
-	}
-	if p.steady++; p.inStep == 0 || now-r.leastMark() > laggingBy {
-		p.steady = 0
-	}
-	p.turn, p.missed = now, p.missed || passed >= 3*slots || r.behind(now)
+	p.turn = now
+	r.lineage.noteTurn(r.footing(now), time.Duration(passed)*slot)
 	return true
 }
 
-// behind also goes by the clock, since a range that is cut off from the log hears of no newer head.
-func (r *running) behind(now event.Millis) bool {
-	return !r.progress.level || now-r.at.Least() > laggingBy
-}
+func (h *Host) holdsLease(r *running) bool { return h.cfg.Leases.Term(r.id, r.load) != 0 }
 
-// heedFloor gives up a lease that came with word of later prices than r's. Heads
-// are hearsay and clocks may be wrong, so nothing else need have told r that it is behind.
+// heedFloor gives up a lease that came with word of later prices than r's.
 func (h *Host) heedFloor(r *running) {
-	if floor := h.cfg.Leases.Floor(r.id); r.board != nil && r.pricing.owed == 0 && r.reach < floor {
+	if floor := h.cfg.Leases.Floor(r.id); r.board != nil && r.lineage.owed == 0 && !r.lineage.reaches(floor) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.pricing.owed, r.reach = floor, 0
+		r.lineage.owe(floor)
 	}
 }
 
-// restartIfMissed has a standby that missed some steps start again at the
-// targets, where the publisher will have got to. Were it handed the lease while
-// still climbing there by itself, the price would seem to fall back. A publisher
-// whose lease lapses for a moment is not outdated by that.
+// restartIfMissed has the coming step start again at the targets, if the lineage calls for that.
 func (h *Host) restartIfMissed(r *running, uptime time.Duration) {
-	p, holds := &r.pricing, h.cfg.Leases.Term(r.id, r.load) != 0
-	if holds {
-		p.heldAt = uptime
+	holds := h.holdsLease(r)
+	r.lineage.noteLease(holds, uptime, 2*h.cfg.Cluster.Lease)
+	if r.lineage.settle(r.footing(r.pricing.turn), holds) {
+		r.pricing.nextLoad = h.env.Rand().Uint64() | 1
 	}
-	p.outdated = p.outdated || p.missed && uptime-p.heldAt > 2*h.cfg.Cluster.Lease
-	own, caughtUp := r.at.Least(), !r.behind(p.turn)
-	if r.progress.level { // if a shard stands still, it gets no nearer the clock than this
-		caughtUp, p.levelAt = caughtUp || own-p.levelAt > laggingBy, own
-	}
-	if p.owed != 0 && own >= p.owed || p.owed == 0 && p.missed && caughtUp {
-		if p.owed != 0 || p.outdated || !holds {
-			p.nextLoad = h.env.Rand().Uint64() | 1
-		}
-		p.missed, p.outdated, p.owed = false, false, 0
-	}
-}
-
-// awaitsRestart reports whether r's prices are outdated, and better ones are on
-// their way. If the log itself stands still, or a clock is wrong, there are none.
-func (r *running) awaitsRestart(now event.Millis) bool {
-	return r.pricing.owed != 0 || r.pricing.outdated && (!r.progress.level || !r.behind(now))
 }
 
 // boundIdleQuotes keeps a range from remembering every cell that has ever surged.
@@ -183,9 +144,7 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 		r.eventRate += rateSmoothing * (rate - r.eventRate)
 	}
 	r.pricedAt, r.applied, p.steppedAt = r.leastMark(), 0, uptime
-	if p.priced = r.at.Least(); p.owed == 0 {
-		r.reach = max(r.reach, p.priced+stepApart*event.Millis(min(p.inStep, 1)))
-	}
+	r.lineage.noteStep(r.at.Least())
 }
 
 // stand tells the lease actor which ranges this node is fit to publish.
@@ -193,8 +152,11 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 	c := &h.candidacy
 	next := make(lease.Candidacy, len(h.running))
 	for _, r := range h.running {
-		if r.board != nil && !r.retired && !r.awaitsRestart(now) {
-			next[r.id] = lease.Candidate{Load: r.load, Fitness: h.fitness(r), Priced: r.pricing.priced, Steady: r.pricing.steady >= h.stepsToAgree()}
+		if r.board == nil || r.retired {
+			continue
+		}
+		if f := r.footing(now); !r.lineage.awaitsRestart(f) {
+			next[r.id] = r.lineage.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
 		}
 	}
 	if uptime-c.sentAt >= h.cfg.Cluster.Lease/3 || !maps.Equal(next, c.sent) {
@@ -208,18 +170,4 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 func (h *Host) stepsToAgree() int {
 	policy := &h.cfg.Policy
 	return int((policy.Max-policy.Min)/policy.MaxStep) + 2
-}
-
-// fitness has a range that was just loaded, or missed seconds, bid after one that has the holder's prices.
-func (h *Host) fitness(r *running) lease.Fitness {
-	steps := h.stepsToAgree()
-	switch {
-	case !r.progress.level:
-		return lease.Lagging
-	case h.cfg.Leases.Term(r.id, r.load) != 0: // its prices are the ones that count
-		r.pricing.inStep = steps
-	case r.pricing.inStep < steps:
-		return lease.OutOfStep
-	}
-	return lease.InStep
 }

@@ -32,8 +32,9 @@ type running struct {
 	unheard  []bool // shards that have delivered nothing since the load
 	progress progress
 	pricing  pricing
-	paused   bool // unfollowed until a checkpoint frees its unsaved events
-	retired  bool // it serves a little longer, but no longer publishes
+	lineage  lineage // but for its reach, which is written under mu for readers
+	paused   bool    // unfollowed until a checkpoint frees its unsaved events
+	retired  bool    // it serves a little longer, but no longer publishes
 
 	// feeding is held, outside mu, while the windows may be ahead of the positions.
 	// That is no harm to a read, but a checkpoint would have events counted twice.
@@ -44,7 +45,6 @@ type running struct {
 	at        checkpoint.Positions
 	board     *price.Board // nil until it is level; until then it serves nothing
 	pricedAt  event.Millis // the least watermark at the board's last step
-	reach     event.Millis // the highest floor under which the board may publish
 	applied   uint64       // events since the last step
 	eventRate float64
 
