@@ -69,13 +69,10 @@ type Gateway struct {
 	life  context.Context // ends with Close
 	close context.CancelFunc
 
-	self     *peer
-	routing  atomic.Pointer[routing] // nil until the first view
-	viewing  sync.Mutex              // orders calls to SetView
-	requests *budget
-	lines
-	damper  damper
-	doorman doorman
+	self    *peer
+	routing atomic.Pointer[routing] // nil until the first view
+	viewing sync.Mutex              // orders calls to SetView
+	admission
 	watches *hub
 	handler http.Handler
 }
@@ -89,9 +86,7 @@ func New(c Config) *Gateway {
 	if c.Admin == nil {
 		c.Admin = apiv1connect.UnimplementedAdminHandler{}
 	}
-	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, requests: newBudget(c.MaxBytesInFlight)}
-	cores := runtime.GOMAXPROCS(0)
-	g.lines, g.damper.cores = newLines(cores), cores
+	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, admission: newAdmission(c.MaxBytesInFlight, runtime.GOMAXPROCS(0))}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
 	g.handler = g.newHandler()

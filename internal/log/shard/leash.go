@@ -8,8 +8,6 @@ const (
 	// Intake is then held to leashGain times its average over leashMemory.
 	leashGain   = 2
 	leashMemory = 5 * time.Minute
-	// A twin that answers but has merged nothing for this long is as good as cut off.
-	stalledAfter = 5 * time.Second
 )
 
 // leash keeps a flood from outrunning the twin.
@@ -23,8 +21,6 @@ type leash struct {
 	average float64       // bytes a second
 	excused time.Duration // the least that the twin has been behind, and the time without merging since
 }
-
-func (l *leader) twinMerges() bool { return l.linked() && l.env.Uptime()-l.ackedAt < stalledAfter }
 
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
 func (l *leash) beat(period time.Duration, usual float64, merging bool, behind time.Duration) (ceiling float64) {

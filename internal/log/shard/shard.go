@@ -4,11 +4,13 @@
 // The leader makes every decision (leader.go, accept.go, merge.go, pairing.go)
 // and writes the outcome in an entry. Every replica applies entries to its
 // ledger, and shows them to the feed through its History.
+//
+// ship.go carries entries to the twin, over connections that warm.go keeps ready.
+// throttle.go paces intake to what this region can digest, and leash.go to what the twin can.
 package shard
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -69,7 +71,6 @@ const (
 	reopenAfter = time.Second
 	choreTicks  = 5   // chores are done once in this many of the group's ticks
 	warmTicks   = 400 // and warmLinks in this many
-	maxMarks    = 64
 )
 
 var errRetired = errors.New("retired")
@@ -104,12 +105,6 @@ type replica struct {
 	// over its zones. No disk can say this, so it passes only from a running
 	// leader to running replicas.
 	witness bool
-}
-
-// mark is a point that the log could be trimmed to, and the ledger there.
-type mark struct {
-	quorum.Mark
-	ledger *shardpb.Ledger
 }
 
 // New returns a shard that wakes when its first view comes.
@@ -305,82 +300,5 @@ func (s *Shard) Follow() {
 	s.leader = nil
 	l.resign()
 }
-
-// checkDisk keeps room for the twin's backlog, which in a cut is taken to grow
-// like ours: none of ours can be trimmed until all of it has been merged.
-func (s *Shard) checkDisk() {
-	s.free = 1 << 62
-	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
-		s.free = int64(usage.AvailBytes)
-	}
-	var replicasHere int64
-	for i := range s.view.Local.Shards {
-		if slices.Contains(s.view.Local.Shards[i].Nodes, s.env.Self().Node) {
-			replicasHere++
-		}
-	}
-	s.group.SetDiskLow(s.free < s.DiskReserve+replicasHere*s.history.acceptedAfter(s.ledger.twinSaw))
-}
-
-// trim drops the log that neither a range nor the twin can need. The twin needs
-// an entry until it has merged it; and we need it, to compare with the twin's
-// copies, until we have merged all that the twin accepted before then.
-func (s *Shard) trim() {
-	if n := len(s.marks); s.ledger.closed > 0 && (n == 0 || s.ledger.closed-event.Millis(s.marks[n-1].ledger.Closed) > millis(s.TrimSlack/4)) {
-		if n == maxMarks {
-			s.marks = slices.Delete(s.marks, n/2, n/2+1)
-		}
-		s.marks = append(s.marks, mark{s.group.Mark(), s.ledger.snapshot()})
-	}
-	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.twinSaw)
-	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
-		s.marks = s.marks[1:]
-	}
-	if len(s.marks) == 0 || event.Millis(s.marks[0].ledger.Closed) > limit {
-		return
-	}
-	// A snapshot rewrites the whole dedupe table, so it must free more than that.
-	to, identities := s.marks[0], s.ledger.dedupe
-	if _, freed, snapshot := s.log.Bytes(to.Index); freed <= 2*snapshot && (freed <= snapshot || s.free > 2*s.DiskReserve) {
-		return
-	}
-	view := identities.View()
-	s.group.Trim(to.Mark, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, func() {
-		if s.ledger.dedupe == identities {
-			s.history.trim(event.Millis(to.ledger.Closed))
-		}
-	})
-}
-
-func (s *Shard) publishStatus() {
-	self := s.env.Self()
-	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}
-	defer s.status.Store(status)
-	if s.replica == nil {
-		if s.failure != nil {
-			status.Refusing = s.failure.Error()
-		}
-		return
-	}
-	group, l := s.group.Status(), s.ledger
-	logBytes, _, snapshotBytes := s.log.Bytes(0)
-	status.Leader, status.Voters, status.Learners, status.WaitingFor = group.Leader, group.Voters, group.Learners, group.WaitingFor
-	status.ClosedMs, status.TwinClosedMs, status.TrimmedMs = int64(l.closed), int64(l.twinClosed), int64(s.history.Extent().Trimmed)
-	status.LogBytes, status.DedupeBytes = uint64(logBytes+snapshotBytes), uint64(l.dedupe.Bytes())
-	status.BacklogBytes = uint64(s.history.acceptedAfter(l.twinSaw))
-	status.IdentityClashes, status.LastClash = l.clashes, l.lastClash
-	status.EventsAccepted, status.EventsMerged = l.accepted, l.merged
-	status.Pairing = phaseNames[l.pairing.GetPhase()]
-	status.PricingMuted = !s.witness && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
-	if group.Voter {
-		status.Role = "follower"
-	}
-	if s.leader != nil {
-		s.leader.describe(status)
-	}
-}
-
-var phaseNames = map[shardpb.Phase]string{shardpb.Phase_PHASE_PAIRING: "pairing", shardpb.Phase_PHASE_SEEDING: "rebuilding",
-	shardpb.Phase_PHASE_SHADOWING: "rebuilding", shardpb.Phase_PHASE_OPEN: "paired"}
 
 func millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()) }

@@ -15,12 +15,13 @@ const (
 	maxShipmentBytes = 256 << 10
 	maxShipmentLines = 4096
 
-	strangersFrom = 32 // nodes in a region; see warmLinks
-
 	probeEvery   = 200 * time.Millisecond
 	receiptEvery = 200 * time.Millisecond
 	linkTimeout  = 700 * time.Millisecond
 	rewindEvery  = 300 * time.Millisecond // about the time that a rewind takes to show
+
+	// A twin that answers but has merged nothing for this long is as good as cut off.
+	stalledAfter = 5 * time.Second
 )
 
 // outbox sends this region's committed events to the twin shard. It keeps no
@@ -46,21 +47,6 @@ func (s *Shard) twinAt(node string) actor.Addr {
 	return to
 }
 
-// warmLinks keeps a connection open from every replica to each of the twin's.
-// Opening two across the long link would add half a second to a change of leader.
-// In a large region two followers have nothing else to say to each other until
-// they must elect one, so they knock too.
-func (s *Shard) warmLinks() {
-	if self := s.env.Self(); len(s.view.Local.Members) > strangersFrom {
-		for _, node := range s.view.Local.LogNodes(self.Shard) {
-			s.env.Send(self.At(node), new(shardpb.Knock))
-		}
-	}
-	for _, node := range s.twinReplicas() {
-		s.env.Send(s.twinAt(node), new(shardpb.Knock))
-	}
-}
-
 func (s *Shard) twinReplicas() []string {
 	if shard := s.env.Self().Shard; s.view.Twin != nil && int(shard) < len(s.view.Twin.Shards) {
 		return s.view.Twin.LogNodes(shard)
@@ -69,6 +55,8 @@ func (s *Shard) twinReplicas() []string {
 }
 
 func (l *leader) linked() bool { return l.target != "" }
+
+func (l *leader) twinMerges() bool { return l.linked() && l.env.Uptime()-l.ackedAt < stalledAfter }
 
 func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 	switch msg := msg.(type) {

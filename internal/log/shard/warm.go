@@ -9,12 +9,29 @@ import (
 )
 
 const (
+	strangersFrom = 32 // nodes in a region; see warmLinks
+
 	// Ballast weighs what the shard accepts in this long, which is about what a
 	// change of leader leaves waiting.
 	ballastSpan  = 400 * time.Millisecond
 	leastBallast = 64 << 10 // a new connection takes this much at once anyway
 	ballastEvery = 5 * time.Minute
 )
+
+// warmLinks keeps a connection open from every replica to each of the twin's.
+// Opening two across the long link would add half a second to a change of leader.
+// In a large region two followers have nothing else to say to each other until
+// they must elect one, so they knock too.
+func (s *Shard) warmLinks() {
+	if self := s.env.Self(); len(s.view.Local.Members) > strangersFrom {
+		for _, node := range s.view.Local.LogNodes(self.Shard) {
+			s.env.Send(self.At(node), new(shardpb.Knock))
+		}
+	}
+	for _, node := range s.twinReplicas() {
+		s.env.Send(s.twinAt(node), new(shardpb.Knock))
+	}
+}
 
 // ballasts keeps the idle connections to the twin's replicas fit for a change
 // of leader. TCP starts slowly, and across the long link a connection that has

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"io"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+)
+
+const maxMarks = 64
+
+// mark is a point that the log could be trimmed to, and the ledger there.
+type mark struct {
+	quorum.Mark
+	ledger *shardpb.Ledger
+}
+
+// checkDisk keeps room for the twin's backlog, which in a cut is taken to grow
+// like ours: none of ours can be trimmed until all of it has been merged.
+func (s *Shard) checkDisk() {
+	s.free = 1 << 62
+	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
+		s.free = int64(usage.AvailBytes)
+	}
+	var replicasHere int64
+	for i := range s.view.Local.Shards {
+		if slices.Contains(s.view.Local.Shards[i].Nodes, s.env.Self().Node) {
+			replicasHere++
+		}
+	}
+	s.group.SetDiskLow(s.free < s.DiskReserve+replicasHere*s.history.acceptedAfter(s.ledger.twinSaw))
+}
+
+// trim drops the log that neither a range nor the twin can need. The twin needs
+// an entry until it has merged it; and we need it, to compare with the twin's
+// copies, until we have merged all that the twin accepted before then.
+func (s *Shard) trim() {
+	if n := len(s.marks); s.ledger.closed > 0 && (n == 0 || s.ledger.closed-event.Millis(s.marks[n-1].ledger.Closed) > millis(s.TrimSlack/4)) {
+		if n == maxMarks {
+			s.marks = slices.Delete(s.marks, n/2, n/2+1)
+		}
+		s.marks = append(s.marks, mark{s.group.Mark(), s.ledger.snapshot()})
+	}
+	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.twinSaw)
+	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
+		s.marks = s.marks[1:]
+	}
+	if len(s.marks) == 0 || event.Millis(s.marks[0].ledger.Closed) > limit {
+		return
+	}
+	// A snapshot rewrites the whole dedupe table, so it must free more than that.
+	to, identities := s.marks[0], s.ledger.dedupe
+	if _, freed, snapshot := s.log.Bytes(to.Index); freed <= 2*snapshot && (freed <= snapshot || s.free > 2*s.DiskReserve) {
+		return
+	}
+	view := identities.View()
+	s.group.Trim(to.Mark, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, func() {
+		if s.ledger.dedupe == identities {
+			s.history.trim(event.Millis(to.ledger.Closed))
+		}
+	})
+}
