@@ -69,7 +69,7 @@ func (h *Host) publish() {
 func (h *Host) publishRange(r *running, newcomers bool) {
 	was := r.pricing.announced
 	now := announced{changes: h.cfg.Leases.Changes(), term: h.cfg.Leases.Term(r.id, r.load), epochs: was.epochs}
-	if now.term == 0 || !r.lineage.reaches(h.cfg.Leases.Floor(r.id)) {
+	if now.term == 0 || !r.succession.reaches(h.cfg.Leases.Floor(r.id)) {
 		r.pricing.announced = announced{}
 		return
 	}
@@ -103,7 +103,7 @@ func (h *Host) tell(r *running, quotes []price.Quote, greeted bool, known map[ev
 		zone := q.Cell.Zone()
 		epoch, ok := epochs[zone]
 		if !ok {
-			if right := h.cfg.Leases.Right(r.id, r.load, zone); r.lineage.reaches(right.Floor) {
+			if right := h.cfg.Leases.Right(r.id, r.load, zone); r.succession.reaches(right.Floor) {
 				epoch = right.Epoch
 			}
 			epochs[zone] = epoch

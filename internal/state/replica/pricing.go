@@ -89,7 +89,7 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 		now += max(early, 0)
 	}
 	p.turn = now
-	r.lineage.noteTurn(r.footing(now), time.Duration(passed)*slot)
+	r.succession.noteTurn(r.footing(now), time.Duration(passed)*slot)
 	return true
 }
 
@@ -97,18 +97,18 @@ func (h *Host) holdsLease(r *running) bool { return h.cfg.Leases.Term(r.id, r.lo
 
 // heedFloor gives up a lease that came with word of later prices than r's.
 func (h *Host) heedFloor(r *running) {
-	if floor := h.cfg.Leases.Floor(r.id); r.board != nil && r.lineage.owed == 0 && !r.lineage.reaches(floor) {
+	if floor := h.cfg.Leases.Floor(r.id); r.board != nil && r.succession.owed == 0 && !r.succession.reaches(floor) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.lineage.owe(floor)
+		r.succession.owe(floor)
 	}
 }
 
-// restartIfMissed has the coming step start again at the targets, if the lineage calls for that.
+// restartIfMissed has the coming step start again at the targets, if the succession calls for that.
 func (h *Host) restartIfMissed(r *running, uptime time.Duration) {
 	holds := h.holdsLease(r)
-	r.lineage.noteLease(holds, uptime, 2*h.cfg.Cluster.Lease)
-	if r.lineage.settle(r.footing(r.pricing.turn), holds) {
+	r.succession.noteLease(holds, uptime, 2*h.cfg.Cluster.Lease)
+	if r.succession.settle(r.footing(r.pricing.turn), holds) {
 		r.pricing.nextLoad = h.env.Rand().Uint64() | 1
 	}
 }
@@ -144,7 +144,7 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 		r.eventRate += rateSmoothing * (rate - r.eventRate)
 	}
 	r.pricedAt, r.applied, p.steppedAt = r.leastMark(), 0, uptime
-	r.lineage.noteStep(r.at.Least())
+	r.succession.noteStep(r.at.Least())
 }
 
 // stand tells the lease actor which ranges this node is fit to publish.
@@ -155,8 +155,8 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 		if r.board == nil || r.retired {
 			continue
 		}
-		if f := r.footing(now); !r.lineage.awaitsRestart(f) {
-			next[r.id] = r.lineage.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
+		if f := r.footing(now); !r.succession.awaitsRestart(f) {
+			next[r.id] = r.succession.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
 		}
 	}
 	if uptime-c.sentAt >= h.cfg.Cluster.Lease/3 || !maps.Equal(next, c.sent) {

@@ -127,7 +127,7 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	if r == nil {
 		return Publication{}, errNotServing
 	}
-	zone, load, reach := cell.Zone(), r.load, r.lineage.reach
+	zone, load, reach := cell.Zone(), r.load, r.succession.reach
 	before := h.cfg.Leases.Right(r.id, load, zone)
 	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt, Stepped: r.pricedAt}
 	if before.Epoch != 0 && r.board.AtRest(cell) { // which spares most answers the age of the last step

@@ -29,12 +29,12 @@ type running struct {
 	loadedAt time.Duration
 
 	// The actor's alone.
-	unheard  []bool // shards that have delivered nothing since the load
-	progress progress
-	pricing  pricing
-	lineage  lineage // but for its reach, which is written under mu for readers
-	paused   bool    // unfollowed until a checkpoint frees its unsaved events
-	retired  bool    // it serves a little longer, but no longer publishes
+	unheard    []bool // shards that have delivered nothing since the load
+	progress   progress
+	pricing    pricing
+	succession succession // but for its reach, which is written under mu for readers
+	paused     bool       // unfollowed until a checkpoint frees its unsaved events
+	retired    bool       // it serves a little longer, but no longer publishes
 
 	// feeding is held, outside mu, while the windows may be ahead of the positions.
 	// That is no harm to a read, but a checkpoint would have events counted twice.

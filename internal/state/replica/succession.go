@@ -10,7 +10,7 @@ import (
 // stepApart is how much later than a replica in step another may have taken its step.
 const stepApart event.Millis = 1200
 
-// lineage decides whether a replica's prices may follow the last owner's.
+// succession decides whether a replica's prices may follow the last owner's.
 //
 // Every replica prices, and each price steps from the one before. So one that
 // missed steps holds prices from the past, and to publish them would look like a
@@ -31,7 +31,7 @@ const stepApart event.Millis = 1200
 //     that only in a lease holder that was never outdated: they are the ones that count.
 //
 // journal/ownership.md has the failures behind each.
-type lineage struct {
+type succession struct {
 	inStep int // steps in a row taken on time and level with the log
 	steady int // the last of them that had the twin's events too
 
@@ -58,77 +58,77 @@ func (r *running) footing(now event.Millis) footing {
 }
 
 // noteTurn records that a step is due, gap after the last. They should be a second apart.
-func (l *lineage) noteTurn(f footing, gap time.Duration) {
-	if l.inStep++; gap >= 2*time.Second || f.behind {
-		l.inStep = 0
+func (s *succession) noteTurn(f footing, gap time.Duration) {
+	if s.inStep++; gap >= 2*time.Second || f.behind {
+		s.inStep = 0
 	}
-	if l.steady++; l.inStep == 0 || f.withoutTwin {
-		l.steady = 0
+	if s.steady++; s.inStep == 0 || f.withoutTwin {
+		s.steady = 0
 	}
-	l.missed = l.missed || gap >= 3*time.Second || f.behind
+	s.missed = s.missed || gap >= 3*time.Second || f.behind
 }
 
 // noteLease records whether the step is under the lease. A publisher whose lease
 // lapses for no longer than grace is not outdated by that.
-func (l *lineage) noteLease(holds bool, uptime, grace time.Duration) {
+func (s *succession) noteLease(holds bool, uptime, grace time.Duration) {
 	if holds {
-		l.heldAt = uptime
+		s.heldAt = uptime
 	}
-	l.outdated = l.outdated || l.missed && uptime-l.heldAt > grace
+	s.outdated = s.outdated || s.missed && uptime-s.heldAt > grace
 }
 
 // settle closes a gap once the range has caught up, and reports whether the step must restart the prices.
-func (l *lineage) settle(f footing, holds bool) (restart bool) {
+func (s *succession) settle(f footing, holds bool) (restart bool) {
 	caughtUp := !f.behind
 	if f.level { // if a shard stands still, it gets no nearer the clock than this
-		caughtUp, l.levelAt = caughtUp || f.read-l.levelAt > laggingBy, f.read
+		caughtUp, s.levelAt = caughtUp || f.read-s.levelAt > laggingBy, f.read
 	}
 	switch {
-	case l.owed != 0 && f.read >= l.owed:
+	case s.owed != 0 && f.read >= s.owed:
 		restart = true
-	case l.owed == 0 && l.missed && caughtUp:
-		restart = l.outdated || !holds
+	case s.owed == 0 && s.missed && caughtUp:
+		restart = s.outdated || !holds
 	default:
 		return false
 	}
-	l.missed, l.outdated, l.owed = false, false, 0
+	s.missed, s.outdated, s.owed = false, false, 0
 	return restart
 }
 
 // noteStep records a step made from the logs as far as read. A replica in step
 // may be one step short of a floor, or every planned handover would pause.
-func (l *lineage) noteStep(read event.Millis) {
-	l.priced = read
+func (s *succession) noteStep(read event.Millis) {
+	s.priced = read
 	switch {
-	case l.owed != 0:
-	case l.inStep > 0:
-		l.reach = max(l.reach, read+stepApart)
+	case s.owed != 0:
+	case s.inStep > 0:
+		s.reach = max(s.reach, read+stepApart)
 	default:
-		l.reach = max(l.reach, read)
+		s.reach = max(s.reach, read)
 	}
 }
 
-func (l *lineage) reaches(floor event.Millis) bool { return l.reach >= floor }
+func (s *succession) reaches(floor event.Millis) bool { return s.reach >= floor }
 
-func (l *lineage) owe(floor event.Millis) { l.owed, l.reach = floor, 0 }
+func (s *succession) owe(floor event.Millis) { s.owed, s.reach = floor, 0 }
 
 // awaitsRestart reports whether better prices are on their way, so that these must
 // not bid. If the log itself stands still, or a clock is wrong, there are none.
-func (l *lineage) awaitsRestart(f footing) bool {
-	return l.owed != 0 || l.outdated && (!f.level || !f.behind)
+func (s *succession) awaitsRestart(f footing) bool {
+	return s.owed != 0 || s.outdated && (!f.level || !f.behind)
 }
 
 // bid has a range that was just loaded, or missed seconds, come after one that has
 // the holder's prices. Any two agree once they have taken stepsToAgree steps alike.
-func (l *lineage) bid(load uint64, f footing, holds bool, stepsToAgree int) lease.Candidate {
+func (s *succession) bid(load uint64, f footing, holds bool, stepsToAgree int) lease.Candidate {
 	fitness := lease.InStep
 	switch {
 	case !f.level:
 		fitness = lease.Lagging
 	case holds: // it agrees with itself, and still will if the lease lapses
-		l.inStep = stepsToAgree
-	case l.inStep < stepsToAgree:
+		s.inStep = stepsToAgree
+	case s.inStep < stepsToAgree:
 		fitness = lease.OutOfStep
 	}
-	return lease.Candidate{Load: load, Fitness: fitness, Priced: l.priced, Steady: l.steady >= stepsToAgree}
+	return lease.Candidate{Load: load, Fitness: fitness, Priced: s.priced, Steady: s.steady >= stepsToAgree}
 }
