@@ -10,13 +10,13 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [identity](identity.md) | What is remembered so that an event counts once |
 | [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
-| [backlog](backlog.md) | Whether to drain a cut by replay or by per-cell deltas |
+| [backlog](backlog.md) | Whether to drain a cut by replay or by per-cell deltas, and how fast |
 | [changing-leader](changing-leader.md) | Why a rescale paused on real machines and not on one |
 | **State and prices** | |
 | [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |
 | [past-seconds](past-seconds.md) | Whether past seconds go in Pebble or in immutable pieces |
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
-| [ownership](ownership.md) | Why leases live in the log and not in etcd |
+| [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
 | **The cluster** | |
 | [control-plane](control-plane.md) | How little etcd can be trusted with |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
@@ -26,11 +26,11 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **Requests** | |
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
-| [overload](overload.md) | How the nodes refuse before it is too late |
+| [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [recovery](recovery.md) | Why a restart and a change of leader were slow at full size |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
-| [chaos](chaos.md) | How every read is judged from outside while nodes fail |
+| [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
 | [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |
 | [benchmark](benchmark.md) | How the benchmark knows the right answer |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |

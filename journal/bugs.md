@@ -55,6 +55,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
 | state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
+| log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
+| state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
 
 ## Gateway and client
 
@@ -64,8 +66,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | `too_old` became `unavailable` while a hedged append was out, and a hedge that had stored the events could go unnoticed. | `TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer` | 68b2ce8 |
 | gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | review | 1ce0406 |
 | gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
-| gateway | On nodes short of CPU, requests in search of a leader kept one from being elected, for as long as clients kept coming. | an outside check | *Let fewer requests in while the node starves* |
-| gateway | A stream that had lost a publisher made up for it with reads. A read's watermark says that the value is still right, so a fresh price appeared with a later watermark than its demand and supply had. | chaos seed 864176399 (`price_inputs`) | *Give what a stream missed the watermark of its step* |
+| gateway | On nodes short of CPU, requests in search of a leader kept one from being elected, for as long as clients kept coming. | an outside check | 50b4754 |
+| gateway | A stream that had lost a publisher made up for it with reads. A read's watermark says that the value is still right, so a fresh price appeared with a later watermark than its demand and supply had. | chaos seed 864176399 (`price_inputs`) | 7cc6c30 |
 | gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
 | client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |
 | client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |
@@ -87,17 +89,15 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/planner | A hot range's node stopped shedding inside the dead band. The test's background rate had been lowered to pass. | a check of the changed test | ec1d5a4 |
 | cluster/planner | A move could finish on a report seven reports old, and the loosened model passed even without the age check. | mutating the planner | 4cbff6a |
 | cluster/planner | After a return to an old plan, the replica with the best log was not in it, so an override never reached it. | simulator, 1 of 3,000 | d0733f8 |
+| cluster/health | Status offered `region abandon` for nodes that were up, and blamed the link when a log only waited for a replica. | an outside check | 79ceafc |
 
 ## Harnesses
 
 | where | what was wrong | found by | fix |
 |---|---|---|---|
 | harness/local | `cluster up` could not resume once a node had been drained, and `--nodes 1` or `2` waited for ever. | the commands, by hand | 643d833 |
-| harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. The first fix was to its own dials, and the seed failed again: the link between the regions made more. | chaos seed 4121505647 | 4527c0a, *Give the link's dials a time limit too* |
+| harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. The first fix was to its own dials, and the seed failed again: the link between the regions made more. | chaos seed 4121505647 | 4527c0a, 3c677b2 |
 | harness/bench | The fill never ended if acks took over 50 ms. | `bench --scenario concert` | 5868bb2 |
 | harness/bench | Two seconds without an answer ended a drain, so one of 200 s was reported as 107. | a full-size long cut | 8961142 |
-| log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
-| state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
 | harness/chaos | `price_reset` let an old watermark excuse an old price, and saw neither of those. | an outside check | a8d71cc |
 | harness/sim | In one script the simulated operator could wipe the region while the script waited for its leader. | a shifted seed | a8d71cc |
-| cluster/health | Status offered `region abandon` for nodes that were up, and blamed the link when a log only waited for a replica. | an outside check | *Offer and allow abandon only for nodes that are down* |

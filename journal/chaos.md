@@ -64,3 +64,7 @@ Each was read by someone who had not written it, with two questions: was the old
 | 3c677b2, the same limit in the link | Wrong in the same way. | As strict. A connection to a frozen node is closed after 5 s, which is when the mesh gives up on a silent one by itself. |
 | a8d71cc, `price_reset` | Too lenient: an old watermark excused an old price. | Stricter, here and in the simulator. The wait that it adds to `TestZoneMoveSurvivesCutsAndCrashes` lets the handover start before the crashes, as it used to. |
 | 7cc6c30, `price_inputs` on a stream | Kept. It asks more than the contract, which lets a watermark be later than the inputs. | Unchanged. The only other way onto a stream is the publisher's own, and a line counts as prompt for half a second, so no later step can have moved the watermark. |
+| b1b34d0, the two repairs above | As said there. | Stricter than the two that it mends. Against the checks before those, it still excuses a full disk unless the log has four voters on four nodes, and under load it still calls only 64 nodes a region. Read, not run. |
+| a8d71cc, the operator spares east in `TestOverridesThatKnowNothingOfEachOtherShareNoEpoch` | Wrong: the script waited for a region that its own operator could wipe. | As strict. With the override's era taken out of the terms, it still fails, with two owners of one epoch. |
+| a8d71cc, the wait of 12 s in `TestZoneMoveSurvivesCutsAndCrashes` | Not wrong today. Without the wait the handover also began inside the cut, in both of two runs, but only through [a gap in the rule](ownership.md#a-new-owner-must-have-seen-what-the-last-one-had) for steady prices. | It asserts the same, and a probe showed the new owner pricing inside the cut. It is gentler in one way: that cut no longer comes 1.5 s after a region's restart. Neither version asserts that the handover began inside it. |
+| 79ceafc, status and `abandon` | Kept. | It only adds tests. |
