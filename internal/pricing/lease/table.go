@@ -59,7 +59,9 @@ func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.
 		t.sessions[r.Session] = &session{Renewal: r}
 	}
 	for _, h := range snapshot.GetHoldings() {
-		t.holdings[event.Range(h.Range)] = h
+		if t.sessions[h.Session] != nil { // as in any snapshot that a table has made
+			t.holdings[event.Range(h.Range)] = h
+		}
 	}
 	for _, f := range snapshot.GetFloors() {
 		t.floors[event.Range(f.Range)] = f.Priced
