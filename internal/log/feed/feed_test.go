@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,10 +28,11 @@ const (
 type ticker struct {
 	*actortest.World
 	trimmed event.Millis
+	stopped event.Millis // if not zero, its last entry
 }
 
 func (l *ticker) Extent() Extent {
-	return Extent{Trimmed: l.trimmed, Head: Position{Incarnation: incarnation, Closed: l.Now() / entryEvery * entryEvery}}
+	return Extent{Trimmed: l.trimmed, Head: Position{Incarnation: incarnation, Closed: cmp.Or(l.stopped, l.Now()/entryEvery*entryEvery)}}
 }
 
 func (l *ticker) Next(after event.Millis) (Position, bool) {
@@ -126,6 +128,16 @@ func TestARangeBehindTheTrimOrOfAnotherLogIsStranded(t *testing.T) {
 	s.follower.Follow(2, []Position{{Incarnation: incarnation + 1, Closed: s.at[2].Closed}})
 	s.Run(time.Second)
 	if slices.Sort(s.stranded); !slices.Equal(s.stranded, []event.Range{1, 2}) {
+		t.Fatalf("stranded: %v", s.stranded)
+	}
+}
+
+func TestAReplicaOfAnEarlierIncarnationStrandsNobody(t *testing.T) {
+	s := newStage(1)
+	s.Run(5 * time.Second)
+	s.stopped = actortest.Epoch + 1000
+	s.follower.Follow(2, []Position{{Incarnation: incarnation + 1, Closed: s.at[2].Closed}})
+	if s.Run(time.Second); len(s.stranded) > 0 {
 		t.Fatalf("stranded: %v", s.stranded)
 	}
 }

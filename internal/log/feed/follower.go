@@ -216,7 +216,11 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 		}
 		r.at[s], r.pull[s] = through, 0
 	}
-	stranded := slices.DeleteFunc(slices.Clone(answer.stranded), func(r uint32) bool { return waiting(event.Range(r)) == nil })
+	stranded := slices.DeleteFunc(slices.Clone(answer.stranded), func(id uint32) bool {
+		// A replica on an old disk may be of an earlier incarnation. It can't speak of what came after it.
+		r := waiting(event.Range(id))
+		return r == nil || answer.head < min(r.at[s].Closed, f.env.Now()-staleAfter)
+	})
 	for _, r := range f.ranges {
 		if r.pull[s] == answer.id {
 			r.pull[s] = 0

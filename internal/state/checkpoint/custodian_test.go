@@ -43,6 +43,26 @@ func TestANewClusterStartsAtOnce(t *testing.T) {
 	g.settle(5 * time.Second)
 }
 
+// The keeper is back on a disk from before a rebuild, and its log replica strands both of the others.
+func TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns(t *testing.T) {
+	g := steadyRig(t, 1)
+	keeper, old := g.node("c"), vfs.NewCrashableMem()
+	if _, err := vfs.Clone(keeper.disk, old, "/", "/"); err != nil {
+		t.Fatal(err)
+	}
+	g.incarnation++
+	g.Run(4 * interval)
+	keeper.kill()
+	for _, n := range []*node{g.node("a"), g.node("b")} {
+		for r, h := range n.custodian.holdings {
+			delete(n.running, event.Range(r))
+			n.Tell(n.addr(actor.Checkpoints), Lost{Range: h.id, Attempt: h.attempt, At: h.saved.At})
+		}
+	}
+	keeper.restartOn(old)
+	g.settle(4 * interval)
+}
+
 func TestAKeeperFetchesOnlyWhatIsNew(t *testing.T) {
 	g := steadyRig(t, 1)
 	messages, fetched := g.traffic()

@@ -65,6 +65,13 @@ func (h *holding) improvedBy(m *Manifest) bool {
 	return !h.stuck.deadEnd(m.At)
 }
 
+// setBackBy reports whether an offer is earlier than the checkpoint here, with nothing
+// to show that the log goes on from it. A dead end may be only a stale log
+// replica's word, and this checkpoint one of the last copies of the totals.
+func (h *holding) setBackBy(o offer) bool {
+	return h.saved != nil && !h.damaged && !o.advancing && h.saved.At.covers(o.At)
+}
+
 // needsPeers reports whether there is anything to ask other nodes.
 func (h *holding) needsPeers() bool {
 	return h.role == Leaving || h.role == Keeper || h.role == Replica && (h.attempt == 0 || h.damaged)

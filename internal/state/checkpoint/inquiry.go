@@ -231,7 +231,7 @@ func (c *Custodian) takeBest(h *holding, q *inquiry) {
 		h.source = best.from
 	}
 	switch {
-	case found && h.improvedBy(best.Manifest):
+	case found && h.improvedBy(best.Manifest) && !h.setBackBy(best):
 		others := slices.DeleteFunc(q.answered, func(peer actor.Addr) bool { return peer == best.from })
 		c.startTransfer(h, best.Manifest, slices.Insert(others, 0, best.from))
 	case h.role == Replica:

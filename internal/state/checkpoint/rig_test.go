@@ -22,13 +22,14 @@ const interval = 15 * time.Second
 // log trims as early as the rules allow: to the third newest checkpoint reported.
 type rig struct {
 	*actortest.World
-	t          testing.TB
-	region     event.Region
-	nodes      []*node
-	view       plan.View
-	trimmed    []event.Millis // by range
-	rebuilding bool
-	pieceBytes int
+	t           testing.TB
+	region      event.Region
+	nodes       []*node
+	view        plan.View
+	trimmed     []event.Millis // by range
+	rebuilding  bool
+	incarnation uint64
+	pieceBytes  int
 	// protected is whether the test has left every disk alone, so that three copies must exist.
 	protected bool
 }
@@ -250,7 +251,9 @@ type chainCut struct {
 	next []window.Piece
 }
 
-func (c *chainCut) At() Positions { return Positions{{Closed: c.to}, {Closed: c.to + 1}} }
+func (c *chainCut) At() Positions {
+	return Positions{{Incarnation: c.incarnation, Closed: c.to}, {Incarnation: c.incarnation, Closed: c.to + 1}}
+}
 
 func (c *chainCut) Encode(put func([]byte) (window.PieceID, error)) (_ []window.Piece, err error) {
 	var ends []event.Millis
