@@ -54,8 +54,9 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | a58c78b |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
 | state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
-| pricing/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | its case `holding-without-session` |
+| pricing/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
 | log/feed, state/checkpoint | **Totals lost.** A keeper came back on a disk from before a rebuild. For a moment its log replica told both replicas of a range that their positions were of another log, and each replaced its checkpoint by the keeper's old one. Now a log that ends before a position can't strand it, and a checkpoint isn't given up for an earlier one that nobody runs. Either is enough. | simulator seed 303573, at cae0c41 | `TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns` |
+| pricing/lease | A dead holder's last bid still counts as steady, so a zone can move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | **not fixed** |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
 | state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
@@ -70,6 +71,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
 | gateway | On nodes short of CPU, requests in search of a leader kept one from being elected, for as long as clients kept coming. | an outside check | 50b4754 |
 | gateway | A stream that had lost a publisher made up for it with reads. A read's watermark says that the value is still right, so a fresh price appeared with a later watermark than its demand and supply had. | chaos seed 864176399 (`price_inputs`) | 7cc6c30 |
+| gateway | A frozen replica uses up 250 of the 600 ms after which the twin is taken to be cut off, so a slow second replica makes a read `not_owner`. A delay of 400 ms does it every time, and 300 doesn't. | `TestAMultiplierReadWaitsWhileItsLeaseMoves`, once, under `-race` on busy cores | **not fixed** |
 | gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
 | client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |
 | client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |
