@@ -20,7 +20,7 @@ This is the server's CPU for one call, in µs: the range of three runs, and one 
 
 **The wrong guess** was that framing and headers were the cost, and that a stream would be several times cheaper. The best row is under twice as good as
 the worst, while the rate changes the cost by about five times. That points at waking threads, which a stream needs for each message too.
-So there is no stream for sends or reads, and Connect stays: it serves gRPC beside REST, the console and the metrics from one `net/http` server.
+So at first there was no stream for sends or reads ([there is now](#a-stream-after-all)), and Connect stays: it serves gRPC beside REST, the console and the metrics from one `net/http` server.
 
 ## Fewer calls
 
@@ -38,12 +38,34 @@ Cores over all six nodes, from `twinsurge bench --scale 0.02 --reads 10 --fill 2
 
 Sharing was cheaper in both rounds, but the rounds differ by as much as the rows do, and the latencies are mostly the machine's. The count of calls is firmer: at two fifths of the standard reads,
 a node that was due about 42,000 single reads took 13,000 read calls, the 300-cell reads among them. The number of calls levels off as the load grows. The price is up to 5 ms on a read,
-and the gain needs readers that share a `Client`: 25,000 separate callers would still pay for a call each. HTTP/1.1 in the client didn't win clearly, and needs a connection for each call in flight, so the client stays on HTTP/2.
+and the gain needs readers that share a `Client`: 25,000 separate callers would still pay for a call each. HTTP/1.1 in the client didn't win clearly, and needs a connection for each call in flight, so at that time the client stayed on HTTP/2.
 
 Between nodes it is HTTP/1.1. It is cheaper in the table above, and a call that is given up takes its connection with it, so nothing queues behind one that a cut has swallowed.
 
 Two first versions would have fed an overload. Shared reads fell back to single calls after 300 ms, which multiplies the calls just when a node is slow; now the node gives up on the one slow cell (`patience_ms`).
 And a send that waited on a slow leader was repeated to both followers ten times a second; now that is twice a second, unless the leader fails a probe.
+
+## A stream after all
+
+Sharing does nothing for sources that each have a client, and in their profile 30% of all CPU went on HTTP calls, of which a sixth was the gateway's own work.
+Once all clients [sent on one beat](wake-ups.md#one-beat-for-all-senders), a request no longer had a wake-up to itself, and what carries it began to matter.
+
+`internal/express` puts the same messages on an upgraded connection, one call at a time, behind a [5-byte head](../docs/formats/express.md). Each end does all of a call on one goroutine.
+Libraries were tried in its place, in the whole system (`7ed2698`): five clusters at once on 6 cores each, rotated, at scale 0.1 with `--fill 20s`, on a busy host. In thousands of events per CPU-second:
+
+| | a client per source | a shared client, with reads |
+|---|---|---|
+| Connect over HTTP/1.1, as before | 98, 122, 116 | 137, 118, 122 |
+| Connect, one long stream each way | 102, 121, 124 | 131, 122, 122 |
+| drpc, a call for each call | 116, 129, 124 | 142, 122, 127 |
+| drpc, one long stream each way | 125, 152, 145 | 157, 142, 150 |
+| express | 139, 159, 156 | 160, 143, 154 |
+
+The libraries' calls get under half of the gain, presumably because they pass each one between goroutines. A drpc stream gets most of it, and is a fair choice too. But used so, it replaces only the head and the
+noticing of a caller that has gone: the upgrade, the pool, the methods and the refusals would stay. And it takes in a whole message before the gateway can charge it to the budget or check its token.
+
+It is only ever a short cut. A call that finds no connection free goes over HTTP while one is dialled, and so does one whose connection breaks. So a first call waits for no upgrade, a proxy that refuses one costs only speed,
+and a slow node still gets no more than 16 such connections from a client. Calls pass the same door as any other, with the token checked each time. Calls between nodes stay on Connect: they were about 4% of the CPU with reads.
 
 ## Inside the node
 

@@ -37,6 +37,45 @@ changes did. What settled it was to run all the variants at once, on 6 cores eac
 Syncing 26 KB took 438 µs of CPU when appended, 415 into space from `fallocate`, and 289 over zeros written beforehand (150 syncs each, on a busy machine). The last
 doubles what is written, to save about 4%, so it wasn't built. Nor were shared beats for etcd and the coordinator: they are 1.6% of the final profile.
 
+## One beat for all senders
+
+With a client for each source the figure was only 105,000. Each of 4,000 requests a second woke a node by itself, and since they never paused, each log committed 33 times a second in place of 20.
+Now every client's beat goes by the time of day, and a leader commits once that burst has paused for 2 ms (`6ce3400`). The same commit brought [express connections](api-transport.md#a-stream-after-all).
+
+- The first version waited a fixed 3 ms. With a client per source its ack p99 was 77 to 80 ms, as the end of the burst missed the commit. Waiting for the pause gave 65 to 66 (in other runs, with more cores for the senders).
+- A sender that misses the beat has waited once already. So `--commit-every` became an average, and one entry may be early.
+- A node's timers fall 15 to 30 ms after the beat. The guess was that sharing the senders' wake-up would be cheaper. It gave 265, 283 and 254 against 273, 265 and 254, and was 30 ms less fresh.
+- The price is that a lone write waits too, 25 ms on average. Letting it go at once would give each quiet sender a commit of its own.
+
+Then the rest of the fixed cost. Eight variants at once, on 4 cores each, rotated; a shared client, `--fill 20s`, 15 s; in thousands. Each trial is to be read against its own first row.
+
+| variant | rounds | kept? |
+|---|---|---|
+| The first trial | 273, 265, 254 | |
+| Socket calls that don't wake the monitor thread | 273, 280, 264 | Yes (`5eef7c6`) |
+| Segments preallocated | 270, 278, 262 | Yes (the same) |
+| Timers 4 ms late | 279, 282, 279 | No: 6 ms more on the ack p99, and a slow fsync would hold the only core for longer |
+| Always one core | 261, 275, 258 | No |
+| Huge pages for Go's heap; for the code | 272, 276, 251; 261, 270, 250 | No |
+| The second trial | 275, 252, 295 | |
+| All of the above together | 326, 301, 342 | No: 8 to 26 ms more on the ack p99 |
+| `GOGC=300` | 272, 227, 285 | No |
+| Two shards; one | 318, 306, 331; 354, 336, 371 | Left to `--shards` |
+| The third trial | 186, 269, 257 | |
+| The two that were kept | 194, 278, 282 | Yes |
+| and timers 3 ms late | 198, 294, 287 | No |
+| and the core given up before each fsync | 199, 292, 275 | No: it needs the runtime's private functions, for no CPU saved |
+| and huge pages for the heap | 208, 304, 295 | No: 5% here and 1% above, and first use of a huge page can stall |
+
+The feed's unpacking and sorting went from 27 to 37 ns an event to 19 or 20 for spans of 500, and from 37 to 26 to 29 for spans of 50 (`6dcdca9`; `go test ./internal/log/feed -bench Split`).
+
+**Not built.** One shard is the most that sharing fsyncs and messages among shards could save, and that is 26 to 33%. A journal in front of all of a node's logs would get only the fsyncs' part of it, about 9% by the profile,
+and write every byte twice. Reusing old segments makes a sync cheaper: 26 KB took 225 to 235 µs of CPU over old blocks, 211 to 217 with `O_DIRECT` too, and 367 to 389 appended. But both models of a power cut
+rest on files that only grow. Having one replica encode the checkpoint for both would save 3%.
+
+**Short trials flattered the result.** They put a client per source at about 220,000, and reads at 215,000. With full windows and 32 cores in sight, those were 188,000 and 185,000.
+Which of the two differences costs more was not found out.
+
 ## The single read's tail
 
 At scale 1 its p99 was 15 to 31 ms, against a gate of 20. A range put off each second's step until it was next used, so the first reads of a second paid for all
