@@ -43,6 +43,12 @@ func (g *Group) Time() event.Millis {
 	return voted
 }
 
+// TimeHeldBack reports whether Time is waiting to see if a leap stands.
+func (g *Group) TimeHeldBack() bool {
+	g.Time()
+	return g.believe != 0
+}
+
 func (g *Group) votedTime() event.Millis {
 	own := g.env.Now()
 	clocks := append(make([]event.Millis, 0, 4), own)

@@ -58,9 +58,15 @@ func (l *leader) objection(msg *shardpb.Order) string {
 
 // ripe holds a zone back until both regions' prices are steady, and so the same.
 // After a cut or an outage the new owner would otherwise carry on from its own old ones.
+// A takeover's term is the time of day, so it waits while that is in doubt.
 func (l *leader) ripe(msg *shardpb.Order) bool {
-	_, ok := msg.What.(*shardpb.Order_HandOver)
-	return !ok || l.settled(msg) || l.steady && l.theirsSteady
+	switch msg.What.(type) {
+	case *shardpb.Order_HandOver:
+		return l.settled(msg) || l.steady && l.theirsSteady
+	case *shardpb.Order_TakeOver:
+		return !l.group.TimeHeldBack()
+	}
+	return true
 }
 
 // settled reports whether a committed order has had its whole effect.

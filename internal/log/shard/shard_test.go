@@ -292,3 +292,24 @@ func TestABacklogThatDoesNotFitSaysSoAndWaitsForRoom(t *testing.T) {
 		t.Fatalf("with room, west says %v", status)
 	}
 }
+
+// Its term is the time of day, which is all that orders it after a takeover by the twin.
+func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
+	termAfter := func(skew time.Duration) uint64 {
+		w := newTwins(t, 1)
+		w.cut, w.Skew = true, skew
+		w.Run(time.Minute)
+		w.Skew = 0
+		w.Run(300 * time.Millisecond) // until then the leader takes most clocks to be wrong
+		l := w.leader(west)
+		order := &shardpb.Order{Id: 1, What: &shardpb.Order_TakeOver{TakeOver: true}}
+		for range 3 * time.Second / repeatOrderEvery {
+			w.Tell(l.env.Self(), order)
+			w.Run(repeatOrderEvery)
+		}
+		return uint64(l.ledger.ownership.Zones().Terms[0])
+	}
+	if right, got := termAfter(0), termAfter(-time.Hour); got < right {
+		t.Fatalf("the term is %d, and with right clocks %d", got, right)
+	}
+}
