@@ -16,7 +16,7 @@ const (
 	foreignGathers = 4
 	// How long a node may hold a shared request for one multiplier. The second is
 	// enough for it to find out that it is cut off.
-	ownPatienceMs, foreignPatienceMs = 100, 750
+	ownPatienceMs, foreignPatienceMs = 100, 1000
 
 	maxStragglers = 16
 )

@@ -146,7 +146,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 			return seen[at].disowned && !thorough
 		},
 		enough: func(at int) bool {
-			if remote && !seen[at].disowned && time.Since(start)-seen[at].heard >= twinSilence {
+			if remote && !seen[at].disowned && time.Since(start)-max(seen[at].heard, wanHedge) >= twinSilence { // the second replica is asked only then
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
