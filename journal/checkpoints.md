@@ -97,3 +97,8 @@ trimmed to between 33 and 125 s behind the present.
 
 At commit 6e04df0, over all six nodes: memory levels at 8.8 GiB and disk at 4.4 GiB, and the recount of 668M events was right. The fall at the start is the fill leaving the log.
 **The age limit was shortened to 20 minutes**, because identities pile up for that long; with the default, expect growth for an hour. The machine was busy with other work, and the run missed its latency gates.
+
+![The same over 80 minutes, with every setting at its default](../docs/results/level-off-80m.svg)
+
+With the default, at commit 0e187e9, it does grow for that hour: memory from 8 to 14.9 GiB, which it then keeps to within 1%, and disk to between 5.7 and 6.4. The recount of 1.17 billion events was right.
+The benchmark compares a run's last two quarters, and the third was still growing, so it failed the disk by 6% against 5. This machine was busy too.
