@@ -57,7 +57,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
 | log/feed, state/checkpoint | **Totals lost.** A keeper came back on a disk from before a rebuild. For a moment its log replica told both replicas of a range that their positions were of another log, and each replaced its checkpoint by the keeper's old one. Now a log that ends before a position can't strand it, and a checkpoint isn't given up for an earlier one that nobody runs. Either is enough. | simulator seed 303573, at cae0c41 | `TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns` |
 | pricing/lease | A dead holder's last bid still counts as steady, so a zone can move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | **not fixed** |
-| log/shard | A leader's clock went back for a moment, and commit time waited 2 s before following it forward again. A takeover given in that wait took its term from the old time, below the twin's earlier takeover. | simulator seed 406203, at 419de34 | a takeover waits too (`ripe`) |
+| log/shard | A leader's clock went back for a moment, and commit time waited 2 s before following it forward again. A takeover given in that wait took its term from the old time, below the twin's earlier takeover. | simulator seed 406203, at 419de34 | d7fb33d |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
 | state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
@@ -72,7 +72,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
 | gateway | On nodes short of CPU, requests in search of a leader kept one from being elected, for as long as clients kept coming. | an outside check | 50b4754 |
 | gateway | A stream that had lost a publisher made up for it with reads. A read's watermark says that the value is still right, so a fresh price appeared with a later watermark than its demand and supply had. | chaos seed 864176399 (`price_inputs`) | 7cc6c30 |
-| gateway | A frozen replica used up 250 of the 600 ms after which the twin is taken to be cut off, so a slow second replica made a read `not_owner`. | `TestAMultiplierReadWaitsWhileItsLeaseMoves`, once, under `-race` on busy cores | counted from when the second is asked |
+| gateway | A frozen replica used up 250 of the 600 ms after which the twin is taken to be cut off, so a slow second replica made a read `not_owner`. | `TestAMultiplierReadWaitsWhileItsLeaseMoves`, once, under `-race` on busy cores | 13b3d1e for the first lap; a hedge is now allowed for in every lap |
 | gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
 | client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |
 | client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |

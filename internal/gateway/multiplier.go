@@ -146,7 +146,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 			return seen[at].disowned && !thorough
 		},
 		enough: func(at int) bool {
-			if remote && !seen[at].disowned && time.Since(start)-max(seen[at].heard, wanHedge) >= twinSilence { // the second replica is asked only then
+			if remote && !seen[at].disowned && time.Since(start)-seen[at].heard >= twinSilence+wanHedge { // a frozen replica may take up a hedge of it
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
