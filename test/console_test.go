@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 )
@@ -140,8 +141,9 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	p.paints(west, true)
 
 	stadium := p.text("#cell h2")
-	do(p, chromedp.MouseClickXY(240, 330))
 	eventually(t, "a click picks another cell", func() error {
+		do(p, chromedp.MouseClickXY(240, 330)) // again, as a starved browser can miss one
+		time.Sleep(time.Second)                // or two would be a double click
 		return unless(p.text("#cell h2") != stadium, "the stadium is still picked")
 	})
 	p.shows("#cell", `(?is)demand / supply\s+\d.*owner\s+east-\d\s+east-\d.*epoch\s+\d.*15 min\s+\d.*total\s+[1-9]`)
