@@ -68,3 +68,4 @@ Each was read by someone who had not written it, with two questions: was the old
 | a8d71cc, the operator spares east in `TestOverridesThatKnowNothingOfEachOtherShareNoEpoch` | Wrong: the script waited for a region that its own operator could wipe. | As strict. With the override's era taken out of the terms, it still fails, with two owners of one epoch. |
 | a8d71cc, the wait of 12 s in `TestZoneMoveSurvivesCutsAndCrashes` | Not wrong today. Without the wait the handover also began inside the cut, in both of two runs, but only through [a gap in the rule](ownership.md#a-new-owner-must-have-seen-what-the-last-one-had) for steady prices. | It asserts the same, and a probe showed the new owner pricing inside the cut. It is gentler in one way: that cut no longer comes 1.5 s after a region's restart. Neither version asserts that the handover began inside it. |
 | 79ceafc, status and `abandon` | Kept. | It only adds tests. |
+| 3e98e82, `TestConsoleOfTheDemo` clicks until a cell is picked | It failed once, under `-race` on busy cores. That the browser missed the click is a guess. | Looser: a console that lost some clicks would now pass, though not one that lost all. It checks no promise about data. |
