@@ -40,7 +40,7 @@ Scale 1 with 2 minutes in the windows, three 4-core machines a region and a four
 |---|---|---|---|
 | Before (dd1f39b) | 1,715 ms | 1,498 ms | 1,235 ms |
 | The first two causes fixed (575bd42) | 1,018 ms | 1,210 ms | 1,651 ms |
-| All four, and a move loads on one core in place of three | 357 ms | 461 ms | 579 ms |
+| All four, and a move loads on one core in place of three | 357 ms | 470 ms | 579 ms |
 | The same with full windows (50b4754) | 312 ms | 442 ms | 486 ms |
 
 **The wrong guess** was that one machine with a delaying proxy stands in for a long link. The proxy ends TCP at each side, so it has the delay and none of the slow start.

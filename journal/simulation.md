@@ -74,6 +74,16 @@ It can still miss the real log, if all three are out of date and no replica has 
 
 The 100,000 have not been run again since. Seeds 1 to 7,000 pass on 8961142, and 984 of them had an override.
 
+## 40,000 more
+
+After the rule for ties, the floors under prices and the paced feed, about 10,500 seeds from 300,001 were run on cae0c41, and 30,000 from 400,001 on 419de34. **Three failed.**
+
+| seed | what happened | now |
+|---|---|---|
+| 303573 | A keeper on a disk from before a rebuild made both replicas of a range give up their checkpoints. The twin had just been lost too, so the totals were gone. | Fixed in 419de34 |
+| 406203 | A takeover took its term while commit time was held back, and an epoch went back. | Fixed in d7fb33d |
+| 426782 | After repeated overrides that gave up acknowledged data, and flipped bits in the one copy left, a log had no replica that could win an election. Status named nobody to wait for. No answer was wrong. | **Open**, and not traced further |
+
 ## Planted bugs
 
 Each is one edit, given to the compiler as an overlay. It counts as caught only if the expected check says so: a crash isn't enough.
