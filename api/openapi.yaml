@@ -340,6 +340,9 @@ components:
                     type: array
                     items:
                         type: string
+                lost_entries:
+                    type: boolean
+                    description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries.
         AbandonReplicasResponse:
             type: object
             properties: {}
@@ -761,6 +764,9 @@ components:
                 no_room_to_merge:
                     type: boolean
                     description: The leader's disk has no room for the other region's events, which wait there.
+                lost_entries:
+                    type: boolean
+                    description: Every replica has answered, and none holds some entries that are known to have been committed.
             description: One replica's view of a log shard.
         Shards:
             type: object

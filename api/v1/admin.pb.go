@@ -464,6 +464,8 @@ type ShardStatus struct {
 	EventsMerged   uint64 `protobuf:"varint,20,opt,name=events_merged,json=eventsMerged,proto3" json:"events_merged,omitempty"`
 	// The leader's disk has no room for the other region's events, which wait there.
 	NoRoomToMerge bool `protobuf:"varint,21,opt,name=no_room_to_merge,json=noRoomToMerge,proto3" json:"no_room_to_merge,omitempty"`
+	// Every replica has answered, and none holds some entries that are known to have been committed.
+	LostEntries   bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *ShardStatus) GetEventsMerged() uint64 {
 func (x *ShardStatus) GetNoRoomToMerge() bool {
 	if x != nil {
 		return x.NoRoomToMerge
+	}
+	return false
+}
+
+func (x *ShardStatus) GetLostEntries() bool {
+	if x != nil {
+		return x.LostEntries
 	}
 	return false
 }
@@ -1205,8 +1214,10 @@ func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
 }
 
 type AbandonReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries.
+	LostEntries   bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1257,13 @@ func (x *AbandonReplicasRequest) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *AbandonReplicasRequest) GetLostEntries() bool {
+	if x != nil {
+		return x.LostEntries
+	}
+	return false
 }
 
 type AbandonReplicasResponse struct {
@@ -1497,7 +1515,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\bmessages\x18\f \x01(\x04R\bmessages\x12\x14\n" +
 	"\x05cores\x18\r \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
-	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\"\x9b\x05\n" +
+	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\"\xbe\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1523,7 +1541,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +
 	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\x12'\n" +
-	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\"T\n" +
+	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12!\n" +
+	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +
@@ -1554,9 +1573,10 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x14ResumePricingRequest\"\x17\n" +
 	"\x15ResumePricingResponse\"\x14\n" +
 	"\x12RebuildTwinRequest\"\x15\n" +
-	"\x13RebuildTwinResponse\".\n" +
+	"\x13RebuildTwinResponse\"Q\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x19\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\x19\n" +
 	"\x17AbandonReplicasResponse\"T\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
@@ -140,6 +142,9 @@ fall, the regions may differ, and an epoch may go back. Nothing is lost if the
 disks of the other nodes are as they were when they stopped, and none was away.
 
 If the node can be started again, on any disk that it had, do that instead.
+
+--lost-entries is for when status says that no replica holds some committed entries
+any more. It gives them up, so that a disk that still has them is of no use later.
 `
 
 const unconfirmedRisk = `
@@ -150,16 +155,22 @@ start a second log beside the real one. Go on only if its status lists every nod
 
 func newAbandonCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "abandon NODE...",
+		Use:     "abandon [NODE...]",
 		Short:   "Let logs that wait for a lost node go on without it; this can lose events",
 		Long:    abandonRisk,
 		Example: "  twinsurge region abandon east-1 --addr https://east-2.example.com:7600",
-		Args:    cobra.MinimumNArgs(1),
 	}
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
+	lostEntries := cmd.Flags().Bool("lost-entries", false, "go on without committed entries that no replica holds any more")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
-		region, err := in.orRegionOf(ctx, cluster, nodes[0])
+		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries}, slices.Clone(nodes)
+		if len(nodes) == 0 && (!*lostEntries || *in == "") {
+			return errors.New("name the nodes to go on without, or give --lost-entries and --region")
+		} else if *lostEntries {
+			named = append(named, "lost entries")
+		}
+		region, err := in.orRegionOf(ctx, cluster, named[0])
 		if err != nil {
 			return err
 		}
@@ -167,7 +178,7 @@ func newAbandonCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		names, shards := strings.Join(nodes, ", "), operator.WaitingFor(status, nodes...)
+		names, shards := strings.Join(named, ", "), operator.WaitingFor(status, what)
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
 		}
@@ -183,7 +194,7 @@ func newAbandonCommand() *cobra.Command {
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].Abandon(ctx, nodes, progressTo(cmd)),
+		return confirmed(cmd, cluster[region].Abandon(ctx, what, progressTo(cmd)),
 			"The logs go on without %s. Have senders resend their last events, then run 'twinsurge compare'.", names)
 	})
 }

@@ -59,10 +59,11 @@ func (a admin) RebuildTwin(context.Context, *connect.Request[apiv1.RebuildTwinRe
 }
 
 func (a admin) AbandonReplicas(_ context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
-	if len(r.Msg.Nodes) == 0 {
+	if len(r.Msg.Nodes) == 0 && !r.Msg.LostEntries {
 		return nil, refusal.New(refusal.Invalid, "nodes must name the nodes to go on without")
 	}
-	return respond(&apiv1.AbandonReplicasResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Nodes{Names: r.Msg.Nodes}}}))
+	what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
+	return respond(&apiv1.AbandonReplicasResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}}))
 }
 
 // order has every shard of the region carry out an order.

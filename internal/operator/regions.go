@@ -34,28 +34,28 @@ func (r Region) ResumePricing(ctx context.Context, progress Progress) error {
 	return err
 }
 
-// Abandon lets the logs that wait for these nodes go on without them, and
-// returns once none is waiting.
-func (r Region) Abandon(ctx context.Context, names []string, progress Progress) error {
+// Abandon lets the logs that wait for these nodes or entries go on without them,
+// and returns once none is waiting.
+func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
 	return Poll(ctx, progress, func() (string, error) {
-		if _, err := ask(ctx, r, node.AbandonReplicas, &apiv1.AbandonReplicasRequest{Nodes: names}); err != nil {
+		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
 			return setback(err)
 		}
 		status, err := r.Status(ctx)
 		if err != nil {
 			return setback(err)
 		}
-		if shards := WaitingFor(status, names...); len(shards) > 0 {
+		if shards := WaitingFor(status, what); len(shards) > 0 {
 			return fmt.Sprintf("log shards %v are still waiting", shards), nil
 		}
 		return "", nil
 	})
 }
 
-// WaitingFor returns the log shards that can't go on without one of these nodes.
-func WaitingFor(status *apiv1.Status, names ...string) (shards []uint32) {
+// WaitingFor returns the log shards that can't go on without something that is to be abandoned.
+func WaitingFor(status *apiv1.Status, what *apiv1.AbandonReplicasRequest) (shards []uint32) {
 	for _, s := range status.Shards {
-		if slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(names, name) }) {
+		if what.LostEntries && s.LostEntries || slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(what.Nodes, name) }) {
 			shards = append(shards, s.Shard)
 		}
 	}

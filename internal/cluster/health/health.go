@@ -129,6 +129,7 @@ func (a *assessment) listShards() {
 		for _, s := range replicas {
 			if !led(best) {
 				best.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.WaitingFor, s.WaitingFor))))
+				best.LostEntries = best.LostEntries || s.LostEntries
 			}
 		}
 		a.status.Shards = append(a.status.Shards, best)

@@ -75,6 +75,9 @@ func TestProblems(t *testing.T) {
 				r.Shards[0].WaitingFor = []string{"a"}
 			}
 		}},
+		{"unavailable", "no replica holds", "abandon --lost-entries", func(f *Facts) {
+			leader(f).Role, f.Reports["c"].Shards[0].LostEntries = "follower", true
+		}},
 		{"unavailable", "shard 0: no leader", "election", func(f *Facts) { leader(f).Role = "follower" }},
 		{"unavailable", "west remembers", "twinsurge region rebuild", func(f *Facts) { leader(f).Pairing = "refused" }},
 		{"degraded", "no multipliers", "twinsurge region resume", func(f *Facts) { leader(f).PricingMuted = true }},

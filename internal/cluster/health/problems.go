@@ -80,8 +80,13 @@ func (a *assessment) checkLogs() {
 				"an election is under way, or they are too busy to answer; if this lasts, look at their load, disks and logs")
 		}
 	}
-	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) == 0 && !a.handingOver(s) }); leaderless != nil {
-		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down")
+	if bereft, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && s.LostEntries }); bereft != nil {
+		a.add(unavailable, named+": entries were committed that no replica holds any more",
+			fmt.Sprintf("start any node that is down, or bring back a later copy of a disk; failing that, `twinsurge region abandon --lost-entries --region %s` goes on without them, and loses their events", a.Region))
+	}
+	unexplained := func(s *apiv1.ShardStatus) bool { return len(s.WaitingFor) == 0 && !s.LostEntries && !a.handingOver(s) }
+	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && unexplained(s) }); leaderless != nil {
+		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down; if every copy of a log is gone, empty all disks and run `twinsurge region rebuild`")
 	}
 	if full, named := a.shardsWhere((*apiv1.ShardStatus).GetNoRoomToMerge); full != nil {
 		a.add(degraded, fmt.Sprintf("%s: %s has no room for the backlog from %s, so reads stay partial", named, full[0].Node, a.Region.Twin()),

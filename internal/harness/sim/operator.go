@@ -25,10 +25,11 @@ const (
 // attend does what status asks of an operator, and no more.
 func (r *run) attend() {
 	for _, g := range r.regions {
-		var refused bool
+		var refused, lost bool
 		var missing []string
 		for _, s := range g.shards() {
 			refused = refused || s.Pairing == "refused"
+			lost = lost || s.LostEntries
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
 			}
@@ -45,10 +46,13 @@ func (r *run) attend() {
 		if refused && !g.established {
 			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, func(error) {})
 		}
-		if len(missing) > 0 {
+		if lost {
+			r.Reached["lost entries given up"] = 1
+		}
+		if len(missing) > 0 || lost {
 			r.Reached["override"]++
 			g.badUntil = r.Elapsed() + abandonLasts
-			g.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Nodes{Names: missing}}}, func(error) {})
+			g.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: missing, LostEntries: lost}}}, func(error) {})
 		}
 		g.tidy()
 	}

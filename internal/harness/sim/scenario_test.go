@@ -335,6 +335,39 @@ func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 	})
 }
 
+// Seed 426782. The abandoned replicas deleted their logs at the news of the override, and then the
+// sole voter's went back too. All three refused every candidate, and status gave no reason.
+func TestOverrideOfEntriesThatNoDiskHoldsAnyMore(t *testing.T) {
+	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
+		east.forfeited, east.spared, r.prices.Unordered = true, true, true
+		east.outages++ // so that the plan stays as it is
+		sole, others := east.nodes[0], east.nodes[1:]
+		old := diskCopy{sole.Disk.Copy(), sole.view}
+		r.pass(2 * time.Second)
+		for _, n := range east.nodes { // it goes first, so that theirs are the longer logs
+			n.Kill()
+			n.givenUp = n != sole
+			r.pass(time.Second)
+		}
+		sole.start()
+		r.await(east.leaderless)
+		sole.Disk.Latency = 2 * time.Second // so that it tells them, but admits neither
+		for _, n := range others {
+			n.givenUp = false
+			n.start()
+		}
+		r.pass(time.Second)
+		sole.restore(old)
+		sole.Disk.Latency = r.shape.disk
+		sole.start()
+		if r.await(east.leaderless); r.Reached["lost entries given up"] == 0 {
+			r.fail(errors.New("the log went on unasked"))
+		}
+		east.outages--
+		east.spared = false
+	})
+}
+
 // What a sole voter committed is on no other disk. When that one went back, the
 // next election took no notice, and the terms that it had lost were used again.
 func TestSoleVoterThatLosesItsEntriesSharesNoEpoch(t *testing.T) {

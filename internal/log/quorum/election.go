@@ -27,7 +27,6 @@ const (
 	leaderlessAfter = 1500 * time.Millisecond
 	surveyEvery     = 150 * time.Millisecond // to twice this
 	pledgeTimeout   = 3 * time.Second
-	abandonFor      = 30 * time.Second
 
 	// A unanimous election opens an era: the next multiple of this many terms.
 	// The electors may have forgotten terms that an entry somewhere still bears.
@@ -41,9 +40,8 @@ type election struct {
 	campaign   *campaign
 	nextSurvey time.Duration
 	waitingFor []string
-	abandoned  []string
-	planned    []string // where the log is, by the plan of the node that took the operator's word
-	abandonEnd time.Duration
+	lost       bool                     // see campaign.misses
+	word                                // an operator's
 	callers    map[string]time.Duration // when each node last wrote to this one about the log, under any ID
 
 	era       uint64 // the term of the election that this ID won; rosters from before it are void
@@ -62,43 +60,23 @@ type campaign struct {
 	clocks   []event.Millis // of those who have answered
 	synced   bool
 	unbacked bool // see mayHaveLostSoleCopy
+	// misses: the candidate or an elector knows of a committed entry that neither of them holds.
+	misses    bool
+	mayGiveUp bool // an operator has said to go on without such entries
 }
 
-func (c *campaign) override() bool { return len(c.excused) > 0 || c.unbacked }
+func (c *campaign) override() bool { return len(c.excused) > 0 || c.unbacked || c.misses }
 func (c *campaign) forks() bool    { return c.override() || c.last.Index == 0 }
 
-// Abandon lets the next election do without those nodes, on an operator's word.
-// Entries that only they hold are lost.
-func (g *Group) Abandon(nodes, planned []string) {
-	g.abandoned, g.planned, g.abandonEnd = nodes, planned, g.env.Uptime()+abandonFor
+// unopposed reports whether every elector has answered, and none has a better log or a leader.
+func (c *campaign) unopposed() bool {
+	return !slices.ContainsFunc(c.electors, func(node string) bool {
+		return !c.answers[node].GetGranted() && (c.term != 0 || !c.answers[node].GetMisses())
+	})
 }
 
-// noteCaller remembers a node that takes this one for a replica.
-func (g *Group) noteCaller(node string) {
-	if g.callers == nil {
-		g.callers = map[string]time.Duration{}
-	}
-	g.callers[node] = g.env.Uptime()
-}
-
-// excuse takes abandoned nodes out of a campaign. They may be the only ones in an
-// old roster who know where the log went, so every planned replica is asked instead.
-// So is every recent caller, since all the plans at hand may be as old as the roster.
-func (g *Group) excuse(c *campaign) {
-	abandoned := func(node string) bool { return slices.Contains(g.abandoned, node) }
-	if g.env.Uptime() >= g.abandonEnd || !slices.ContainsFunc(c.electors, abandoned) {
-		return
-	}
-	asked := g.others(c.electors, g.wish.Nodes, g.wish.Leaving, g.planned, slices.Collect(maps.Keys(g.callers)))
-	c.electors = nil
-	for _, node := range asked {
-		if abandoned(node) {
-			c.excused = append(c.excused, node)
-		} else {
-			c.electors = append(c.electors, node)
-		}
-	}
-}
+// stopWaiting is for when the log has a leader. Entries that it may lose later take a new word.
+func (g *Group) stopWaiting() { g.waitingFor, g.lost, g.giveUpEnd = nil, false, 0 }
 
 func (g *Group) leaderless() bool { return g.env.Uptime()-g.heard >= leaderlessAfter }
 
@@ -123,7 +101,7 @@ func (g *Group) recentRosters() []roster {
 // electorate returns the nodes that may have committed something that this
 // replica's log lacks, or nil if it may not stand.
 func (g *Group) electorate(recent []roster) []string {
-	if recent == nil || g.log.Last().Before(g.log.State().Floor) {
+	if recent == nil || g.belowFloor() && !g.wanted() {
 		return nil
 	}
 	nodes := slices.Concat(recent[1:]...).nodes(true)
@@ -136,6 +114,9 @@ func (g *Group) electorate(recent []roster) []string {
 	return nodes
 }
 
+// belowFloor reports whether this replica has deleted a committed entry, and not had it again.
+func (g *Group) belowFloor() bool { return g.log.Last().Before(g.log.State().Floor) }
+
 func (g *Group) seekElection() {
 	now := g.env.Uptime()
 	if now < g.nextSurvey {
@@ -147,6 +128,7 @@ func (g *Group) seekElection() {
 		if len(g.waitingFor) > 0 { // so that the operator's next word names them all
 			g.waitingFor = g.others(g.waitingFor, c.excused)
 		}
+		g.lost = c.misses && c.unopposed()
 	}
 	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
 	if !g.leaderless() {
@@ -157,7 +139,7 @@ func (g *Group) seekElection() {
 	if nodes == nil {
 		return
 	}
-	c := &campaign{electors: g.others(nodes), rosters: recent}
+	c := &campaign{electors: g.others(nodes), rosters: recent, misses: g.belowFloor()}
 	if len(c.electors) < plan.Copies-1 { // an override left too few, and only others can know if a disk has gone back since
 		c.electors = g.others(nodes, g.wish.Nodes, g.wish.Leaving, slices.Collect(maps.Keys(g.callers)))
 	}
@@ -170,7 +152,7 @@ func (g *Group) canvass(c *campaign) {
 	g.campaign, c.round, c.last, c.answers = c, g.env.Rand().Uint64(), g.log.Last(), map[string]*quorumpb.Pledge{}
 	for _, node := range c.electors {
 		request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
-			CandidateId: g.id, ElectorId: surveyed[node].GetId()}
+			CandidateId: g.id, ElectorId: surveyed[node].GetId(), GivesUp: c.term != 0 && c.misses}
 		g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Canvass{Canvass: request}})
 	}
 	g.tally()
@@ -179,13 +161,14 @@ func (g *Group) canvass(c *campaign) {
 func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	state, theirs := g.log.State(), wal.ID{Term: c.GetLastTerm(), Index: c.GetLastIndex()}
 	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Witness: g.machine.Witness()}
-	answer.Granted = !theirs.Before(g.log.Last()) && !theirs.Before(state.Floor)
+	level, misses := !theirs.Before(g.log.Last()), theirs.Before(state.Floor) && !c.GetGivesUp()
+	answer.Granted = level && !misses
 	reply := func() {
 		answer.Id = g.id
 		g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Pledge{Pledge: answer}})
 	}
 	if c.GetTerm() == 0 {
-		answer.Granted = answer.Granted && g.leaderless()
+		answer.Granted, answer.Misses = answer.Granted && g.leaderless(), level && misses && g.leaderless()
 		// Of two that survey at once, only one may go on to stand, or each would refuse the other.
 		if own := g.campaign; answer.Granted && own != nil && own.term == 0 && from < g.env.Self().Node {
 			g.campaign = nil
@@ -211,7 +194,7 @@ func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Milli
 		return
 	}
 	if c := g.campaign; c != nil && p.GetRound() == c.round && slices.Contains(c.electors, from) && c.answers[from] == nil {
-		c.clocks = append(c.clocks, clock)
+		c.clocks, c.misses = append(c.clocks, clock), c.misses || c.term == 0 && p.GetMisses()
 		if c.answers[from] = p; !p.GetGranted() && c.term != 0 {
 			g.nextSurvey = 0 // no use waiting for the others
 		}
@@ -223,11 +206,11 @@ func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Milli
 func (g *Group) tally() {
 	c := g.campaign
 	g.breakTie(c)
+	if !c.unopposed() || c.misses && !c.mayGiveUp {
+		return
+	}
 	term := max(g.log.State().Term, g.log.State().Lineage.Term)
 	for _, node := range c.electors {
-		if !c.answers[node].GetGranted() {
-			return
-		}
 		term = max(term, c.answers[node].GetTerm())
 	}
 	if c.term != 0 {
@@ -265,7 +248,8 @@ func (g *Group) tallyAfterSync(c *campaign) {
 // win makes this replica Raft's leader, by showing Raft the pledges as votes.
 func (g *Group) win(c *campaign) {
 	voters := roster{{g.id, g.env.Self().Node, true}}
-	g.campaign, g.waitingFor, g.era, g.witnessed = nil, nil, c.term, g.machine.Witness()
+	g.stopWaiting()
+	g.campaign, g.era, g.witnessed = nil, c.term, g.machine.Witness()
 	for _, node := range c.electors {
 		voters = append(voters, member{c.answers[node].GetId(), node, true})
 		g.witnessed = g.witnessed || c.answers[node].GetWitness()

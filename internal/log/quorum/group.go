@@ -300,6 +300,7 @@ type Status struct {
 	Voter            bool
 	Voters, Learners []string
 	WaitingFor       []string // nodes without which no election can be held
+	LostEntries      bool     // nor without entries that no replica holds any more
 	Retired          bool     // it holds nothing, and isn't wanted
 }
 
@@ -307,8 +308,8 @@ type Status struct {
 func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
-		WaitingFor: g.waitingFor,
-		Retired:    !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
+		WaitingFor: g.waitingFor, LostEntries: g.lost,
+		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
 // Leader returns the node believed to lead, or "".

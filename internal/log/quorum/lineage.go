@@ -49,7 +49,9 @@ func (g *Group) fork(c *campaign) {
 	if c.override() {
 		next.Overrides++
 	}
-	state.Lineage = next
+	if state.Lineage = next; g.belowFloor() {
+		state.Floor = c.last
+	}
 	g.log.SetState(state)
 	g.tallyAfterSync(c)
 }

@@ -47,7 +47,8 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
-			g.heard, g.waitingFor = now, nil
+			g.heard = now
+			g.stopWaiting()
 		}
 		if m.Snapshot.GetMetadata() != nil { // Raft refuses a snapshot that doesn't name its receiver
 			m.Snapshot.Metadata.ConfState = placeholder(g.id).confState()

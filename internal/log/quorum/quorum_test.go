@@ -214,3 +214,38 @@ func TestPowerLossEverywhereAndOneEmptyDiskLoseNothing(t *testing.T) {
 		w.wantEverywhere("first", "acknowledged")
 	})
 }
+
+// An override makes its abandoned replicas delete their logs. If the sole voter's
+// disk went back before they had caught up, nobody could win, and nobody said why.
+func TestEntriesThatEveryDiskHasLostAreGivenUpOnlyOnAnOperatorsWord(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		old := w.a.synced()
+		w.write("acknowledged")
+		w.Run(time.Second)
+		w.cutPower(w.a)
+		w.write("abandoned")
+		w.Run(time.Second)
+		w.cutPower(w.b, w.c)
+		w.start(w.a)
+		w.a.Abandon([]string{"b", "c"}, nil)
+		w.write("alone")
+		w.a.SetWish(plan.Shard{Nodes: []string{"a"}}) // so that they hear of it, and are not admitted
+		w.start(w.b, w.c)
+		w.Run(time.Second)
+		w.cutPower(w.a)
+		w.a.disk = old
+		w.start(w.a)
+		lost := func(d *diary) bool { return d.Status().LostEntries }
+		if w.RunUntil(time.Minute, func() bool { return w.leader() != nil }) || !slices.ContainsFunc(w.running(), lost) {
+			w.t.Fatalf("no wait for lost entries: %+v, %+v, %+v", w.a.Status(), w.b.Status(), w.c.Status())
+		}
+		for _, d := range w.running() {
+			d.AbandonLostEntries(nil)
+		}
+		w.write("after")
+		w.wantEverywhere("first", "after")
+		if slices.ContainsFunc(w.running(), lost) {
+			w.t.Fatal("entries are still said to be lost")
+		}
+	})
+}

@@ -47,7 +47,7 @@ func (s standing) breaksTie(recent []roster) bool {
 
 // breakTie stops a survey from waiting for nodes that it can safely do without.
 func (g *Group) breakTie(c *campaign) {
-	if c.term != 0 || c.forks() {
+	if c.term != 0 || c.forks() || c.mayGiveUp {
 		return
 	}
 	answered := standing{g.env.Self().Node: g.id}

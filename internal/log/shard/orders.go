@@ -101,6 +101,16 @@ func (l *leader) carryOut(p *proposal) {
 	}
 }
 
+// abandon is the one order that is for a log with no leader.
+func (r *replica) abandon(what *shardpb.Abandonment, planned []string) {
+	if len(what.Names) > 0 {
+		r.group.Abandon(what.Names, planned)
+	}
+	if what.LostEntries {
+		r.group.AbandonLostEntries(planned)
+	}
+}
+
 // Command asks a Herald to have every shard of the region carry out an order.
 // Done is called once, as the Herald's actor.
 type Command struct {

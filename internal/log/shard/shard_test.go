@@ -149,7 +149,7 @@ func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
 	w.kill(w.nodes[east][1])
 	w.start(stale)
 	w.Run(time.Second)
-	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Nodes{Names: names[:2]}}})
+	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: names[:2]}}})
 	w.Run(5 * time.Second)
 
 	before := w.leader(west).ledger.closed

@@ -378,7 +378,9 @@ type Canvass struct {
 	LastIndex   uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	CandidateId uint64                 `protobuf:"varint,5,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
 	// The ID under which the receiver answered the survey.
-	ElectorId     uint64 `protobuf:"varint,6,opt,name=elector_id,json=electorId,proto3" json:"elector_id,omitempty"`
+	ElectorId uint64 `protobuf:"varint,6,opt,name=elector_id,json=electorId,proto3" json:"elector_id,omitempty"`
+	// The election gives up entries that no elector holds, on an operator's word.
+	GivesUp       bool `protobuf:"varint,7,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,13 @@ func (x *Canvass) GetElectorId() uint64 {
 	return 0
 }
 
+func (x *Canvass) GetGivesUp() bool {
+	if x != nil {
+		return x.GivesUp
+	}
+	return false
+}
+
 type Pledge struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Round   uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -462,7 +471,9 @@ type Pledge struct {
 	Term    uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Id      uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	// See Machine.Witness.
-	Witness       bool `protobuf:"varint,5,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness bool `protobuf:"varint,5,opt,name=witness,proto3" json:"witness,omitempty"`
+	// It refuses only for the sake of a committed entry that it knew of, and does not hold.
+	Misses        bool `protobuf:"varint,6,opt,name=misses,proto3" json:"misses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +539,13 @@ func (x *Pledge) GetId() uint64 {
 func (x *Pledge) GetWitness() bool {
 	if x != nil {
 		return x.Witness
+	}
+	return false
+}
+
+func (x *Pledge) GetMisses() bool {
+	if x != nil {
+		return x.Misses
 	}
 	return false
 }
@@ -664,7 +682,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tDismissal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb1\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xcc\x01\n" +
 	"\aCanvass\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -673,13 +691,15 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
-	"elector_id\x18\x06 \x01(\x04R\telectorId\"v\n" +
+	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\x8e\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
-	"\awitness\x18\x05 \x01(\bR\awitness\"<\n" +
+	"\awitness\x18\x05 \x01(\bR\awitness\x12\x16\n" +
+	"\x06misses\x18\x06 \x01(\bR\x06misses\"<\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\"B\n" +
 	"\x06Member\x12\x0e\n" +

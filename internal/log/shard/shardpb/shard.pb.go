@@ -1019,7 +1019,7 @@ func (x *Order) GetRebuildTwin() bool {
 	return false
 }
 
-func (x *Order) GetAbandon() *Nodes {
+func (x *Order) GetAbandon() *Abandonment {
 	if x != nil {
 		if x, ok := x.What.(*Order_Abandon); ok {
 			return x.Abandon
@@ -1056,7 +1056,7 @@ type Order_RebuildTwin struct {
 }
 
 type Order_Abandon struct {
-	Abandon *Nodes `protobuf:"bytes,6,opt,name=abandon,proto3,oneof"`
+	Abandon *Abandonment `protobuf:"bytes,6,opt,name=abandon,proto3,oneof"`
 }
 
 func (*Order_HandOver) isOrder_What() {}
@@ -1069,27 +1069,28 @@ func (*Order_RebuildTwin) isOrder_What() {}
 
 func (*Order_Abandon) isOrder_What() {}
 
-type Nodes struct {
+type Abandonment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	LostEntries   bool                   `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Nodes) Reset() {
-	*x = Nodes{}
+func (x *Abandonment) Reset() {
+	*x = Abandonment{}
 	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Nodes) String() string {
+func (x *Abandonment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Nodes) ProtoMessage() {}
+func (*Abandonment) ProtoMessage() {}
 
-func (x *Nodes) ProtoReflect() protoreflect.Message {
+func (x *Abandonment) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1101,16 +1102,23 @@ func (x *Nodes) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
-func (*Nodes) Descriptor() ([]byte, []int) {
+// Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
+func (*Abandonment) Descriptor() ([]byte, []int) {
 	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Nodes) GetNames() []string {
+func (x *Abandonment) GetNames() []string {
 	if x != nil {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *Abandonment) GetLostEntries() bool {
+	if x != nil {
+		return x.LostEntries
+	}
+	return false
 }
 
 // Outcome says how far an Order has come. Orders are repeated until done.
@@ -1251,18 +1259,19 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aclashes\x18\a \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
 	"last_clash\x18\b \x01(\tR\tlastClash\x12\x16\n" +
-	"\x06seeded\x18\t \x01(\x03R\x06seeded\"\xf9\x01\n" +
+	"\x06seeded\x18\t \x01(\x03R\x06seeded\"\xff\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
 	"\ttake_over\x18\x03 \x01(\bH\x00R\btakeOver\x12'\n" +
 	"\x0eresume_pricing\x18\x04 \x01(\bH\x00R\rresumePricing\x12#\n" +
-	"\frebuild_twin\x18\x05 \x01(\bH\x00R\vrebuildTwin\x122\n" +
-	"\aabandon\x18\x06 \x01(\v2\x16.twinsurge.shard.NodesH\x00R\aabandon\x12\x18\n" +
+	"\frebuild_twin\x18\x05 \x01(\bH\x00R\vrebuildTwin\x128\n" +
+	"\aabandon\x18\x06 \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\aabandon\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplannedB\x06\n" +
-	"\x04what\"\x1d\n" +
-	"\x05Nodes\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
+	"\x04what\"F\n" +
+	"\vAbandonment\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"G\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
@@ -1301,7 +1310,7 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Knock)(nil),          // 9: twinsurge.shard.Knock
 	(*Ledger)(nil),         // 10: twinsurge.shard.Ledger
 	(*Order)(nil),          // 11: twinsurge.shard.Order
-	(*Nodes)(nil),          // 12: twinsurge.shard.Nodes
+	(*Abandonment)(nil),    // 12: twinsurge.shard.Abandonment
 	(*Outcome)(nil),        // 13: twinsurge.shard.Outcome
 	(*leasepb.Change)(nil), // 14: twinsurge.lease.Change
 	(*leasepb.Zones)(nil),  // 15: twinsurge.lease.Zones
@@ -1321,7 +1330,7 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	4,  // 10: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
 	3,  // 11: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
 	16, // 12: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	12, // 13: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Nodes
+	12, // 13: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
