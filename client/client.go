@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // The vocabulary of events.
@@ -68,7 +69,7 @@ type Config struct {
 	Patience time.Duration
 	// GatherWrites is the beat on which writes leave, unless they are large. It
 	// goes by the time of day, so that all Clients' writes share a commit and its
-	// fsyncs. The default is 50 ms.
+	// fsyncs. Under a heavy load they leave on the half beats too. The default is 50 ms.
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 5 ms.
 	GatherReads time.Duration
@@ -82,7 +83,7 @@ type Config struct {
 
 func (cfg Config) withDefaults() Config {
 	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
-	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, 50*time.Millisecond)
+	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, settings.SendBeat)
 	cfg.GatherReads = cmp.Or(cfg.GatherReads, 5*time.Millisecond)
 	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)
 	cfg.RememberedCells = cmp.Or(cfg.RememberedCells, 1<<20)

@@ -30,6 +30,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // How long a stopping node gives its leaders and leases to move, and then its requests to end.
@@ -110,12 +111,12 @@ func (n *node) build() (err error) {
 }
 
 // betweenSends returns a moment just before now from which to count Uptime, and so
-// the actors' beats. Go clients send at whole multiples of 50 ms of the time of day.
-// Beats fall once that commit is over, so that feeding the ranges holds up no ack.
+// the actors' beats. Those fall once the commit of a send beat is over, so that feeding the
+// ranges holds up no ack that has waited long. An ack of a half beat has time to spare.
 func betweenSends(now time.Time) time.Time {
-	const sendBeat, earliest, latest = 50 * time.Millisecond, 15 * time.Millisecond, 30 * time.Millisecond
+	const earliest, latest = 15 * time.Millisecond, 30 * time.Millisecond
 	phase := earliest + rand.N(latest-earliest)
-	return now.Add(-(time.Duration(now.UnixNano()) - phase) % sendBeat)
+	return now.Add(-(time.Duration(now.UnixNano()) - phase) % settings.SendBeat)
 }
 
 // spawn adds an actor. The background work of most is to wait for a disk, but

@@ -13,6 +13,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
+// SendBeat is when Go clients send: at its whole multiples in the time of day, and under a
+// heavy load half way between them too. Nodes time their own work by it.
+const SendBeat = 50 * time.Millisecond
+
 // Cluster is what every node of both regions must agree on. It is fixed when
 // the cluster is made; nodes and twins compare Fingerprints before they talk.
 type Cluster struct {

@@ -136,7 +136,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 		return answer
 	}
 	defer clear(readers)
-	const usualEntries = 3
+	const usualEntries = 5
 	shares := make([][]event.Event, usualEntries*len(readers))
 	for i := range readers {
 		readers[i].Events = shares[usualEntries*i:][:0:usualEntries]

@@ -30,7 +30,7 @@ type History struct {
 	recent [recentEntries]*shardpb.Entry
 }
 
-const recentEntries = 4 // two pulls' worth
+const recentEntries = 8 // two pulls' worth, under a heavy load
 
 // line locates one entry.
 type line struct {

@@ -19,6 +19,8 @@ const (
 	minAllowance  = 32 << 10
 	maxAllowance  = 2 << 20
 	allowanceStep = 12 << 10
+	// The allowance shrinks while an entry has waited this long for its quorum.
+	slowCommit = 30 * time.Millisecond
 
 	// An entry takes no more of a backlog once it has drainSpeed times its own span of
 	// time, and its shard's share of lightDrain bytes a second. Reads suffer long before the
@@ -127,7 +129,7 @@ func (l *leader) adjustAllowance(atSpeed bool) {
 	switch {
 	case l.queuedBytes == 0 || l.lag > 2*feed.LagNoticed:
 		l.allowance -= l.allowance / 16
-	case l.lag > feed.LagNoticed || l.commitWait() > l.CommitEvery:
+	case l.lag > feed.LagNoticed || l.commitWait() > slowCommit:
 		l.allowance -= l.allowance / 32
 	case !atSpeed:
 		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)

@@ -40,9 +40,9 @@ type Tuning struct {
 	Log         wal.Limits
 }
 
-// DefaultTuning suits a real node.
+// DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
-	return Tuning{CommitEvery: 30 * time.Millisecond, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
+	return Tuning{CommitEvery: settings.SendBeat * 2 / 5, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
 		DiskReserve: 512 << 20, DedupeBytes: 1 << 30, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
 }
 
