@@ -165,6 +165,7 @@ func (n *node) serve(ctx context.Context) error {
 	tasks.Go(func() error { return serveOn(clientServer, clients) })
 	tasks.Go(func() error { return serveOn(peerServer, peers) })
 	go n.cores.Run(running, n.clock)
+	go n.steerCollector(running)
 	go n.credentials.Refresh(running, n.logger)
 	tasks.Go(func() error { return n.coordinator.Run(running) })
 	tasks.Go(func() error { return n.keepTime(ctx, running) })

@@ -3,6 +3,7 @@ package dedupe
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -41,6 +42,7 @@ func TestTableEqualsAList(t *testing.T) {
 			return key, spanAt(first, min(1+r.IntN(300), 1<<16-int(first)))
 		}
 		for range 6000 {
+			table.sealAt = []int{blockRecords, 700, 40, 1}[seed%4]
 			switch op := r.IntN(1000); {
 			case op < 2:
 				stamp -= event.Millis(r.IntN(50))
@@ -99,6 +101,37 @@ func TestForgettingFreesEverything(t *testing.T) {
 	}
 	if table.Forget(11); table.Bytes() != 0 {
 		t.Fatalf("%d bytes are left", table.Bytes())
+	}
+}
+
+func TestTheFirstFormatIsStillRead(t *testing.T) {
+	stored, _ := hex.DecodeString("0102d7fe8b5c4a504869334d9d78a1e3b18c4d000000020208c801090a4e000000000cfc0d281464")
+	table, want := NewTable(), []Record{{1, 5, 77, 90, 95, 100, event.West}, {6, 900, 78, 80, 130, 120, event.East}}
+	if err := table.Load(stored); err != nil {
+		t.Fatal(err)
+	}
+	if got := table.Overlaps(KeyOf("a", 0), spanAt(0, 1000)); !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// Identities are all that grows for a whole hour, so their size is a promise.
+func TestASteadySendersBatchTakesTenBytes(t *testing.T) {
+	const sources, batches = 50, 10_000
+	r, table := rand.New(rand.NewPCG(1, 0)), NewTable()
+	var seqs [sources]uint64
+	for i := range sources * batches {
+		now, seq := event.Millis(1_800_000_000_000+i/sources*50), &seqs[i%sources]
+		s := spanAt(uint16(*seq), min(40+r.IntN(20), 1<<16-int(uint16(*seq))))
+		s.Digest, s.Latest = r.Uint32(), now-event.Millis(r.IntN(50))
+		if s.Earliest = s.Latest - 50; r.IntN(5) < 2 {
+			s.Earliest -= event.Millis(r.IntN(60_000))
+		}
+		table.Add(KeyOf(fmt.Sprint(i%sources), *seq), RecordOf(s, event.East, now))
+		*seq += uint64(s.Count)
+	}
+	if each := float64(table.Bytes()) / (sources * batches); each > 11 {
+		t.Fatalf("a batch takes %.1f bytes", each)
 	}
 }
 

@@ -5,6 +5,7 @@ package dedupe
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -36,195 +37,123 @@ func RecordOf(s *event.Span, accepted event.Region, stamp event.Millis) Record {
 	return Record{first, first + uint16(s.Count-1), s.Digest, s.Earliest, s.Latest, stamp, accepted}
 }
 
-// Table is a list of records in log order, each linked to the one before it in
-// the same page. It only grows at one end and expires at the other, which makes
-// three things cheap: a snapshot is a few slice headers, a deposed leader takes
-// back its proposals by popping, and the collector has no pointers to follow.
-// Records of one page may overlap, when both regions accepted the same seqs.
+func (r Record) overlaps(first, last uint16) bool { return r.First <= last && first <= r.Last }
+
+// blockRecords is enough that a busy page's key is a small part of its run.
+const blockRecords = 8192
+
+// Table holds the newest records as they are, in a draft. A full draft is
+// sealed into a block, which never changes and is also the stored form.
+//
+// Every batch is remembered for an hour, so the blocks are what grows: they take
+// 10 bytes a record, hold no pointers for the collector to follow, and are only
+// copied for a snapshot. Records of one page may overlap, when both regions
+// accepted the same seqs.
 type Table struct {
-	chunks  []chunk
-	dropped uint64 // chunks that have expired
-	heads   map[Key]head
-	crowded map[Key]*directory
+	draft   draft
+	archive archive
 	stamp   event.Millis
+	sealAt  int
 }
 
-// ref numbers a record from 1, so that 0 is none.
-type ref uint64
+// draft holds the records that are in no block yet.
+type draft struct {
+	pages   map[Key]page
+	records int
+	latest  event.Millis // no event of theirs is later
+}
 
-type head struct {
-	newest ref
-	top    uint16 // no record of the page goes past it
+type page struct {
+	records []Record // in log order
+	top     uint16   // none goes past it
 }
 
 // NewTable returns an empty table.
-func NewTable() *Table { return &Table{heads: map[Key]head{}, crowded: map[Key]*directory{}} }
+func NewTable() *Table {
+	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), sealAt: blockRecords}
+}
 
 // Bytes returns about how much memory the table holds.
 func (t *Table) Bytes() int {
-	const perKey = 64
-	return len(t.chunks)*chunkRecords*packedBytes + len(t.heads)*perKey
-}
-
-// find returns a record's place, or nil if it has expired.
-func (t *Table) find(r ref) (*chunk, int) {
-	number := uint64(r-1) / chunkRecords
-	if r == 0 || number < t.dropped {
-		return nil, 0
-	}
-	return &t.chunks[number-t.dropped], int(uint64(r-1) % chunkRecords)
-}
-
-func (t *Table) ref(chunk, place int) ref {
-	return ref((t.dropped+uint64(chunk))*chunkRecords + uint64(place) + 1)
+	const perKey, perRecord = 64, 40
+	return t.archive.bytes + (len(t.archive.heads)+len(t.draft.pages))*perKey + t.draft.records*perRecord
 }
 
 // Add appends a record. Stamps may not go back.
 func (t *Table) Add(key Key, r Record) {
-	if len(t.chunks) == 0 || !t.chunks[len(t.chunks)-1].fits(r) {
-		t.chunks = append(t.chunks, newChunk(r))
+	if t.draft.records >= t.sealAt {
+		t.seal()
 	}
-	c := &t.chunks[len(t.chunks)-1]
-	self := t.ref(len(t.chunks)-1, len(c.records))
-	h, known := t.heads[key]
-	p := c.pack(r)
-	if !known || r.First > h.top {
-		p.flags |= flagAscending
-	}
-	before, place := t.find(h.newest)
-	if before != nil {
-		p.back = uint32(self - h.newest)
-	}
-	if before == c {
-		p.key = c.records[place].key
-	} else {
-		p.key, c.keys = uint16(len(c.keys)), append(c.keys, key)
-	}
-	c.records = append(c.records, p)
-	c.latest = max(c.latest, r.Latest)
-	t.heads[key], t.stamp = head{self, max(h.top, r.Last)}, r.Stamp
-	if d := t.crowded[key]; d != nil {
-		d.add(self, p)
+	t.draft.add(key, r)
+	t.stamp = r.Stamp
+}
+
+func (d *draft) add(key Key, r Record) {
+	p := d.pages[key]
+	d.pages[key] = page{append(p.records, r), max(p.top, r.Last)}
+	d.records, d.latest = d.records+1, max(d.latest, r.Latest)
+}
+
+func (d *draft) clear() {
+	clear(d.pages)
+	d.records, d.latest = 0, 0
+}
+
+func (t *Table) seal() {
+	if t.draft.records > 0 {
+		t.archive.push(t.draft.block())
+		t.draft.clear()
 	}
 }
 
 // Overlaps returns the records that share a seq with a span of that page.
 func (t *Table) Overlaps(key Key, s *event.Span) []Record {
 	first, last := uint16(s.FirstSeq), uint16(s.FirstSeq)+uint16(s.Count-1)
-	h, known := t.heads[key]
-	if !known || first > h.top {
-		return nil
-	}
-	refs, ok := t.walk(h.newest, first, last)
-	if !ok {
-		refs = t.directory(key).near(first, last)
-	}
-	var found []Record
-	for _, r := range refs {
-		if c, i := t.find(r); c != nil && c.records[i].overlaps(first, last) {
-			found = append(found, c.unpack(i))
+	found := t.archive.overlaps(key, first, last)
+	if p := t.draft.pages[key]; first <= p.top {
+		for _, r := range p.records {
+			if r.overlaps(first, last) {
+				found = append(found, r)
+			}
 		}
 	}
 	return found
 }
 
-// maxWalk bounds a search along a page's links. Resends are nearly always
-// recent; a page that is searched deeper gets a directory.
-const maxWalk = 48
-
-func (t *Table) walk(from ref, first, last uint16) (refs []ref, ok bool) {
-	for range maxWalk {
-		c, i := t.find(from)
-		if c == nil {
-			return refs, true
-		}
-		p := &c.records[i]
-		if p.overlaps(first, last) {
-			refs = append(refs, from)
-		}
-		if p.flags&flagAscending != 0 && p.first <= first {
-			return refs, true
-		}
-		from = p.before(from)
-	}
-	return nil, false
-}
-
-// TakeBack removes the records with a stamp after keep.
+// TakeBack removes the records with a stamp after keep, as a deposed leader must.
 func (t *Table) TakeBack(keep event.Millis) {
 	if t.stamp <= keep {
 		return
 	}
 	t.stamp = keep
-	clear(t.crowded)
-	for len(t.chunks) > 0 {
-		n := len(t.chunks) - 1
-		c := &t.chunks[n]
-		for i := len(c.records) - 1; i >= 0; i-- {
-			if c.unpack(i).Stamp <= keep {
-				return
-			}
-			key, before := c.keys[c.records[i].key], c.records[i].before(t.ref(n, i))
-			if older, _ := t.find(before); older == nil {
-				delete(t.heads, key)
-			} else {
-				t.heads[key] = head{before, t.heads[key].top}
-			}
-			// Clipped, so that the next Add can't write under a View.
-			c.records = slices.Clip(c.records[:i])
-		}
-		t.chunks = t.chunks[:n]
+	pages := maps.Clone(t.draft.pages)
+	t.draft.clear()
+	for key, p := range pages {
+		t.draft.addBetween(key, p.records, 0, keep)
+	}
+	for t.archive.passes(keep) { // then nothing after that block was kept
+		t.draft.addBlock(t.archive.pop(), 0, keep)
 	}
 }
 
-// Forget drops records whose events all happened before horizon, a chunk at a time.
+// addBetween adds the records with stamps in (after, through].
+func (d *draft) addBetween(key Key, records []Record, after, through event.Millis) {
+	for _, r := range records {
+		if after < r.Stamp && r.Stamp <= through {
+			d.add(key, r)
+		}
+	}
+}
+
+func (d *draft) addBlock(b *block, after, through event.Millis) {
+	for _, run := range b.runs {
+		d.addBetween(b.key(run), slices.Collect(b.records(run)), after, through)
+	}
+}
+
+// Forget drops records whose events all happened before horizon, a block at a time.
 func (t *Table) Forget(horizon event.Millis) {
-	for len(t.chunks) > 0 && t.chunks[0].latest < horizon {
-		end := t.ref(1, 0)
-		for _, key := range t.chunks[0].keys {
-			if t.heads[key].newest < end {
-				delete(t.heads, key)
-				delete(t.crowded, key)
-			}
-		}
-		t.chunks[0] = chunk{}
-		t.chunks, t.dropped = t.chunks[1:], t.dropped+1
+	if t.archive.forget(horizon); len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
+		t.draft.clear()
 	}
-}
-
-// directory lists one page's records by the places that they touch. It is a
-// cache, built when a sender's seqs come far out of order.
-type directory [256][]ref
-
-const maxDirectories = 512
-
-func (t *Table) directory(key Key) *directory {
-	if d := t.crowded[key]; d != nil {
-		return d
-	}
-	if len(t.crowded) >= maxDirectories {
-		clear(t.crowded)
-	}
-	d := new(directory)
-	for r := t.heads[key].newest; ; {
-		c, i := t.find(r)
-		if c == nil {
-			t.crowded[key] = d
-			return d
-		}
-		d.add(r, c.records[i])
-		r = c.records[i].before(r)
-	}
-}
-
-func (d *directory) add(r ref, p packed) {
-	for b := int(p.first >> 8); b <= int(p.last>>8); b++ {
-		d[b] = append(d[b], r)
-	}
-}
-
-func (d *directory) near(first, last uint16) []ref {
-	refs := slices.Concat(d[first>>8 : int(last>>8)+1]...)
-	slices.Sort(refs)
-	return slices.Compact(refs)
 }

@@ -50,9 +50,8 @@ func (s *Shard) trim() {
 	if len(s.marks) == 0 || event.Millis(s.marks[0].ledger.Closed) > limit {
 		return
 	}
-	// A snapshot rewrites the whole dedupe table, so it must free more than that.
 	to, identities := s.marks[0], s.ledger.dedupe
-	if _, freed, snapshot := s.log.Bytes(to.Index); freed <= 2*snapshot && (freed <= snapshot || s.free > 2*s.DiskReserve) {
+	if !s.worthTrimming(to) {
 		return
 	}
 	view := identities.View()
@@ -61,4 +60,13 @@ func (s *Shard) trim() {
 			s.history.trim(event.Millis(to.ledger.Closed))
 		}
 	})
+}
+
+// worthTrimming weighs the log that a snapshot frees against copying all the
+// identities into it. Those grow for an hour, and a rule that only spared the
+// copying would have the log grow with them.
+func (s *Shard) worthTrimming(to mark) bool {
+	_, freed, snapshot := s.log.Bytes(to.Index)
+	overdue := event.Millis(to.ledger.Closed)-s.history.Extent().Trimmed >= millis(s.TrimSlack) || s.free <= 2*s.DiskReserve
+	return freed > 2*snapshot || overdue && freed > snapshot/2
 }
