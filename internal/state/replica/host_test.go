@@ -423,3 +423,23 @@ func TestAwaitEndsWithItsContext(t *testing.T) {
 		t.Error("the waiter was left behind")
 	}
 }
+
+// Wherever in the second it falls, a pause as long as a rescale may make leaves no multiplier partial.
+func TestAMovingPriceOutlastsAPauseOfTheLog(t *testing.T) {
+	for phase := range time.Duration(10) {
+		g := newRig(t).quiet().start().ready(2 * time.Second)
+		g.Run(12 * time.Second)
+		g.perEntry = 10
+		g.Run(2*time.Second + phase*slot)
+		var oldest event.Millis
+		for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += 10 * time.Millisecond {
+			g.stalled[1] = elapsed < time.Second
+			g.Run(10 * time.Millisecond)
+			p, _ := g.host.Multiplier(stadium)
+			oldest = max(oldest, g.Now()-p.Watermark)
+		}
+		if oldest > 1750 {
+			t.Errorf("a watermark was %d ms old", oldest)
+		}
+	}
+}

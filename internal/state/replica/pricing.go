@@ -16,6 +16,13 @@ const (
 	slot  = 100 * time.Millisecond
 	slots = int64(time.Second / slot)
 
+	// A slot starts this long after the beat, when that beat's pulls have been answered.
+	afterPulls = 10 * time.Millisecond
+
+	// A step waits if the watermark has gained less than stalled since the last,
+	// but not once the watermark of the last is patienceEnds old.
+	stalled, patienceEnds event.Millis = 500, 1850
+
 	// clockJump is how far back the clock must go for pricing to follow it
 	// instead of waiting for it.
 	clockJump event.Millis = 2000
@@ -43,7 +50,7 @@ func (h *Host) keepTicking() {
 		return
 	}
 	h.ticking = true
-	h.env.After(actor.UntilBeat(h.env, slot), func() {
+	h.env.After(actor.UntilBeat(h.env, slot)+afterPulls, func() {
 		h.ticking = false
 		h.tick()
 		h.keepTicking()
@@ -85,12 +92,21 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 		return r.mayStart(now, uptime)
 	case passed < due || early > event.Millis(slot.Milliseconds()) && early < clockJump:
 		return false
+	case passed < 2*slots-2 && r.awaitsInputs(now):
+		return false
 	case early < clockJump:
 		now += max(early, 0)
 	}
 	p.turn = now
 	r.succession.noteTurn(r.footing(now), time.Duration(passed)*slot)
 	return true
+}
+
+// awaitsInputs reports whether a log has paused, as when its leader moves. A price
+// that is about to change has the watermark of its step for a whole second, so
+// a step late in the pause would leave it older than waiting the pause out does.
+func (r *running) awaitsInputs(now event.Millis) bool {
+	return r.leastMark()-r.pricedAt < stalled && 0 < now-r.pricedAt && now-r.pricedAt < patienceEnds
 }
 
 func (h *Host) holdsLease(r *running) bool { return h.cfg.Leases.Term(r.id, r.load) != 0 }
