@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,6 +141,39 @@ func TestAMultiplierReadWaitsWhileItsLeaseMoves(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+// fadingState refuses every multiplier for a while, and then answers no more.
+type fadingState struct {
+	State
+	end         <-chan struct{}
+	first, last atomic.Pointer[time.Time] // of its answers
+}
+
+func (s *fadingState) Multiplier(event.Cell) (replica.Publication, error) {
+	now := time.Now()
+	if s.first.CompareAndSwap(nil, &now); now.Sub(*s.first.Load()) > 2*wanHedge {
+		<-s.end
+	}
+	s.last.Store(&now)
+	return replica.Publication{}, errElsewhere
+}
+
+// The hedge that a frozen replica takes up used to be allowed for only at the start of a read.
+func TestTheTwinIsTakenForCutOffOnlyAHedgeAndASilenceAfterItsLastWord(t *testing.T) {
+	t.Parallel()
+	fading := &fadingState{end: t.Context().Done()}
+	w := newWorld(t, func(c *Config) {
+		if c.Node == "east-1" || c.Node == "east-2" {
+			fading.State, c.State = c.State, fading
+		}
+	})
+	_, err := w.nodes[1][0].multiplier(testCell)
+	if last := fading.last.Load(); reasonOf(err) != refusal.NotOwner || last == nil {
+		t.Fatalf("got %v", err)
+	} else if silence := time.Since(*last); silence < twinSilence+wanHedge {
+		t.Errorf("it gave up after %v of silence", silence)
+	}
 }
 
 func TestAManyCellReadNeedNotWaitForItsSlowestCell(t *testing.T) {
