@@ -1,5 +1,6 @@
 // Package clock gives a node a time of day that ignores a jump of its own
-// clock, unless most nodes around it agree with the new time.
+// clock, unless most nodes around it agree with the new time: soon if the other
+// region does too, and otherwise only after a long wait.
 package clock
 
 import (
@@ -16,26 +17,38 @@ const (
 	// AdjustEvery is how often the owner calls Adjust.
 	AdjustEvery = 200 * time.Millisecond
 
-	agreement  = 2 * time.Second // clocks this close tell the same time
-	remembered = 5 * time.Second // how long a peer's reading counts
-	maxPeers   = 16
+	agreement    = 2 * time.Second // clocks this close tell the same time
+	remembered   = 5 * time.Second // how long a peer's reading counts
+	maxPeers     = 16
+	maxWitnesses = 3 // beyond those
 	// A node that has been in step with its peers waits this long before it
 	// follows them in a jump. Commit time can't follow them back.
 	patience = 10 * time.Minute
+	// A step forward that the other region has seen too is most likely right, as after
+	// a pause of the machines. If it isn't, it costs its own length, so it is followed
+	// once it has stood for this share of that.
+	witnessedShare = 60
+	// A node that has followed such a step says so for this long, to nodes that don't hear the other region.
+	vouchFor = 30 * time.Second
 )
 
 // Steady implements actor.Clock. All times in it are offsets from Uptime.
 type Steady struct {
-	wall   func() time.Time
-	uptime func() time.Duration
-	offset atomic.Int64
+	wall    func() time.Time
+	uptime  func() time.Duration
+	offset  atomic.Int64
+	vouches atomic.Bool
 
-	mu     sync.Mutex
-	peers  map[string]reading
-	inStep time.Duration // when most peers last agreed with us; zero if never
+	mu         sync.Mutex
+	peers      map[string]reading
+	inStep     time.Duration // when most peers last agreed with us; zero if never
+	vouchUntil time.Duration
 }
 
-type reading struct{ offset, at time.Duration }
+type reading struct {
+	offset, at time.Duration
+	witness    bool
+}
 
 // New returns a clock that starts at the machine's time of day.
 func New(wall func() time.Time, uptime func() time.Duration) *Steady {
@@ -54,17 +67,20 @@ func (c *Steady) Now() event.Millis {
 	return event.Millis((time.Duration(c.offset.Load()) + c.uptime()).Milliseconds())
 }
 
-// Wall returns the machine's own time of day, to tell peers.
-func (c *Steady) Wall() time.Time { return c.wall() }
+// Wall returns the machine's own time of day, to tell peers, and whether the
+// other region is known to have stepped to it lately.
+func (c *Steady) Wall() (now time.Time, vouched bool) { return c.wall(), c.vouches.Load() }
 
 // Observe notes what a peer's machine says the time is. A message that was
 // held up makes its sender look slow, so the latest time lately seen counts.
-func (c *Steady) Observe(peer string, wall time.Time) {
-	now := reading{c.offsetOf(wall), c.uptime()}
+// A witness is a node of the other region, or one that vouches for its time.
+func (c *Steady) Observe(peer string, wall time.Time, witness bool) {
+	now := reading{c.offsetOf(wall), c.uptime(), witness}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last, known := c.peers[peer]
-	if known && (now.offset > last.offset || now.at-last.at > remembered/2) || !known && len(c.peers) < maxPeers {
+	room := len(c.peers) < maxPeers || witness && len(c.peers) < maxPeers+maxWitnesses
+	if known && (now.offset > last.offset || now.at-last.at > remembered/2) || !known && room {
 		c.peers[peer] = now
 	}
 }
@@ -83,15 +99,31 @@ func (c *Steady) Adjust() {
 	slices.Sort(offsets)
 	median := offsets[len(offsets)/2]
 	agreeing := len(slices.DeleteFunc(slices.Clone(offsets), func(o time.Duration) bool { return !agree(o, median) }))
-	if len(offsets) >= 3 && 2*agreeing > len(offsets) && (agree(steady, median) || c.inStep == 0 || now-c.inStep > patience) {
-		if c.inStep = now; !agree(steady, median) {
-			steady = median
-		}
+	switch step, stood := median-steady, now-c.inStep; {
+	case len(offsets) < 3 || 2*agreeing <= len(offsets):
+	case agree(steady, median):
+		c.inStep = now
+	case c.inStep == 0 || stood > patience:
+		c.inStep, steady = now, median
+	case step > 0 && stood > max(remembered, step/witnessedShare) && c.witnessed(median):
+		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
 	}
 	if agree(steady, wall) {
 		steady = wall
 	}
 	c.offset.Store(int64(steady))
+	c.vouches.Store(now < c.vouchUntil && steady == wall)
+}
+
+// witnessed reports whether there are witnesses, and all of them tell that time.
+func (c *Steady) witnessed(offset time.Duration) (some bool) {
+	for _, r := range c.peers {
+		if r.witness && !agree(r.offset, offset) {
+			return false
+		}
+		some = some || r.witness
+	}
+	return some
 }
 
 func agree(a, b time.Duration) bool { return (a - b).Abs() < agreement }

@@ -9,8 +9,9 @@ import (
 // bench is a clock whose machine, and whose five peers, can each be wrong.
 type bench struct {
 	*Steady
-	uptime time.Duration
-	wrong  [6]time.Duration // its own first
+	uptime    time.Duration
+	wrong     [6]time.Duration // its own first
+	witnesses int              // the last so many
 }
 
 func newBench(wrong [6]time.Duration) *bench {
@@ -28,7 +29,7 @@ func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
 	for end := b.uptime + after; b.uptime < end; b.Adjust() {
 		b.uptime += AdjustEvery
 		for i := 1; i < len(b.wrong); i++ {
-			b.Observe(fmt.Sprint(i), b.machine(i))
+			b.Observe(fmt.Sprint(i), b.machine(i), i >= len(b.wrong)-b.witnesses)
 		}
 	}
 	if got := time.UnixMilli(int64(b.Now())).Sub(b.machine(0)) + b.wrong[0]; got != wantError {
@@ -50,7 +51,7 @@ func TestANodeThatStartsWrongTakesItsPeersTime(t *testing.T) {
 	newBench([6]time.Duration{time.Hour}).expect(t, time.Second, 0)
 }
 
-func TestAJumpOfEveryClockIsFollowedInTheEnd(t *testing.T) {
+func TestAJumpThatTheOtherRegionCanNotConfirmIsFollowedInTheEnd(t *testing.T) {
 	b := newBench([6]time.Duration{})
 	b.expect(t, time.Second, 0)
 	for i := range b.wrong {
@@ -58,4 +59,33 @@ func TestAJumpOfEveryClockIsFollowedInTheEnd(t *testing.T) {
 	}
 	b.expect(t, patience-time.Minute, 0)
 	b.expect(t, 2*time.Minute, time.Hour)
+}
+
+func TestAStepForwardInBothRegionsIsFollowedSoon(t *testing.T) {
+	for _, c := range []struct {
+		step, after time.Duration
+		clocks      int
+	}{
+		{28 * time.Second, 5 * time.Second, 6},
+		{time.Hour, time.Minute, 6},
+		{-time.Hour, patience, 6},
+		{28 * time.Second, patience, 5}, // one of the other region's has stayed
+	} {
+		b := newBench([6]time.Duration{})
+		b.witnesses = 2
+		b.expect(t, time.Second, 0)
+		for i := range c.clocks {
+			b.wrong[i] = c.step
+		}
+		b.expect(t, c.after-time.Second, 0)
+		b.expect(t, 5*time.Second, c.step)
+		if _, vouched := b.Wall(); vouched != (c.after < patience) {
+			t.Errorf("%+v: vouched is %t", c, vouched)
+		}
+		b.wrong[0] += time.Hour
+		b.expect(t, AdjustEvery, c.step)
+		if _, vouched := b.Wall(); vouched {
+			t.Errorf("%+v: it vouches for a second jump", c)
+		}
+	}
 }

@@ -17,13 +17,14 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
-// A frame is: length (4), checksum (4), the sender's clock (8), the sending and
-// receiving service (1 each) and shard (1 each), the length of the message's
-// type name (1), that name, and the message. TCP's own checksum is too weak for
-// data that is copied from replica to replica for ever.
+// A frame is: length (4), checksum (4), the sender's clock (7) and whether it
+// vouches for that (1), the sending and receiving service (1 each) and shard (1 each),
+// the length of the message's type name (1), that name, and the message. TCP's own
+// checksum is too weak for data that is copied from replica to replica for ever.
 const (
 	prefixBytes   = 8
 	headBytes     = 13
+	vouchedBit    = 1 << 56
 	frameOverhead = 128 // what a queued frame is reckoned to hold besides its message
 )
 
@@ -36,12 +37,17 @@ var (
 type frame struct {
 	from, to actor.Addr
 	wall     time.Time
+	vouched  bool // see clock.Steady.Wall
 	msg      proto.Message
 }
 
 func (f frame) appendTo(buf []byte) ([]byte, error) {
 	start, name := len(buf), proto.MessageName(f.msg)
-	buf = le.AppendUint64(le.AppendUint64(buf, 0), uint64(f.wall.UnixMilli()))
+	clock := uint64(f.wall.UnixMilli()) & (vouchedBit - 1)
+	if f.vouched {
+		clock |= vouchedBit
+	}
+	buf = le.AppendUint64(le.AppendUint64(buf, 0), clock)
 	buf = append(buf, byte(f.from.Service), byte(f.from.Shard), byte(f.to.Service), byte(f.to.Shard), byte(len(name)))
 	buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, name...), f.msg)
 	if err != nil {
@@ -77,7 +83,7 @@ func (r *frameReader) next() (f frame, size int, err error) {
 	if len(body) < headBytes || crc32.Checksum(body, castagnoli) != le.Uint32(prefix[4:]) || len(body) < headBytes+int(body[12]) {
 		return f, 0, errBadFrame
 	}
-	f.wall = time.UnixMilli(int64(le.Uint64(body)))
+	f.wall, f.vouched = time.UnixMilli(int64(le.Uint64(body)&(vouchedBit-1))), le.Uint64(body)&vouchedBit != 0
 	f.from.Service, f.from.Shard = actor.Service(body[8]), event.Shard(body[9])
 	f.to.Service, f.to.Shard = actor.Service(body[10]), event.Shard(body[11])
 	name, data := body[headBytes:][:body[12]], body[headBytes+int(body[12]):]

@@ -200,7 +200,7 @@ func (m *Mesh) retire(r route, l *link) bool {
 func (m *Mesh) writeFrames(conn net.Conn, frames []frame, buf []byte) (_ []byte, err error) {
 	m.messages.Add(uint64(len(frames)))
 	for i, f := range frames {
-		f.wall = m.Clock.Wall()
+		f.wall, f.vouched = m.Clock.Wall()
 		if buf, err = f.appendTo(buf); err != nil {
 			return nil, err
 		}
@@ -331,7 +331,7 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		f.from.Region, f.from.Node, f.to.Region, f.to.Node = region, peer, m.Region, m.Node
 		m.messages.Add(1)
-		m.Clock.Observe(peer, f.wall)
+		m.Clock.Observe(peer, f.wall, f.vouched || region != m.Region)
 		m.Deliver(f.from, f.to, f.msg, size)
 	}
 }

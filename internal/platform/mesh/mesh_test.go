@@ -86,7 +86,7 @@ func TestASilentPeerCostsBoundedMemory(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	good, _ := frame{sender, receiver, time.Now(), wrapperspb.Int64(7)}.appendTo(nil)
+	good, _ := frame{sender, receiver, time.Now(), true, wrapperspb.Int64(7)}.appendTo(nil)
 	f.Add(good)
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		for r := newFrameReader(bytes.NewReader(data)); ; {
