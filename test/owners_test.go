@@ -87,7 +87,8 @@ func TestZoneMoveSurvivesCutsAndCrashes(t *testing.T) {
 	})
 
 	// The new owner starts, but the old one can't hear of it, and a node of each crashes.
-	time.Sleep(12 * time.Second) // or the handover would wait for steady prices, and so for the heal
+	move(west, func() {}) // there and back, since only a move shows that both regions' prices are steady again
+	move(east, func() {})
 	must(t, c.CutFrom(west))
 	move(west, func() {
 		time.Sleep(2 * lease)

@@ -120,7 +120,7 @@ func (l *leader) tick() {
 	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
-		l.steady = l.ledger.ownership.Steady(l.env.Self().Shard)
+		l.steady = l.ledger.ownership.Steady(l.env.Self().Shard, now, l.since)
 	}
 	l.regulate()
 	l.tendLink()

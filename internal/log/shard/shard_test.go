@@ -16,6 +16,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
 )
 
 // Clients send overlapping batches to either region while the link flaps, and
@@ -311,5 +313,38 @@ func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
 	}
 	if right, got := termAfter(0), termAfter(-time.Hour); got < right {
 		t.Fatalf("the term is %d, and with right clocks %d", got, right)
+	}
+}
+
+// The bids of a region's dead holders used to count until their leases expired, so it
+// could be handed a zone just after a restart, with no recent price to go on from.
+func TestAZoneDoesNotMoveOnTheBidsOfDeadHolders(t *testing.T) {
+	w := newTwins(t, 1)
+	order := &shardpb.Order{Id: 1, What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(east))}}
+	var seq uint64
+	// moves has the holders of some regions bid for a while, and reports whether east takes the order on.
+	moves := func(order *shardpb.Order, holders ...event.Region) bool {
+		for range 15 {
+			seq++
+			for _, region := range holders {
+				l := w.leader(region)
+				l.receive(l.env.Self(), &leasepb.Renewal{Session: 1, Node: "a", Seq: seq, Bids: []*leasepb.Bid{{Load: 1, Steady: true}}})
+			}
+			if w.Run(repeatOrderEvery); order != nil {
+				w.Tell(w.leader(east).env.Self(), order)
+			}
+		}
+		return len(w.leader(east).orders) > 0
+	}
+	moves(nil, east, west)
+	for _, n := range w.nodes[west] {
+		w.kill(n)
+		w.start(n)
+	}
+	if w.settle(); moves(order, east) {
+		t.Fatal("the zone went to a region with no holder")
+	}
+	if !moves(order, east, west) {
+		t.Fatal("the zone stayed, though both regions are steady")
 	}
 }

@@ -148,9 +148,15 @@ func (t *Table) raiseFloors(renewal *leasepb.Renewal) {
 }
 
 // Steady reports whether each of the shard's ranges has a holder whose prices are steady.
-func (t *Table) Steady(shard event.Shard) bool {
+// A dead holder's last bid stands until its lease expires, so only a recent one counts,
+// and none from a snapshot or the disk, which were read at since.
+func (t *Table) Steady(shard event.Shard, now, since time.Duration) bool {
+	steady := func(h *leasepb.Holding) bool {
+		s := t.sessions[h.Session]
+		return s.seen > max(since, now-t.cluster.Lease/2) && s.bid(h.Range).GetSteady()
+	}
 	for r := range event.Range(t.cluster.Ranges) {
-		if h := t.holdings[r]; r.LeaseShard(t.cluster.Shards) == shard && (h == nil || !t.sessions[h.Session].bid(h.Range).GetSteady()) {
+		if h := t.holdings[r]; r.LeaseShard(t.cluster.Shards) == shard && (h == nil || !steady(h)) {
 			return false
 		}
 	}
