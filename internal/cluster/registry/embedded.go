@@ -99,8 +99,8 @@ func start(h Host, cfg *embed.Config) (*Embedded, error) {
 		return nil, err
 	}
 	life, fail := context.WithCancelCause(context.Background())
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(h.Logger, fail))
-	e := &Embedded{dir: h.Dir, life: life}
+	e, stopping := &Embedded{dir: h.Dir, life: life}, make(chan struct{})
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(h.Logger, giveUp{fail, stopping}))
 	err := contain(func() (err error) {
 		e.etcd, err = embed.StartEtcd(cfg)
 		return err
@@ -112,8 +112,10 @@ func start(h Host, cfg *embed.Config) (*Embedded, error) {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	e.client = v3client.New(e.etcd.Server)
+	context.AfterFunc(life, e.etcd.Server.HardStop)
 	go func() {
 		<-e.etcd.Server.StoppingNotify()
+		close(stopping)
 		fail(errors.New("etcd has stopped"))
 	}()
 	return e, nil
@@ -193,16 +195,25 @@ func (e *Embedded) Close() {
 
 // newLogger passes etcd's errors on for debugging: it logs some at every start
 // and stop. etcd gives up, say on a full disk, by logging at a level that ends
-// the process; here that ends only the goroutine, and calls fail.
-func newLogger(logger *slog.Logger, fail context.CancelCauseFunc) *zap.Logger {
+// the process; here that ends only the member.
+func newLogger(logger *slog.Logger, end giveUp) *zap.Logger {
 	out := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer())
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message", ConsoleSeparator: " "})
-	return zap.New(zapcore.NewCore(encoder, out, zap.ErrorLevel), zap.WithFatalHook(giveUp(fail)), zap.WithPanicHook(giveUp(fail))).Named("etcd:")
+	return zap.New(zapcore.NewCore(encoder, out, zap.ErrorLevel), zap.WithFatalHook(end), zap.WithPanicHook(end)).Named("etcd:")
 }
 
-type giveUp context.CancelCauseFunc
+type giveUp struct {
+	fail     context.CancelCauseFunc
+	stopping <-chan struct{}
+}
 
-func (fail giveUp) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
-	fail(errors.New(entry.Message))
+// OnWrite ends the goroutine that gave up, but lets the server stop first: it
+// panics if it has an entry to apply and the goroutine that does so is gone.
+func (g giveUp) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
+	g.fail(errors.New(entry.Message))
+	select {
+	case <-g.stopping:
+	case <-time.After(closeTimeout): // it has not started, or this is its own goroutine
+	}
 	runtime.Goexit()
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 func newHost(t *testing.T) Host {
@@ -88,5 +90,25 @@ func TestTheProcessOutlivesEtcd(t *testing.T) {
 	}
 	if err := leadOnce(t, h, func(context.Context, *Embedded, *Term) {}); err != nil {
 		t.Fatalf("on the same port and directory: %v", err)
+	}
+}
+
+// The goroutine that applies entries used to end at once, and the next entry then ended the process.
+func TestTheProcessOutlivesAnEntryThatCanNotBeApplied(t *testing.T) {
+	t.Parallel()
+	err := leadOnce(t, newHost(t), func(ctx context.Context, e *Embedded, term *Term) {
+		backend := e.etcd.Server.Backend()
+		tx := backend.BatchTx()
+		tx.LockOutsideApply()
+		tx.UnsafeDeleteBucket(schema.Key)
+		tx.Unlock()
+		for range 3 {
+			ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+			_, _ = term.kv.Put(ctx, "key", "value")
+			cancel()
+		}
+	})
+	if err == nil || !strings.Contains(err.Error(), "failed to") {
+		t.Fatalf("etcd ended with %v", err)
 	}
 }

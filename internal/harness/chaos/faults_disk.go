@@ -120,12 +120,18 @@ func oneOrMorePerFolder(random *rand.Rand, root string, files []string) (picked 
 	return picked
 }
 
-// flipBit keeps clear of the zeros at the end of a preallocated file.
+// flipBit keeps clear of the zeros at the end of a preallocated file. It writes
+// only that byte, as the file may be in use.
 func flipBit(random *rand.Rand, path string) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	data[random.IntN(max(len(bytes.TrimRight(data, "\x00")), 1))] ^= 1 << random.IntN(8)
-	return os.WriteFile(path, data, 0)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	at := random.IntN(max(len(bytes.TrimRight(data, "\x00")), 1))
+	_, err = f.WriteAt([]byte{data[at] ^ 1<<random.IntN(8)}, int64(at))
+	return errors.Join(err, f.Close())
 }

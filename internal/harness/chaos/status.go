@@ -28,7 +28,10 @@ type status struct {
 	}
 }
 
-type listedNode struct{ Name, URL string }
+type listedNode struct {
+	Name, URL string
+	Roles     []string
+}
 
 type listedShard struct {
 	Voters     []string

@@ -322,6 +322,16 @@ func (c *Cluster) Stop(name string) error { return c.signal(name, syscall.SIGSTO
 // Continue wakes a frozen node.
 func (c *Cluster) Continue(name string) error { return c.signal(name, syscall.SIGCONT) }
 
+// RefuseWrites has the kernel fail a node's every write to a file, or stop doing so.
+// Unlike a fault file, that reaches etcd too. It ends with the process.
+func (c *Cluster) RefuseWrites(name string, refuse bool) error {
+	node := c.Node(name)
+	if !node.Running {
+		return fmt.Errorf("%s isn't running", name)
+	}
+	return refuseWrites(node.PID, refuse)
+}
+
 func (c *Cluster) signal(name string, sig syscall.Signal) error {
 	sent := false
 	err := c.withProcess(name, func(p *process) { sent = p != nil && p.cmd.Process.Signal(sig) == nil })
