@@ -141,9 +141,10 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	p.paints(west, true)
 
 	stadium := p.text("#cell h2")
+	do(p, chromedp.MouseEvent(chromedp.MousePressed, 240, 330, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	time.Sleep(500 * time.Millisecond) // as a slow machine takes to find what is under the pointer
+	do(p, chromedp.MouseEvent(chromedp.MouseReleased, 240, 330, chromedp.ButtonLeft, chromedp.ClickCount(1)))
 	eventually(t, "a click picks another cell", func() error {
-		do(p, chromedp.MouseClickXY(240, 330)) // again, as a starved browser can miss one
-		time.Sleep(time.Second)                // or two would be a double click
 		return unless(p.text("#cell h2") != stadium, "the stadium is still picked")
 	})
 	p.shows("#cell", `(?is)demand / supply\s+\d.*owner\s+east-\d\s+east-\d.*epoch\s+\d.*15 min\s+\d.*total\s+[1-9]`)

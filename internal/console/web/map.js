@@ -43,6 +43,8 @@ export class HexMap {
       controller: { dragRotate: false },
       viewState: { latitude: 0, longitude: 0, zoom: 11 },
       onViewStateChange: ({ viewState: { latitude, longitude, zoom } }) => onMove({ latitude, longitude, zoom }),
+      // A press first finds what is under it, which without a GPU outlasts the 250 ms that a click may take by default.
+      eventRecognizerOptions: { click: { time: Infinity } },
       onClick: ({ object }) => object && onPick(object),
       getCursor: ({ isHovering }) => (isHovering ? "pointer" : "grab"),
       getTooltip: ({ object }) => object && `${object}  ${this.#caption(this.#prices.get(object))}`,
