@@ -57,6 +57,7 @@ type Embedded struct {
 	client *clientv3.Client
 	dir    string
 	life   context.Context // ends, with the cause, if etcd gives up
+	fail   context.CancelCauseFunc
 }
 
 // Found starts a cluster of one. The token must never have been used before.
@@ -99,7 +100,7 @@ func start(h Host, cfg *embed.Config) (*Embedded, error) {
 		return nil, err
 	}
 	life, fail := context.WithCancelCause(context.Background())
-	e, stopping := &Embedded{dir: h.Dir, life: life}, make(chan struct{})
+	e, stopping := &Embedded{dir: h.Dir, life: life, fail: fail}, make(chan struct{})
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(h.Logger, giveUp{fail, stopping}))
 	err := contain(func() (err error) {
 		e.etcd, err = embed.StartEtcd(cfg)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -109,6 +110,43 @@ func TestTheProcessOutlivesAnEntryThatCanNotBeApplied(t *testing.T) {
 		}
 	})
 	if err == nil || !strings.Contains(err.Error(), "failed to") {
+		t.Fatalf("etcd ended with %v", err)
+	}
+}
+
+// The newcomer used to be sent the database, and its process ended on opening it.
+func TestALeaderWithADamagedDatabaseStopsInsteadOfInviting(t *testing.T) {
+	t.Parallel()
+	if os.Getenv("DAMAGE_ETCD") == "" { // in a process of its own, which bbolt may end
+		cmd := exec.Command(os.Args[0], "-test.run", t.Name())
+		cmd.Env = append(os.Environ(), "DAMAGE_ETCD=1", "TMPDIR="+t.TempDir())
+		if out, err := cmd.CombinedOutput(); err != nil && !bytes.Contains(out, []byte("freepages")) {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	h := newHost(t)
+	err := leadOnce(t, h, func(ctx context.Context, e *Embedded, _ *Term) {
+		if err := e.checkDatabase(); err != nil {
+			t.Fatal(err)
+		}
+		path := filepath.Join(h.Dir, "member/snap/db")
+		data, err := os.ReadFile(path)
+		f, openErr := os.OpenFile(path, os.O_WRONLY, 0)
+		if err := errors.Join(err, openErr); err != nil {
+			t.Fatal(err)
+		}
+		defer f.Close()
+		// An unused bucket's name is now out of order, which the leader never notices.
+		if _, err := f.WriteAt(bytes.ReplaceAll(data, []byte("alarm"), []byte("zlarm")), 0); err != nil {
+			t.Fatal(err)
+		}
+		_ = (&Roster{Embedded: e}).invite(ctx, Node{Name: "b", URL: newHost(t).URL()})
+		if members := e.etcd.Server.Cluster().Members(); len(members) > 1 {
+			t.Fatal("it has invited a newcomer")
+		}
+	})
+	if err == nil || !strings.Contains(err.Error(), "unfit") {
 		t.Fatalf("etcd ended with %v", err)
 	}
 }

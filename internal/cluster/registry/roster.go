@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -104,6 +105,10 @@ func (r *Roster) Step(ctx context.Context, nodes []Node) (done bool, err error) 
 }
 
 func (r *Roster) invite(ctx context.Context, n Node) error {
+	if err := r.checkDatabase(); err != nil {
+		r.fail(fmt.Errorf("etcd's database is unfit to pass on: %w", err))
+		return err
+	}
 	o := &offer{id: rand.Uint64(), boot: n.Boot, expires: time.Now().Add(joinTimeout)}
 	r.offer.Store(o)
 	_, err := r.etcd.Server.AddMember(ctx, membership.Member{ID: types.ID(o.id),

@@ -244,6 +244,8 @@ func (n *nemesis) allHealthy(ctx context.Context) error {
 		if !node.Running {
 			return n.restartCrashed(node)
 		}
+	}
+	for _, node := range n.cluster.Nodes() {
 		s, err := n.status(ctx, node.URL)
 		if err == nil {
 			err = errors.Join(s.healthy(), n.load.Ask(ctx, node.URL+"/readyz", nil, nil))
