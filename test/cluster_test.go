@@ -31,8 +31,9 @@ var cells = func() (cells []string) {
 
 type cluster struct {
 	*local.Cluster
-	t   *testing.T
-	dir string
+	t      *testing.T
+	dir    string
+	faults bool // the nodes obey fault files
 }
 
 // newCluster runs the test in parallel with others, on a cluster of its own.
@@ -49,7 +50,7 @@ func startCluster(t *testing.T, nodeFlags ...string) *cluster {
 
 // launch starts the cluster, or resumes it with the flags that it had.
 func (c *cluster) launch(nodeFlags ...string) {
-	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: nodeFlags})
+	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: nodeFlags, Faults: c.faults})
 	must(c.t, err)
 	c.Cluster = launched
 	c.t.Cleanup(func() {

@@ -1,0 +1,90 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/faults"
+)
+
+// newFaultyCluster is newCluster with nodes that can be afflicted.
+func newFaultyCluster(t *testing.T) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t), faults: true}
+	c.launch("--zone-home", zone+"=east")
+	return c
+}
+
+func (c *cluster) afflict(name string, with faults.Faults) {
+	c.t.Helper()
+	must(c.t, faults.Control(c.Node(name).FaultsFile).Apply(c.patiently(), func(f *faults.Faults) { *f = with }))
+}
+
+// As when the machines have been paused. Alone, a region would ignore it for ten minutes.
+func TestAStepOfEveryClockIsFollowed(t *testing.T) {
+	long(t)
+	const step = 28 * time.Second
+	c, l := newFaultyCluster(t), new(ledger)
+	c.run("cluster", "add", "--region", east, "--count", "3") // some of which never hear from west
+	c.send(l, east, everyday())
+	for _, n := range c.Nodes() {
+		c.afflict(n.Name, faults.Faults{ClockOffset: step})
+	}
+	began := time.Now()
+	for _, n := range c.Nodes() {
+		eventually(t, n.Name+" tells the new time", func() error {
+			var got reading
+			then := time.Now().Add(step - 2*time.Second).UnixMilli()
+			if err := get(n.URL+"/v1/cells/"+cells[0], &got); err != nil {
+				return err
+			}
+			return unless(min(got.WindowEndMs, got.Watermarks.East, got.Watermarks.West) > then && !got.Partial, "it answers %+v", got)
+		})
+	}
+	t.Logf("followed after %v", time.Since(began).Round(100*time.Millisecond))
+	c.send(l, west, everyday())
+	c.verify(l)
+}
+
+// B and C delete their logs on hearing that A went on without them, and then A's disk goes back.
+func TestOperatorCanGiveUpEntriesThatNoDiskHolds(t *testing.T) {
+	long(t)
+	c, l := newFaultyCluster(t), new(ledger)
+	fails(t, "no log of east is waiting", "region", "abandon", "--lost-entries", "--region", east, "--yes", "--dir", c.dir)
+	first := everyday()
+	c.send(l, east, first)
+	rollBack := c.backUp(nodeA)
+	for _, names := range [][]string{{nodeA}, {nodeB, nodeC}} {
+		time.Sleep(2 * time.Second) // an idle log grows too
+		c.kill(names...)
+	}
+	c.start(nodeA)
+	eventually(t, "A goes on alone", func() error { return execute("", "region", "abandon", nodeB, nodeC, "--yes", "--dir", c.dir).err })
+	eventually(t, "A has written under its override", func() error {
+		_, err := postEvents(c.Node(nodeA).URL, first)
+		return err
+	})
+	c.afflict(nodeA, faults.Faults{SyncDelay: time.Minute}) // so that it admits neither
+	c.start(nodeB, nodeC)
+	eventually(t, "B has heard", func() error {
+		log, _ := os.ReadFile(c.Node(nodeB).Log)
+		return unless(strings.Contains(string(log), "the log went on without this replica"), "it hasn't")
+	})
+	c.kill(nodeA)
+	must(t, faults.Control(c.Node(nodeA).FaultsFile).Update(func(f *faults.Faults) { f.SyncDelay = 0 }))
+	rollBack()
+	c.start(nodeA)
+
+	eventually(t, "status says what to do", func() error {
+		o := execute("", "status", "--region", east, "--dir", c.dir)
+		return unless(strings.Contains(o.stdout, "--lost-entries"), "it says %s", o.stdout)
+	})
+	eventually(t, "east goes on", func() error {
+		execute("", "region", "abandon", "--lost-entries", "--region", east, "--yes", "--dir", c.dir)
+		return execute("", "status", "--wait", "--timeout", "10s", "--dir", c.dir).err
+	})
+	c.send(l, east, everyday())
+	c.verify(l)
+}
