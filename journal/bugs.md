@@ -37,6 +37,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | A small cluster drained a backlog as fast as its CPU allowed, with acks and reads taking a second. | `long-cut` on three cores | 91523da |
 | log/shard | The stronger region took a flood faster than its twin could count it, so an overload went on as a backlog. | a full-size `paused-owner` | 3499d73 |
 | log/shard | The fix for that also held a healthy region to twice its usual traffic while its twin answered but merged nothing: with full disks, or after a change of leader in a one-way cut. | review, then `TestATwinThatAnswersButMergesNothingHoldsNothingBack` | ff52b62 |
+| log/quorum | After an override, damage took committed entries from the only disk that had them. Every candidate was rightly refused, but status gave no reason, and no command could end the wait. | simulator seed 426782, at 419de34 | f533046 |
+| platform/clock | A step forward of every clock in both regions was ignored for 10 minutes. | inferred from a benchmark's watermark | 7b5326c |
 
 ## Prices
 
@@ -56,7 +58,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
 | pricing/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
 | log/feed, state/checkpoint | **Totals lost.** A keeper came back on a disk from before a rebuild. For a moment its log replica told both replicas of a range that their positions were of another log, and each replaced its checkpoint by the keeper's old one. Now a log that ends before a position can't strand it, and a checkpoint isn't given up for an earlier one that nobody runs. Either is enough. | simulator seed 303573, at cae0c41 | `TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns` |
-| pricing/lease | A dead holder's last bid still counts as steady, so a zone can move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | **not fixed** |
+| pricing/lease | A dead holder's last bid still counted as steady, so a zone could move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | d37626d |
 | log/shard | A leader's clock went back for a moment, and commit time waited 2 s before following it forward again. A takeover given in that wait took its term from the old time, below the twin's earlier takeover. | simulator seed 406203, at 419de34 | d7fb33d |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
@@ -80,6 +82,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | client | A call whose context had already ended returned a nil `*Error`, and the caller crashed. | `bench` on separate machines | 06b7aa7 |
 | client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
 | client | After a failover, the writes that tried the way home filled the window, and little else left. | a full-size power cut | 84ec7d6 |
+| console | A click that took over 250 ms picked no cell, and without a GPU the press alone could take that. | `TestConsoleOfTheDemo`, on busy cores | 7b7876a |
 
 ## Control plane
 
@@ -95,6 +98,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/planner | A move could finish on a report seven reports old, and the loosened model passed even without the age check. | mutating the planner | 4cbff6a |
 | cluster/planner | After a return to an old plan, the replica with the best log was not in it, so an override never reached it. | simulator, 1 of 3,000 | d0733f8 |
 | cluster/health | Status offered `region abandon` for nodes that were up, and blamed the link when a log only waited for a replica. | an outside check | 79ceafc |
+| cluster/registry | When etcd gave up while applying an entry, the next entry ended the node's process. | chaos, `damaged_etcd` | e81b42b |
+| cluster/registry | A leader of etcd sent its damaged database to a joining member, and that node's process ended. | chaos, `damaged_etcd`, with frequent snapshots | be32836 |
 
 ## Harnesses
 

@@ -78,9 +78,24 @@ A whole plan of 500 nodes, 64 shards and 1,024 ranges is 74 KB. The delta for on
 - **Four seconds to stop** seemed ample. But a standby that has just restarted needs ten to have the publisher's prices, and rightly refuses the
   lease until then. A rolling restart hit the limit on two nodes of three. A stopping node now waits up to 15 s (905e7b9).
 
+## Faults in etcd's own files
+
+A member that *returns* never reads its files, so an empty, old or damaged disk is nothing to it. But etcd bypasses the file system through which `chaos` injects faults, so nothing had hurt the files of a *running* one.
+`full_etcd` and `damaged_etcd` do. Refused writes broke nothing. Flipped bits ended a process in three ways:
+
+| what happened | now |
+|---|---|
+| etcd gave up while applying an entry, we ended that goroutine, and the next entry made the server panic. | The goroutine waits until the server has stopped. |
+| The database is mapped into memory, and a damaged length led to SIGBUS. | **Remains.** Only the damaged node exits, and it starts again cleanly. |
+| The leader sent its database to a member that was joining, **whose** process ended on opening it. Seen with snapshots made frequent for the trial. | Before it invites anyone, the leader opens a copy as the newcomer would, and gives up if it can't. |
+
+For the last we first kept the whole Raft log, so that no database would ever be sent. But etcd drops the first entry after 100, whatever it is told. A child process would contain all three, but would go on
+leading while its node was frozen. With the check, and snapshots still frequent, 20 rounds on leaders ended the damaged node 4 times and no other; the check stopped 2 of them.
+
 ## Limits
 
 - etcd gives up by logging at a fatal level, and we turn that into the end of one goroutine; a test deletes its directory under it. A bare
   `panic` inside etcd or bbolt would still end the process. Only a child process would close that gap.
+- A member that has only lagged is sent the leader's database unchecked, so damage can end its process once. Damage within a value passes the check, and keeps newcomers out of etcd until the leader changes.
 - If every seed is wiped at once while all the other nodes are down, the seeds found a new region. The twin refuses to pair with it.
 - A node is marked down after 2.5 report intervals: 2.5 s up to 333 nodes, 3.75 s at 500, and in proportion beyond.

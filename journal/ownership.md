@@ -37,7 +37,7 @@ Now both changes of owner go by what the holders say in their renewals.
   catches up, and starts at the targets. A replica in step may be one step short, or every planned handover would pause. This also covers the standby that is cut off, above, if the publisher got further than it did.
 - **Between regions**, a bid says whether its prices are *steady*: ten steps in a row with both regions' events, after which any two replicas agree. A shard takes a handover on only while all holders
   in both regions are. The old owner publishes meanwhile, so the wait costs no price. The cost is that zones can't be moved out of a region that lags.
-  A dead holder's last bid counts until its lease expires. So a region that is back within 3 s of a crash can be handed a zone at once, and starts it at the targets, as it does its own.
+  A bid counts for half a lease, and not at all if it was read from the disk. A dead holder's used to count until its lease expired, so a region could be handed a zone just after a crash.
 
 `internal/state/replica/succession.go` holds a replica's side of both.
 

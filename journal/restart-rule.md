@@ -67,6 +67,20 @@ new terms, where the table used to be cleared.
 
 Seeds 200,001 to 205,000 pass on 75731db. A tie was broken in 104 of them, and 684 had an override.
 
+## Entries that no disk holds
+
+A replica that an override has left behind deletes its log, and keeps a *floor*: where the winner's log ended. It backs no candidate that is short of it. In seed 426782 the winner was a sole voter,
+and a flipped bit cut its log short before the others had caught up. So every log was below a floor, and every election was refused. That was right, as committed entries were gone. But status names only
+nodes that are silent, and all three had answered, so the operator was told nothing and had no word to give.
+
+| option | verdict |
+|---|---|
+| Go on when everyone has answered | Loses acknowledged events unasked, though a later copy of the disk may exist. |
+| Name the replicas that refuse, to be abandoned like any other | No new message. But abandoned nodes aren't asked, so three that were all named would each elect itself. |
+| **A word of its own, `--lost-entries`, that waives floors and asks everyone** | Chosen. An elector says when a floor is its only objection, and a replica below its own floor surveys too, so that status can say so. |
+
+The election is an override like any other, so the rule that the model checks has not changed. The simulated operator gives this word whenever any replica's status asks for it, also in seeds that must lose nothing.
+
 ## Making the models small enough
 
 The first ownership model had a reader that could pause between its two checks of the fence, and did not finish

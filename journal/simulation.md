@@ -82,7 +82,7 @@ After the rule for ties, the floors under prices and the paced feed, about 10,50
 |---|---|---|
 | 303573 | A keeper on a disk from before a rebuild made both replicas of a range give up their checkpoints. The twin had just been lost too, so the totals were gone. | Fixed in 419de34 |
 | 406203 | A takeover took its term while commit time was held back, and an epoch went back. | Fixed in d7fb33d |
-| 426782 | After repeated overrides that gave up acknowledged data, and flipped bits in the one copy left, a log had no replica that could win an election. Status named nobody to wait for. No answer was wrong. | **Open**, and not traced further |
+| 426782 | After repeated overrides that gave up acknowledged data, and flipped bits in the one copy left, a log had no replica that could win an election. Status named nobody to wait for. No answer was wrong. | Fixed in f533046; see [entries that no disk holds](restart-rule.md#entries-that-no-disk-holds) |
 
 ## Planted bugs
 

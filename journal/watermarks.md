@@ -24,6 +24,10 @@ A leader whose clock jumped an hour ahead would refuse every real event as too o
 its voters' clocks, so one wrong clock is outvoted where it stands; with two voters left it takes the earlier, since a stall heals and a leap doesn't. Below that, `platform/clock` ignores a
 jump of the machine's clock unless most peers have agreed with it for ten minutes.
 
+That was too slow for the commonest step, of every clock after the machines were paused: one benchmark seems to have had a watermark 28 s old for its whole run. To follow at once would let a minute's error of a shared
+time server cost an hour of refused events. So a step forward that the other region has made too is followed after a sixtieth of its length, and 5 s at least. Most nodes of a large region never hear the
+other, so one that has followed says so in its frames for 30 s. With six nodes and three, all had followed a step of 28 s after 7.5 s.
+
 The simulator beat the median once: a late copy of an old message made two clocks that were wrong at *different* times look like a majority.
 
 **Not covered:** a region that *starts* with most clocks ahead, while cut off from its twin, commits in the future. Counts stay right, but it takes no events until real time catches up.
