@@ -29,7 +29,7 @@ That network had packets of 60,000 bytes, so it was the receiver's window that h
 when idle unless `net.ipv4.tcp_slow_start_after_idle` is 0. The bare sender explains 0.2 s of the 2 that we saw; the rest we put down to the first shipments being whole megabytes,
 on a node that was also taking in 64 MB/s of copies.
 
-The ballast is capped at one shipment. That was 1 MiB in the third run below, and 256 KiB in the fourth and since.
+The ballast has a cap. That was 1 MiB in the third run below, and 256 KiB in the fourth and since.
 
 Keeping the windows open with steady traffic would have added a tenth to the bytes between the regions. Once in five minutes, and when the rate doubles, is 1 to 2% by arithmetic.
 Having the old leader pass shipments on was not built: it puts the slow start off, and doesn't remove it.

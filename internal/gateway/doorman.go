@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 // over connections that time out and are dialled again. That keeps the logs from
 // being heard, and so the outage would last as long as clients keep coming.
 type doorman struct {
+	// Unlike the damper's count, this leaves out refusals that are being held.
+	// They cost nothing meanwhile, and would keep the door shut by their own number.
 	inside   atomic.Int64
 	limit    atomic.Int64 // zero for none
 	watching atomic.Bool
@@ -61,10 +64,8 @@ func (d *doorman) watch() {
 func (d *doorman) adjust(starved int) {
 	inside, limit := d.inside.Load(), d.limit.Load()
 	switch {
-	case starved >= starvedSamples && limit == 0:
-		limit = max(inside/2, leastCrowd)
 	case starved >= starvedSamples:
-		limit = max(min(inside, limit)/2, leastCrowd)
+		limit = max(min(inside, cmp.Or(limit, inside))/2, leastCrowd)
 	case starved > 0 || limit == 0:
 	case limit > 4*max(inside, leastCrowd):
 		limit = 0

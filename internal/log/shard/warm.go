@@ -14,7 +14,8 @@ const (
 	// Ballast weighs what the shard accepts in this long, which is about what a
 	// change of leader leaves waiting.
 	ballastSpan  = 400 * time.Millisecond
-	leastBallast = 64 << 10 // a new connection takes this much at once anyway
+	leastBallast = 64 << 10  // a new connection takes this much at once anyway
+	mostBallast  = 256 << 10 // a shipment may have to wait behind it
 	ballastEvery = 5 * time.Minute
 )
 
@@ -64,7 +65,7 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 
 // ballastFor returns nil if the ballast would weigh less than least, or hold up real shipments.
 func (s *Shard) ballastFor(node string, least int64) []byte {
-	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(ballastSpan)), maxShipmentBytes)
+	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(ballastSpan)), mostBallast)
 	if bytes < max(least, leastBallast) || s.leader != nil && s.leader.target == node {
 		return nil
 	}
