@@ -22,6 +22,8 @@ type disk struct {
 	flushStart time.Duration
 	slowUntil  time.Duration // a flush was slow lately
 	compacting bool
+	sweeping   bool
+	sweptAt    time.Duration
 	busy       int // background jobs that use the log
 	err        error
 	advancing  bool
@@ -195,6 +197,23 @@ func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
 		}
 	})
 	return true
+}
+
+// One obsolete segment is deleted in each sweepEvery, and another for each sweepBacklog that wait.
+const sweepEvery, sweepBacklog = 200 * time.Millisecond, 512
+
+// sweep deletes what trims have left, slowly unless the room is needed. The end of a drain
+// frees gigabytes, and deleting them keeps a core in the kernel for seconds, for each shard.
+func (g *Group) sweep() {
+	n, now := g.log.Obsolete(), g.env.Uptime()
+	if n == 0 || g.sweeping || now-g.sweptAt < sweepEvery {
+		return
+	}
+	if !g.diskLow {
+		n = 1 + n/sweepBacklog
+	}
+	g.sweeping, g.sweptAt = true, now
+	g.background(g.log.Sweep(n), func() { g.sweeping = false })
 }
 
 // catchingUpBefore reports whether a replica is busy reading the log before index.

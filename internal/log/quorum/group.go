@@ -181,6 +181,7 @@ func (g *Group) Tick() {
 		g.seekAdmission()
 		g.seekElection()
 	}
+	g.sweep()
 	g.advance()
 }
 

@@ -2,7 +2,9 @@ package quorum
 
 import (
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -248,4 +250,30 @@ func TestEntriesThatEveryDiskHasLostAreGivenUpOnlyOnAnOperatorsWord(t *testing.T
 			w.t.Fatal("entries are still said to be lost")
 		}
 	})
+}
+
+func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
+	w := newTrio(t, 1)
+	for range 40 {
+		w.write(strings.Repeat("x", 512))
+		w.Run(TickInterval)
+	}
+	d := w.leader()
+	files := func() int {
+		names, _ := d.disk.List("/log/0")
+		return len(names)
+	}
+	w.Run(time.Second)
+	before := files()
+	if !d.Trim(d.Mark(), func(io.Writer) error { return nil }, func() {}) {
+		t.Fatal("not trimmed")
+	}
+	w.Run(10 * sweepEvery)
+	if gone := before - files(); gone < 5 || gone > 10 {
+		t.Fatalf("%d of %d files went in ten sweeps", gone, before)
+	}
+	d.SetDiskLow(true)
+	if w.Run(2 * sweepEvery); files() > 3 {
+		t.Fatalf("%d files are left on a disk that is low", files())
+	}
 }

@@ -78,13 +78,33 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 	l.mu.Lock()
 	l.snapshot = snapshotFile{head, size}
 	old := slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return s.number >= head.Segment })
-	l.segments = l.segments[len(old):]
+	l.segments, l.obsolete = l.segments[len(old):], append(l.obsolete, old...)
 	l.mu.Unlock()
 	for _, seg := range old {
 		seg.close()
-		l.fs.Remove(l.segmentPath(seg.number)) // if this fails, the next Open does it
 	}
 	return nil
+}
+
+// Obsolete returns how many segments a snapshot has replaced, and Sweep has yet to delete.
+func (l *Log) Obsolete() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.obsolete)
+}
+
+// Sweep returns the work that deletes n of the Obsolete segments. It may run beside any
+// other. What it fails to delete, or is never asked to, the next Open does.
+func (l *Log) Sweep(n int) func() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.obsolete[:n]
+	l.obsolete = l.obsolete[n:]
+	return func() {
+		for _, seg := range old {
+			l.fs.Remove(l.segmentPath(seg.number))
+		}
+	}
 }
 
 // publish replaces a file in one step: written aside, synced, renamed.

@@ -69,7 +69,8 @@ type Log struct {
 	state      State
 	snapshot   snapshotFile
 	segments   []*segment
-	cached     []*slot // written, and still holding their data; oldest first
+	obsolete   []*segment // closed, but still on the disk
+	cached     []*slot    // written, and still holding their data; oldest first
 	cacheBytes int
 	queue      []write
 	queueBytes int
@@ -269,7 +270,7 @@ func (l *Log) Drop() {
 	}
 }
 
-// Close releases the files. No Flush or Compact may be running.
+// Close releases the files. No Flush, Compact or Sweep may be running.
 func (l *Log) Close() {
 	if l.tail != nil {
 		l.tail.file.Close()

@@ -74,6 +74,7 @@ func workload(l *Log, r *rand.Rand, durable func(ID)) error {
 				return err
 			}
 			l.Drop()
+			l.Sweep(l.Obsolete() / 2)()
 		default:
 			if op == 3 {
 				state.Term, last.Index = state.Term+1, state.Commit
