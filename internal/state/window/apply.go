@@ -3,7 +3,6 @@ package window
 import (
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -224,70 +223,3 @@ func (l *live) countRare(slot Slot, e *event.Event, carry bool) {
 
 // storedSecond keeps a time within the years 1970 to 2106.
 func storedSecond(s event.Second) uint32 { return uint32(max(0, min(s, math.MaxUint32))) }
-
-// logEntry is an event, or its fare, that is not yet in a saved piece.
-type logEntry struct {
-	value uint64 // the actor, or the cents
-	at    uint32
-	tag   uint32 // the slot, the origin, and the place in piece.Counts
-}
-
-func makeTag(slot Slot, origin event.Origin, field int) uint32 {
-	return uint32(slot)<<5 | uint32(origin&3)<<3 | uint32(field)
-}
-
-func (e *logEntry) slot() Slot           { return Slot(e.tag >> 5) }
-func (e *logEntry) origin() event.Origin { return event.Origin(e.tag >> 3 & 3) }
-func (e *logEntry) field() int           { return int(e.tag & 7) }
-
-// amount is what the entry adds to its field.
-func (e *logEntry) amount() uint64 {
-	if e.field() == piece.Fare {
-		return e.value
-	}
-	return 1
-}
-
-// role says whose sighting the entry is, if it is one.
-func (e *logEntry) role() (role int, ok bool) { return e.field() / 2, e.field()&^2 == 0 }
-
-// maxChunkEntries is small, so that a new chunk is still in the cache as it fills.
-const maxChunkEntries = 2 << 10
-
-// eventLog holds what was applied since the last saved Cut. An entry never
-// changes once written, so a snapshot may be read without the lock.
-type eventLog struct {
-	chunks [][]logEntry
-	open   []logEntry
-}
-
-// reserve returns the open chunk with room for n more entries. Pass it to commit.
-func (l *eventLog) reserve(n int) []logEntry {
-	if cap(l.open)-len(l.open) < n {
-		size := max(n, min(2*cap(l.open), maxChunkEntries))
-		l.seal()
-		l.open = make([]logEntry, 0, size)
-	} else {
-		arena.PrefetchAll(l.open[len(l.open):][:n])
-	}
-	return l.open
-}
-
-func (l *eventLog) commit(open []logEntry) { l.open = open }
-
-func (l *eventLog) seal() {
-	if len(l.open) > 0 {
-		l.chunks, l.open = append(l.chunks, l.open), l.open[len(l.open):]
-	}
-}
-
-// snapshot returns all entries so far.
-func (l *eventLog) snapshot() [][]logEntry { return append(slices.Clone(l.chunks), l.open) }
-
-func (l *eventLog) bytes() int64 {
-	entries := cap(l.open)
-	for _, chunk := range l.chunks {
-		entries += len(chunk)
-	}
-	return int64(entries) * int64(unsafe.Sizeof(logEntry{}))
-}

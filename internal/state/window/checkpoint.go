@@ -45,7 +45,7 @@ type Cut struct {
 	closed, floor event.Second
 	disk          Disk
 	ids           []event.Cell
-	log           [][]logEntry
+	log           excerpt
 	partial       []Slot
 	held          []heldTotals // all of memory's totals, if a new base is due
 	before        []stored
@@ -66,7 +66,7 @@ func (r *Range) Cut() *Cut {
 	r.unsaved.seal()
 	cells := &r.live.cells
 	c := &Cut{number: r.cuts, closed: r.closed, floor: r.floor, disk: r.disk, ids: cells.ids,
-		log: slices.Clone(r.unsaved.chunks), partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
+		log: r.unsaved.excerpt(), partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
 	r.cuts++
 	if r.baseIsDue() {
 		c.held = make([]heldTotals, 0, cells.count())
@@ -152,7 +152,8 @@ func (c *Cut) fetchPartial(putFunc) error {
 
 // writeLog writes the unsaved events: one piece, unless there are very many.
 func (c *Cut) writeLog(put putFunc) error {
-	for log := c.log; len(log) > 0; {
+	defer runtime.KeepAlive(c)
+	for log := c.log.chunks; len(log) > 0; {
 		chunks := 0
 		for entries := 0; chunks < len(log) && entries+len(log[chunks]) <= piece.MaxEvents; chunks++ {
 			entries += len(log[chunks])
@@ -217,6 +218,7 @@ func (c *Cut) dropExpired(put putFunc) error {
 // Saved says that the Cut's pieces can now be read from the Disk.
 func (r *Range) Saved(c *Cut) {
 	defer runtime.KeepAlive(r)
+	defer c.log.release()
 	if r.cuts == 0 {
 		return
 	}
@@ -224,7 +226,7 @@ func (r *Range) Saved(c *Cut) {
 		panic("saved a Cut that is not the open, encoded one")
 	}
 	c.encoded, r.pieces = false, c.pieces
-	r.unsaved.chunks = slices.Delete(r.unsaved.chunks, 0, len(c.log))
+	r.unsaved.drop(len(c.log.volumes))
 	for i, slot := range c.partial {
 		r.live.cells.wide.At(uint32(slot)).Add(&c.fetched[i])
 		r.live.cells.state(slot).partial = false
@@ -251,4 +253,4 @@ func (r *Range) evictIdle() {
 
 // Abandon says that the Cut could not be stored. The next one covers it, as
 // the Range lets go of nothing before Saved.
-func (r *Range) Abandon(*Cut) {}
+func (r *Range) Abandon(c *Cut) { c.log.release() }

@@ -163,9 +163,10 @@ func (r *Range) MemoryBytes() int64 {
 func (r *Range) UnsavedBytes() int64 { return r.unsaved.bytes() }
 
 // Close frees the range's memory. Functions that it has returned, and an open
-// Cut's Encode, may still run; Saved and Abandon then do nothing.
+// Cut's Encode, may still run; Saved and Abandon then only end the Cut.
 func (r *Range) Close() {
 	r.cleanup.Stop()
 	r.live.close()
+	r.unsaved.drop(len(r.unsaved.volumes))
 	*r = Range{live: r.live}
 }

@@ -229,3 +229,28 @@ func FuzzLoad(f *testing.F) {
 		_, _ = r.Cut().Encode(disk.put)
 	})
 }
+
+func TestUnsavedEventsOutlastTheirRangeForThoseWhoBorrowedThem(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 1)), newMemoryDisk()
+	filled := func() (*Range, []event.Event) {
+		r, events := mustLoad(t, nil, disk), crowdAt(random, testStart, 20_000, 10, 500)
+		r.Advance(testStart, testStart)
+		r.Apply(events)
+		return r, events
+	}
+	r, events := filled()
+	var got Reading
+	finish, cut := r.Read(testCell(0), testStart-100, &got), r.Cut()
+	r.Close()
+	filled() // would take their memory, if it were free
+	checkpoint, err := cut.Encode(disk.put)
+	r.Saved(cut)
+	filled()
+	want := bruteForce(events, testCell(0), testStart-100)
+	if err := errors.Join(err, finish()); err != nil || got != want {
+		t.Errorf("the read gave %v:\n got %+v\nwant %+v", err, got, want)
+	}
+	if got := mustRead(t, mustLoad(t, checkpoint, disk), testCell(0), testStart-100); got != want {
+		t.Errorf("the checkpoint holds\n     %+v\nwant %+v", got, want)
+	}
+}

@@ -14,7 +14,7 @@ var ErrForgotten = errors.New("the window is older than the history that is kept
 
 // Read fills in the cell's windows ending at end. If finish is not nil, the
 // reading is whole only once finish, which reads the disk, has returned nil.
-// It is as of the call to Read either way.
+// Call it once at most. The reading is as of the call to Read either way.
 func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish func() error) {
 	defer runtime.KeepAlive(r)
 	*into = Reading{}
@@ -46,7 +46,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		rest.base = r.base.stored
 	}
 	if !inMemory {
-		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.snapshot()
+		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.excerpt()
 	}
 	return rest.finish
 }
@@ -81,10 +81,11 @@ type diskRead struct {
 
 	past    bool // the windows are to be recounted, from these:
 	pieces  []stored
-	unsaved [][]logEntry
+	unsaved excerpt
 }
 
 func (d *diskRead) finish() error {
+	defer d.unsaved.release()
 	if d.base != nil {
 		base := d.base.open(d.disk)
 		if base.Find(d.cell) {
@@ -100,7 +101,7 @@ func (d *diskRead) finish() error {
 		return nil
 	}
 	count := &recount{end: d.end}
-	count.addLog(d.unsaved, d.slot)
+	count.addLog(d.unsaved.chunks, d.slot)
 	err := count.addPieces(d.disk, d.pieces, d.cell)
 	d.into.Windows = count.windows()
 	return err

@@ -9,11 +9,8 @@
 package arena
 
 import (
-	"fmt"
 	"math"
 	"math/bits"
-	"sync"
-	"syscall"
 	"unsafe"
 )
 
@@ -26,8 +23,6 @@ const (
 
 	slabUnits   = slabBytes / blockBytes
 	regionUnits = regionBytes / blockBytes
-	// Up to this many times readySlabs are kept resident when empty, so that churn doesn't fault.
-	spareFactor = 4
 )
 
 // ref is an address in units of blockBytes. Unlike a pointer, a slice of them
@@ -58,15 +53,9 @@ type pool struct {
 }
 
 var (
-	blocks = pool{}
-	pages  = pool{shift: pageShift}
-
-	heap struct {
-		sync.Mutex
-		slabs           []*slab
-		spare, released []*slab
-		preparing       bool
-	}
+	blocks   = pool{}
+	pages    = pool{shift: pageShift}
+	padPages = pool{shift: pageShift}
 )
 
 // take returns memory with any contents.
@@ -127,72 +116,4 @@ func pop(slabs *[]*slab) *slab {
 	s := (*slabs)[len(*slabs)-1]
 	*slabs = (*slabs)[:len(*slabs)-1]
 	return s
-}
-
-// readySlabs is how many empty slabs are made resident ahead of need. A node
-// with large windows also takes and frees them faster, above all in a drain.
-func readySlabs() int { return 4 + (len(heap.slabs)-len(heap.released))/128 }
-
-func emptySlab() *slab {
-	if len(heap.spare) <= readySlabs() && !heap.preparing {
-		heap.preparing = true
-		go prepareSlabs()
-	}
-	if len(heap.spare) > 0 {
-		return pop(&heap.spare)
-	}
-	return absentSlab()
-}
-
-// prepareSlabs takes the page faults that a range would otherwise take with its
-// lock held. In a virtual machine, one on a huge page can last milliseconds, and
-// far longer if the system must first evict files to find one.
-func prepareSlabs() {
-	heap.Lock()
-	defer heap.Unlock()
-	for len(heap.spare) < readySlabs() {
-		s := absentSlab()
-		heap.Unlock()
-		populate(s.bytes())
-		heap.Lock()
-		heap.spare = append(heap.spare, s)
-	}
-	heap.preparing = false
-}
-
-func (s *slab) bytes() []byte { return unsafe.Slice((*byte)(s.start.pointer()), slabBytes) }
-
-// absentSlab returns an empty slab that the system has yet to back.
-func absentSlab() *slab {
-	if len(heap.released) > 0 {
-		return pop(&heap.released)
-	}
-	start := ref(len(heap.slabs) * slabUnits)
-	if start%regionUnits == 0 {
-		regions[start/regionUnits] = mapRegion()
-	}
-	s := &slab{start: start}
-	heap.slabs = append(heap.slabs, s)
-	return s
-}
-
-func retire(s *slab) {
-	if len(heap.spare) < spareFactor*readySlabs() {
-		heap.spare = append(heap.spare, s)
-		return
-	}
-	release(s.bytes())
-	heap.released = append(heap.released, s)
-}
-
-// mapRegion returns a region that starts on a huge page. Like the Go heap, it
-// stops the process when the system has no memory left.
-func mapRegion() unsafe.Pointer {
-	memory, err := syscall.Mmap(-1, 0, regionBytes+slabBytes,
-		syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
-	if err != nil {
-		panic(fmt.Sprintf("out of memory for the windows: %v", err))
-	}
-	preferHugePages(memory)
-	return unsafe.Pointer(&memory[-uintptr(unsafe.Pointer(&memory[0]))%slabBytes])
 }

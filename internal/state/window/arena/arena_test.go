@@ -62,6 +62,10 @@ func TestContainersKeepTheirContentsAndReturnTheirMemory(t *testing.T) {
 		heap.Unlock()
 		runtime.Gosched()
 	}
+	heap.Unlock()
+	shrink() // spares what was needed lately
+	shrink()
+	heap.Lock()
 	defer heap.Unlock()
 	if len(heap.spare)+len(heap.released) != len(heap.slabs) || len(heap.released) == 0 {
 		t.Errorf("of %d slabs, %d are spare and %d released", len(heap.slabs), len(heap.spare), len(heap.released))

@@ -26,18 +26,22 @@ func (a *Array[T]) Len() uint32 {
 func (a *Array[T]) Grow(n uint32) {
 	for a.Len() < n {
 		page := pages.take()
-		clear((*[pageBytes]byte)(page.pointer())[:])
+		clear(elements[T](page))
 		a.pages = append(a.pages, page)
 	}
+}
+
+func elements[T any](page ref) []T {
+	var element T
+	return unsafe.Slice((*T)(page.pointer()), pageBytes/unsafe.Sizeof(element))
 }
 
 // Pages yields all elements, in order, a stretch at a time.
 func (a *Array[T]) Pages() iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
-		var element T
 		for _, page := range a.pages {
 			prefetchBytes(page.pointer(), pageBytes)
-			if !yield(unsafe.Slice((*T)(page.pointer()), pageBytes/unsafe.Sizeof(element))) {
+			if !yield(elements[T](page)) {
 				return
 			}
 		}
@@ -51,6 +55,26 @@ func (a *Array[T]) Bytes() int64 { return int64(len(a.pages)) * pageBytes }
 func (a *Array[T]) Free() {
 	pages.free(a.pages)
 	a.pages = nil
+}
+
+// Pad is pages that are all freed soon. They lie apart from the rest, so that
+// whole slabs come free. T is as in an Array. The zero Pad is empty.
+type Pad[T any] struct{ pages []ref }
+
+// AddPage returns one more page of elements, with any contents.
+func (p *Pad[T]) AddPage() []T {
+	page := padPages.take()
+	p.pages = append(p.pages, page)
+	return elements[T](page)
+}
+
+// Bytes returns the memory held.
+func (p *Pad[T]) Bytes() int64 { return int64(len(p.pages)) * pageBytes }
+
+// Free empties the Pad.
+func (p *Pad[T]) Free() {
+	padPages.free(p.pages)
+	p.pages = nil
 }
 
 // BlockWords is the number of words by which a List grows.
