@@ -46,7 +46,7 @@ type Config struct {
 	Cluster *settings.Cluster
 	Policy  price.Policy
 	Leases  Leases
-	// MaxUnsaved bounds the memory of events that no checkpoint holds yet; 1 GiB if zero.
+	// MaxUnsaved bounds the memory of events that no checkpoint holds yet, however large the ranges; 1 GiB if zero.
 	MaxUnsaved int64
 	// Loaders is how many ranges may be loading at once; 1 if zero. A move gets a third of them.
 	Loaders int

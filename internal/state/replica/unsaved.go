@@ -8,8 +8,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
 
-// strainedBy is how far behind the clock a serving range is when its node is overloaded.
-const strainedBy event.Millis = 750
+const (
+	// strainedBy is how far behind the clock a serving range is when its node is overloaded.
+	strainedBy event.Millis = 750
+
+	// Unsaved events may take one part in unsavedShare of the ranges' memory, so that
+	// a small node stays small in an overload. At a steady rate they take a twentieth.
+	unsavedShare = 5
+	smallUnsaved = 192 << 20 // is allowed however little the ranges hold
+)
 
 // warnOfStrain has checkpoints start early enough to end on time.
 func (h *Host) warnOfStrain(now event.Millis, uptime time.Duration) {
@@ -29,13 +36,17 @@ func (h *Host) boundUnsaved() {
 	for _, r := range h.running {
 		total += r.unsavedBytes()
 	}
-	if total > h.cfg.MaxUnsaved/2 {
+	limit := min(h.cfg.MaxUnsaved, smallUnsaved)
+	if total > limit/2 {
+		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()/unsavedShare))
+	}
+	if total > limit/2 {
 		h.tellCustodian(checkpoint.Hurry{})
 	}
-	over := total > h.cfg.MaxUnsaved
+	over := total > limit
 	var reload []*running
 	for _, r := range h.running {
-		switch pause := over && r.unsavedBytes() > h.cfg.MaxUnsaved/int64(2*len(h.running)); {
+		switch pause := over && r.unsavedBytes() > limit/int64(2*len(h.running)); {
 		case pause && r.unheard != nil:
 			reload = append(reload, r)
 		case pause && !r.paused:
@@ -53,6 +64,15 @@ func (h *Host) boundUnsaved() {
 			h.load(r.origin)
 		}
 	}
+}
+
+func (h *Host) memoryBytes() (total int64) {
+	for _, r := range h.running {
+		r.mu.Lock()
+		total += r.windows.MemoryBytes()
+		r.mu.Unlock()
+	}
+	return total
 }
 
 func (r *running) unsavedBytes() int64 {
