@@ -247,11 +247,10 @@ func BenchmarkSplit(b *testing.B) {
 					}
 					batches = append(batches, Batch{Block: event.AppendBlock(nil, events)})
 				}
-				entries[i] = s.split(batches)
+				entries[i] = s.split(new(split), batches)
 			}
 			for i := 0; b.Loop(); i = (i + 1) % len(entries) {
-				splitPool.Put(entries[i])
-				entries[i] = s.split(entries[i].batches)
+				entries[i] = s.split(entries[i], entries[i].batches)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*spans), "ns/event")
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -23,6 +24,8 @@ const (
 	// part for each membersPerPart nodes in the region, up to maxParts.
 	eventsPerPart, entriesPerPart = 512 << 10, 128
 	membersPerPart, maxParts      = 8, 12
+	// Where every node has its own replica, others pull only in a rush. The cache doesn't outlast it.
+	cacheIdle = 2 * time.Second
 )
 
 // Log is a replica's committed entries. It may be read from any goroutine.
@@ -91,6 +94,7 @@ type Server struct {
 	cache        []*split // oldest first
 	cachedEvents int
 	cacheParts   int
+	sharedAt     time.Duration // the last pull from another node
 	scratch      []reader
 }
 
@@ -109,6 +113,11 @@ func (s *Server) Receive(from actor.Addr, msg any) {
 		return
 	}
 	local := from.Node == s.env.Self().Node
+	if now := s.env.Uptime(); !local {
+		s.sharedAt = now
+	} else if now-s.sharedAt > cacheIdle {
+		s.cache, s.cachedEvents = nil, 0
+	}
 	if answer := s.answer(pull, !local); local {
 		s.env.Send(from, answer)
 	} else {
@@ -151,7 +160,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 			answer.through, events = next, events+s.deal(s.cache[i], readers)
 			continue
 		}
-		entry, err := s.read(next.Closed)
+		entry, err := s.read(next.Closed, keep)
 		if err != nil {
 			s.env.Logger().Debug("cannot read the log for a range", "error", err)
 			break
@@ -203,7 +212,7 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 		// If an override lost entries that the range had read, the twin's events
 		// in them are merged a second time. The range must not see them again.
 		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
-			share = s.split(slices.DeleteFunc(slices.Clone(whole.batches), func(b Batch) bool {
+			share = s.split(new(split), slices.DeleteFunc(slices.Clone(whole.batches), func(b Batch) bool {
 				return b.TwinClosed != 0 && b.TwinClosed <= r.at.TwinClosed
 			}))
 		}
@@ -228,20 +237,23 @@ func (s *Server) keep(entry *split) {
 	}
 }
 
-// read returns an entry of the log, split by range.
-func (s *Server) read(closed event.Millis) (*split, error) {
+// read returns an entry of the log, split by range. One to keep gets memory of its
+// own size: a borrowed split may have room for far more than the cache reckons with.
+func (s *Server) read(closed event.Millis, keep bool) (*split, error) {
 	batches, err := s.log.Batches(closed)
 	if err != nil {
 		return nil, err
 	}
-	entry := s.split(batches)
-	entry.closed = closed
+	entry := new(split)
+	if !keep {
+		entry = splitPool.Get().(*split)
+	}
+	s.split(entry, batches).closed = closed
 	return entry, nil
 }
 
-// split unpacks batches and sorts their events by range, by counting.
-func (s *Server) split(batches []Batch) *split {
-	entry := splitPool.Get().(*split)
+// split unpacks batches and sorts their events by range, by counting. It fills and returns entry.
+func (s *Server) split(entry *split, batches []Batch) *split {
 	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+2)...)}
 	loan := unsortedPool.Get().(*unsorted)
 	defer unsortedPool.Put(loan)

@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
@@ -32,19 +33,43 @@ func (s *stretch) release() {
 func (s *stretch) marshal() *feedpb.Stretch {
 	pb := &feedpb.Stretch{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
 		Rebuilding: s.rebuilding, Leader: s.leader}
-	var all [][]event.Event
+	w := blockWriters.Get().(*blockWriter)
+	defer blockWriters.Put(w)
 	for _, part := range s.parts {
 		count := 0
 		for _, events := range part.Events {
 			count += len(events)
+			w.add(pb, events)
 		}
-		all = append(all, part.Events...)
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
 	}
-	for events := range slices.Chunk(slices.Concat(all...), blockEvents) {
-		pb.Blocks = append(pb.Blocks, event.AppendBlock(nil, events))
-	}
+	w.flush(pb)
 	return pb
+}
+
+// blockWriter cuts events into blocks. It leaves no garbage, of which a drain would make much.
+type blockWriter struct {
+	events [blockEvents]event.Event
+	n      int
+	packed []byte
+}
+
+var blockWriters = sync.Pool{New: func() any { return new(blockWriter) }}
+
+func (w *blockWriter) add(pb *feedpb.Stretch, events []event.Event) {
+	for len(events) > 0 {
+		copied := copy(w.events[w.n:], events)
+		if events, w.n = events[copied:], w.n+copied; w.n == blockEvents {
+			w.flush(pb)
+		}
+	}
+}
+
+func (w *blockWriter) flush(pb *feedpb.Stretch) {
+	if w.n > 0 {
+		w.packed, w.n = event.AppendBlock(w.packed[:0], w.events[:w.n]), 0
+		pb.Blocks = append(pb.Blocks, slices.Clone(w.packed))
+	}
 }
 
 // blockEvents keeps a block's columns in the processor's cache.
