@@ -26,9 +26,10 @@ const (
 	late          = 20 * time.Millisecond
 	calmSamples   = 5
 
-	// loneThreads is the most threads that run on a machine with one core. The kernel
-	// lets one that wakes go ahead of one that computes; Go makes it wait its turn.
-	loneThreads = 4
+	// spareThreads may run beyond one for each core. The kernel lets a thread that wakes go ahead of one
+	// that computes; Go makes it wait its turn, and with no thread idle polls the network only every 10 ms.
+	// A process that has a quota instead of its own cores gets none: it would only be throttled sooner.
+	spareThreads = 3
 )
 
 // Governor sets GOMAXPROCS either to one, or wide: as a rule, to what it was at the start.
@@ -45,8 +46,8 @@ type Governor struct {
 // NewGovernor changes nothing until Run.
 func NewGovernor() *Governor {
 	all := runtime.GOMAXPROCS(0)
-	if runtime.NumCPU() == 1 && os.Getenv("GOMAXPROCS") == "" {
-		return &Governor{all: all, wide: loneThreads, narrow: true, set: runtime.GOMAXPROCS}
+	if runtime.NumCPU() == all && os.Getenv("GOMAXPROCS") == "" {
+		return &Governor{all: all, wide: all + spareThreads, narrow: true, set: runtime.GOMAXPROCS}
 	}
 	return &Governor{all: all, wide: all, set: runtime.GOMAXPROCS}
 }
