@@ -47,7 +47,10 @@ func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cel
 // WindowEnd, their windows may end at different seconds.
 func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*apiv1.Cell, error) {
 	answers := make([]*apiv1.Cell, len(cells))
-	err := c.scatter(ctx, cells, true, func(ctx context.Context, g group) error {
+	// Asking a standby may save a request. But a range counts far more cheaply while
+	// nobody reads it, so that is not worth it for a call that would disturb them all.
+	few := len(cells) < len(c.table.Load().own.ranges)
+	err := c.scatter(ctx, cells, few, func(ctx context.Context, g group) error {
 		req := &apiv1.ReadCellsRequest{Cells: g.names, WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
 		resp, err := ask(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) (*apiv1.ReadCellsResponse, error) {
 			resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))

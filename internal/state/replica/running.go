@@ -98,6 +98,10 @@ func (r *running) apply(shard event.Shard, through feed.Position, events [][]eve
 
 // countInSlices applies events, and lets go of the lock between slices of them.
 func (r *running) countInSlices(events [][]event.Event) {
+	if count(events) <= sliceEvents {
+		r.windows.Apply(events...)
+		return
+	}
 	held := 0
 	for _, run := range events {
 		for slice := range slices.Chunk(run, sliceEvents) {

@@ -54,9 +54,9 @@ func (r *Range) Apply(events ...[]event.Event) {
 			r.catchUp()
 			r.count(events)
 		}
-		if len(r.pending) >= limit {
-			r.catchUp()
-		}
+	}
+	if len(r.pending) >= limit { // only now, or the next read would warm the range again for the last few
+		r.catchUp()
 	}
 	r.live.resettle()
 }
