@@ -506,6 +506,13 @@ components:
                 sampled_ms:
                     type: string
                     description: When the node took these figures.
+                machine_busy:
+                    type: number
+                    description: The share of its machine's time that was not idle lately, whoever used it.
+                    format: double
+                strained:
+                    type: boolean
+                    description: Its machine ran short of CPU while most had plenty, so it is given less work.
         Problem:
             type: object
             properties:

@@ -299,7 +299,11 @@ type NodeStatus struct {
 	Messages     uint64 `protobuf:"varint,12,opt,name=messages,proto3" json:"messages,omitempty"`
 	Cores        uint32 `protobuf:"varint,13,opt,name=cores,proto3" json:"cores,omitempty"`
 	// When the node took these figures.
-	SampledMs     int64 `protobuf:"varint,14,opt,name=sampled_ms,json=sampledMs,proto3" json:"sampled_ms,omitempty"`
+	SampledMs int64 `protobuf:"varint,14,opt,name=sampled_ms,json=sampledMs,proto3" json:"sampled_ms,omitempty"`
+	// The share of its machine's time that was not idle lately, whoever used it.
+	MachineBusy float64 `protobuf:"fixed64,15,opt,name=machine_busy,json=machineBusy,proto3" json:"machine_busy,omitempty"`
+	// Its machine ran short of CPU while most had plenty, so it is given less work.
+	Strained      bool `protobuf:"varint,16,opt,name=strained,proto3" json:"strained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +434,20 @@ func (x *NodeStatus) GetSampledMs() int64 {
 		return x.SampledMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetMachineBusy() float64 {
+	if x != nil {
+		return x.MachineBusy
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStrained() bool {
+	if x != nil {
+		return x.Strained
+	}
+	return false
 }
 
 // One replica's view of a log shard.
@@ -1496,7 +1514,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x91\x03\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xd0\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1515,7 +1533,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\bmessages\x18\f \x01(\x04R\bmessages\x12\x14\n" +
 	"\x05cores\x18\r \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
-	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\"\xbe\x05\n" +
+	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\x12!\n" +
+	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12\x1a\n" +
+	"\bstrained\x18\x10 \x01(\bR\bstrained\"\xbe\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +

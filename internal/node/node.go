@@ -50,6 +50,7 @@ type node struct {
 	view        atomic.Pointer[plan.View]
 	wan         wanMeter
 	disk        diskMeter
+	machine     machineMeter
 
 	runtime     *actor.Runtime
 	actors      *Actors

@@ -5,6 +5,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 // report samples the node for the planner and for status.
 func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 	status := &apiv1.NodeStatus{Cores: uint32(n.cores.All()), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
-		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime())}
+		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
+		MachineBusy: n.machine.busy(n.clock.Uptime())}
 	if self, err := procfs.Self(); err == nil {
 		if stat, err := self.Stat(); err == nil {
 			status.RssBytes = uint64(stat.ResidentMemory())
@@ -28,6 +30,39 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 		status.DiskFreeBytes = disk.AvailBytes
 	}
 	return status, n.actors.ShardStatus(), n.actors.State.Status()
+}
+
+// machineMeter measures all the machine's cores. Time that the kernel, another
+// program or another tenant of the host has taken is as gone as the node's own.
+type machineMeter struct {
+	mu          sync.Mutex
+	at          time.Duration
+	idle, taken float64
+	share       float64
+}
+
+func (m *machineMeter) busy(now time.Duration) float64 {
+	const every = 1500 * time.Millisecond
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now-m.at < every {
+		return m.share
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return 0
+	}
+	cpu := stat.CPUTotal
+	idle, taken := cpu.Idle+cpu.Iowait, cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ+cpu.Steal
+	if all := idle - m.idle + taken - m.taken; m.at > 0 && all > 0 {
+		m.share = (taken - m.taken) / all
+	}
+	m.at, m.idle, m.taken = now, idle, taken
+	return m.share
 }
 
 // diskMeter measures a directory now and then, in the background.

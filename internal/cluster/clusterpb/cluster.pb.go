@@ -1151,6 +1151,7 @@ type Member struct {
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	Coordinator   bool                   `protobuf:"varint,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	Warming       bool                   `protobuf:"varint,9,opt,name=warming,proto3" json:"warming,omitempty"`
+	Strained      bool                   `protobuf:"varint,10,opt,name=strained,proto3" json:"strained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1245,13 @@ func (x *Member) GetCoordinator() bool {
 func (x *Member) GetWarming() bool {
 	if x != nil {
 		return x.Warming
+	}
+	return false
+}
+
+func (x *Member) GetStrained() bool {
+	if x != nil {
+		return x.Strained
 	}
 	return false
 }
@@ -1546,7 +1554,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.twinsurge.cluster.ShardR\x06shards\x120\n" +
 	"\x06ranges\x18\x06 \x03(\v2\x18.twinsurge.cluster.RangeR\x06ranges\x12!\n" +
 	"\fremoved_from\x18\a \x01(\rR\vremovedFrom\x12\x18\n" +
-	"\aremoved\x18\b \x03(\tR\aremoved\"\xea\x01\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\"\x86\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1556,7 +1564,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x04down\x18\x06 \x01(\bR\x04down\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12 \n" +
 	"\vcoordinator\x18\b \x01(\bR\vcoordinator\x12\x18\n" +
-	"\awarming\x18\t \x01(\bR\awarming\"i\n" +
+	"\awarming\x18\t \x01(\bR\awarming\x12\x1a\n" +
+	"\bstrained\x18\n" +
+	" \x01(\bR\bstrained\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +

@@ -56,7 +56,7 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 		s.twinAddr = r.TwinAddr
 	}
 	s.planner.Observe(planner.Report{Member: member, Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
-		Stopping: r.Report.Stopping, Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
+		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
 	return nil
 }
 

@@ -75,7 +75,8 @@ func (a *assessment) listNodes() {
 		if r.GetNode() != nil {
 			n = proto.CloneOf(r.Node)
 		}
-		n.Name, n.Url, n.Domain, n.Up, n.Draining, n.Roles = m.Name, m.URL, m.Domain, r != nil, m.Draining, roles[m.Name]
+		n.Name, n.Url, n.Domain, n.Roles = m.Name, m.URL, m.Domain, roles[m.Name]
+		n.Up, n.Draining, n.Strained = r != nil, m.Draining, m.Strained
 		a.status.Nodes = append(a.status.Nodes, n)
 	}
 }

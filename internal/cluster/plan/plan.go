@@ -32,6 +32,7 @@ type Member struct {
 	Domain   string // its failure domain, if it names one
 	Down     bool   // not heard from lately: ask it last
 	Warming  bool   // busy loading its ranges after a restart: ask it last, and don't let it lead
+	Strained bool   // its machine ran short of CPU, so it is given less
 	Draining bool   // being removed
 
 	Coordinator bool // one of the few that run etcd, and may be the planner

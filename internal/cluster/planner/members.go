@@ -200,7 +200,7 @@ func (n *node) letGo() bool {
 // settled is asked only of a round that changed nothing.
 func (r *round) settled() bool {
 	for _, n := range r.nodes {
-		if n.Draining || !n.Down && (n.report == nil || n.report.Version != r.current.Version || n.arriving()) {
+		if n.Draining || !n.Down && (n.report == nil || n.report.Version != r.current.Version || n.report.arriving()) {
 			return false
 		}
 	}
@@ -209,13 +209,13 @@ func (r *round) settled() bool {
 
 // arriving reports whether the node has a replica that is not yet of use. Such
 // a replica's range or shard is not balanced, so moves may still be due.
-func (n *node) arriving() bool {
-	for _, c := range n.report.Ranges {
+func (h *heard) arriving() bool {
+	for _, c := range h.Ranges {
 		if s := c.GetState(); s != serving && s != keeping && s != leaving {
 			return true
 		}
 	}
-	for _, s := range n.report.Shards {
+	for _, s := range h.Shards {
 		if s.GetRole() == joining {
 			return true
 		}

@@ -37,6 +37,7 @@ type region struct {
 type machine struct {
 	plan.Member
 	cores          int
+	busy           float64
 	dead, stopping bool
 	reported       time.Duration
 	following      *plan.Plan
@@ -116,7 +117,7 @@ func (w *region) step() {
 }
 
 func (w *region) report(m *machine) Report {
-	r := Report{Member: m.Member, Cores: m.cores, Stopping: m.stopping}
+	r := Report{Member: m.Member, Cores: m.cores, Busy: m.busy, Stopping: m.stopping}
 	if m.following != nil {
 		r.Version = m.following.Version
 	}

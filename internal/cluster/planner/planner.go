@@ -31,7 +31,8 @@ type Report struct {
 	Member   plan.Member // its name, addresses and domain
 	Version  uint64      // of the plan that it was following; zero if it has none
 	Cores    int
-	Stopping bool // it is about to stop for a while, and should lead nothing
+	Busy     float64 // the share of its machine's time that was not idle
+	Stopping bool    // it is about to stop for a while, and should lead nothing
 	Shards   []*apiv1.ShardStatus
 	Ranges   []*apiv1.RangeCopy
 }
@@ -48,6 +49,7 @@ type Planner struct {
 // heard is a report, indexed.
 type heard struct {
 	Report
+	effort
 	at     time.Duration
 	copies map[int]*apiv1.RangeCopy
 }
@@ -75,12 +77,15 @@ func DownAfter(members int) time.Duration { return Interval(members) * 5 / 2 }
 
 // Observe records a report.
 func (pl *Planner) Observe(r Report, now time.Duration) {
-	h := &heard{Report: r, at: now, copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
+	h := &heard{Report: r, effort: effort{restless: now}, at: now, copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
 	for _, c := range r.Ranges {
 		if i := int(c.GetRange()); i < len(pl.loads) {
 			h.copies[i] = c
 			pl.loads[i].observe(c, now)
 		}
+	}
+	if last := pl.heard[r.Member.Name]; last != nil {
+		h.effort = last.effort.next(h, now-last.at)
 	}
 	pl.heard[r.Member.Name] = h
 	if now-pl.swept > pl.cfg.ReplaceAfter {
@@ -98,6 +103,7 @@ func (pl *Planner) Next(current *plan.Plan, now time.Duration) (next *plan.Plan,
 		return pl.first(now), false
 	}
 	r := pl.newRound(current, now)
+	r.markStrained()
 	r.chooseCoordinators()
 	r.advanceShards()
 	r.advanceRanges()

@@ -50,13 +50,14 @@ func (r *round) listStrays(s *plan.Shard, needed []string) {
 	}
 }
 
-// relieveLeader takes the lead from a node that is about to stop.
+// relieveLeader takes the lead from a node that is about to stop, or is strained.
 func (r *round) relieveLeader(s *plan.Shard, l *apiv1.ShardStatus) {
-	if !r.stopping(s.Nodes[0]) {
+	stopping := r.stopping(s.Nodes[0])
+	if first := r.byName[s.Nodes[0]]; !stopping && (first == nil || !first.Strained) {
 		return
 	}
 	for _, n := range r.resolve(s.Nodes) {
-		if n.open && slices.Contains(l.GetVoters(), n.Name) {
+		if n.open && (stopping || !n.Strained) && slices.Contains(l.GetVoters(), n.Name) {
 			s.Nodes = union([]string{n.Name}, s.Nodes)
 			return
 		}
