@@ -28,7 +28,8 @@ type Core struct {
 	Dir             string
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
-	Loaders         int // ranges loaded at once
+	Loaders         int                     // ranges loaded at once
+	Courtesy        func() (giveWay func()) // see replica.Config
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.
@@ -66,7 +67,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		return a.Checkpoints
 	})
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
-		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: c.Policy, Leases: a.Leases, Loaders: c.Loaders})
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: c.Policy, Leases: a.Leases, Loaders: c.Loaders, Courtesy: c.Courtesy})
 		return a.State
 	})
 	return a

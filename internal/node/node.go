@@ -91,6 +91,7 @@ func (n *node) build() (err error) {
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
+	n.Courtesy = cores.Courtesy
 	n.actors = Assemble(&n.Core, n.spawn)
 	self := n.member(n.credentials.Scheme())
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,

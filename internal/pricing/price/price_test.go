@@ -68,7 +68,7 @@ func (d memoryDisk) save(t *testing.T, r *window.Range) {
 }
 
 func newRange(t *testing.T, disk memoryDisk) *window.Range {
-	r, err := window.Load(nil, disk, 900)
+	r, err := window.Load(nil, disk, 900, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	MaxUnsaved int64
 	// Loaders is how many ranges may be loading at once; 1 if zero. A move gets a third of them.
 	Loaders int
+	// Courtesy, if set, returns what one load calls between its steps while others serve its range.
+	Courtesy func() (giveWay func())
 }
 
 // follower is a *feed.Follower.
@@ -170,6 +172,24 @@ func (h *Host) turn(id event.Range) int {
 // moving reports whether others serve a range meanwhile, so that loading it is no reason to crowd out reads.
 func (h *Host) moving(id event.Range) bool { return h.plan != nil && h.plan.Ranges[id].Goal != nil }
 
+// courtesy returns nil if readers may be waiting for the range. A plan from before
+// a restart says nothing of that, and is known by its not having this node warming.
+func (h *Host) courtesy(id event.Range) (giveWay func()) {
+	if h.plan == nil || h.cfg.Courtesy == nil {
+		return nil
+	}
+	self, _ := h.plan.Member(h.node)
+	if (self.Warming || h.moving(id)) && slices.ContainsFunc(h.plan.Ranges[id].Replicas, h.othersServe) {
+		return h.cfg.Courtesy()
+	}
+	return nil
+}
+
+func (h *Host) othersServe(node string) bool {
+	m, ok := h.plan.Member(node)
+	return ok && node != h.node && !m.Down && !m.Warming
+}
+
 // firstTurnBusy reports whether preferred ranges are still on their way to
 // serving. The others would take their cores, but don't wait for ever.
 func (h *Host) firstTurnBusy() bool {
@@ -201,7 +221,8 @@ func (h *Host) loadNext() {
 		}
 		p := parked{Load: m, turn: h.turn(m.Range)}
 		h.loading[p.turn]++
-		h.env.Go(func() { p.windows, p.err = window.Load(m.Pieces, m.Disk, history) }, func() {
+		giveWay := h.courtesy(m.Range)
+		h.env.Go(func() { p.windows, p.err = window.Load(m.Pieces, m.Disk, history, giveWay) }, func() {
 			h.loading[p.turn]--
 			h.parked = append(h.parked, p)
 			h.loadNext()

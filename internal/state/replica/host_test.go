@@ -443,3 +443,24 @@ func TestAMovingPriceOutlastsAPauseOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadGivesWayOnlyWhileOthersServeTheRange(t *testing.T) {
+	for name, c := range map[string]struct {
+		self, other plan.Member
+		goal        []string
+		want        bool
+	}{
+		"a move":                      {goal: []string{"a", "b", "c"}, want: true},
+		"a restart":                   {self: plan.Member{Warming: true}, want: true},
+		"a restart of the region":     {self: plan.Member{Warming: true}, other: plan.Member{Warming: true}},
+		"a move from a dead node":     {goal: []string{"a", "b", "c"}, other: plan.Member{Down: true}},
+		"a plan from before the stop": {},
+	} {
+		c.self.Name, c.other.Name = "a", "b"
+		h := &Host{node: "a", cfg: Config{Courtesy: func() func() { return func() {} }},
+			plan: &plan.Plan{Members: []plan.Member{c.self, c.other}, Ranges: []plan.Range{{Replicas: []string{"b", "a"}, Goal: c.goal}}}}
+		if got := h.courtesy(0) != nil; got != c.want {
+			t.Errorf("%s: gives way is %v", name, got)
+		}
+	}
+}

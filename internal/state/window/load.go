@@ -12,17 +12,21 @@ import (
 )
 
 // Load restores the range that a checkpoint describes; no pieces make an empty
-// one. Windows may end up to history before the closed time.
-func Load(checkpoint []Piece, disk Disk, history event.Second) (*Range, error) {
+// one. Windows may end up to history before the closed time. It calls
+// giveWay, unless that is nil, between any two short steps of the work.
+func Load(checkpoint []Piece, disk Disk, history event.Second, giveWay func()) (*Range, error) {
+	if giveWay == nil {
+		giveWay = func() {}
+	}
 	r := newRange(disk, history)
-	if err := r.restore(checkpoint); err != nil {
+	if err := r.restore(checkpoint, giveWay); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("loading a checkpoint: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Range) restore(checkpoint []Piece) (err error) {
+func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	if r.pieces, err = parseCheckpoint(checkpoint); err != nil || len(r.pieces) == 0 {
 		return err
 	}
@@ -34,7 +38,7 @@ func (r *Range) restore(checkpoint []Piece) (err error) {
 
 	// Newest first: an actor's older sightings then change nothing.
 	uncovered := afterBase(r.pieces)
-	l := loader{live: r.live}
+	l := loader{live: r.live, giveWay: giveWay}
 	for i := range slices.Backward(r.pieces) {
 		if p := &r.pieces[i]; i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64) {
 			if err := l.load(p.open(r.disk), i >= uncovered); err != nil {
@@ -42,7 +46,7 @@ func (r *Range) restore(checkpoint []Piece) (err error) {
 			}
 		}
 	}
-	r.live.tidy() // only now, so that each sheet is combined once
+	r.live.tidyInSteps(giveWay) // only now, so that each sheet is combined once
 	if uncovered == 0 {
 		return nil
 	}
@@ -74,6 +78,7 @@ const loadRecords = 32
 // loader puts pieces back into memory.
 type loader struct {
 	live      *live
+	giveWay   func()
 	records   [loadRecords]piece.Record
 	slots     [loadRecords]Slot
 	sightings [piece.Roles]sightBatch
@@ -88,6 +93,7 @@ func (l *loader) load(reader *piece.Reader, withTotals bool) error {
 		for i, slot := range l.findSlots(l.records[:n], withTotals) {
 			l.put(slot, &l.records[i], withTotals)
 		}
+		l.giveWay()
 	}
 	l.flush(drivers)
 	l.flush(riders)
@@ -163,6 +169,7 @@ func (l *loader) flush(role int) {
 		}
 	}
 	l.live.sight(role, batch)
+	l.giveWay()
 }
 
 // loadBase adds the base's totals to the cells that are in memory.

@@ -124,7 +124,9 @@ func (l *live) search(at event.Second, slot Slot, fn func(tally)) {
 
 // tidy ends a round of count and sight. It finishes their records, and
 // combines the sheets that are due.
-func (l *live) tidy() {
+func (l *live) tidy() { l.tidyInSteps(func() {}) }
+
+func (l *live) tidyInSteps(between func()) {
 	if l.wheel == nil {
 		return
 	}
@@ -134,9 +136,11 @@ func (l *live) tidy() {
 	l.late = l.late[:0]
 	for l.settled = max(l.settled, l.present-kept); l.settled < l.present-settle; l.settled++ {
 		l.combine(l.settled + 1)
+		between()
 	}
 	for _, at := range l.loose {
 		l.combine(at)
+		between()
 	}
 	l.loose = l.loose[:0]
 }
