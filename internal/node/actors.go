@@ -29,7 +29,7 @@ type Core struct {
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
 	Loaders         int                     // ranges loaded at once
-	Courtesy        func() (giveWay func()) // see replica.Config
+	Courtesy        func() (giveWay func()) // for work that can wait; may be nil
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.
@@ -63,7 +63,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		a.Checkpoints = checkpoint.NewCustodian(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
-			Dir: c.FS.PathJoin(c.Dir, "checkpoints"), Interval: c.CheckpointEvery})
+			Dir: c.FS.PathJoin(c.Dir, "checkpoints"), Interval: c.CheckpointEvery, Courtesy: c.Courtesy})
 		return a.Checkpoints
 	})
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {

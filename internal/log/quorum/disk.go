@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
@@ -257,7 +256,7 @@ func (g *Group) sendSnapshot(node string, m *raftpb.Message) {
 		if err != nil {
 			g.fail(err)
 		} else if data != nil {
-			g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Raft{Raft: data}})
+			g.sendEncoded(node, data)
 		}
 	})
 }

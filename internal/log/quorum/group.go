@@ -93,6 +93,7 @@ type Group struct {
 	election
 	disk
 	timeOfDay
+	trickle trickle
 }
 
 // peer is what has been heard from one Raft ID.
@@ -172,6 +173,7 @@ func (g *Group) Tick() {
 		return
 	}
 	g.raft.Tick()
+	g.drip()
 	g.Time() // a follower watches for leaps too, since it may lead next
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		g.heard = g.env.Uptime()
@@ -191,6 +193,7 @@ func (g *Group) Propose(data []byte) bool {
 	if !g.CanPropose() || g.raft.Propose(data) != nil {
 		return false
 	}
+	g.trickle.allowance += trickleFactor * len(data)
 	g.advance()
 	return true
 }
@@ -269,6 +272,7 @@ func (g *Group) noteRole() {
 	if leads == g.leading {
 		return
 	}
+	g.trickle = trickle{}
 	if g.leading = leads; leads {
 		g.machine.Lead(g.witnessed && status.GetTerm() == g.era)
 	} else {

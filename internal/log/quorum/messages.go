@@ -122,6 +122,12 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		return
 	}
 	data, _ := proto.Marshal(m)
+	if m.GetType() != raftpb.MsgApp || !g.holdBack(m.GetTo(), node, data) {
+		g.sendEncoded(node, data)
+	}
+}
+
+func (g *Group) sendEncoded(node string, data []byte) {
 	g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Raft{Raft: data}})
 }
 

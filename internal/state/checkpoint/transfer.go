@@ -16,6 +16,7 @@ const (
 	stagedBytes     = 32 << 20 // fetched pieces that wait in memory for a commit
 	queuedFetches   = 256
 	fetchPatience   = 3 // a Fetch waits on a disk and a queue, so it is given longer than an Ask
+	moveSlowness    = 3 // a move copies at a third of the rate of a repair
 )
 
 // transfer fetches the pieces of one manifest that the store lacks. If it
@@ -89,10 +90,23 @@ func (c *Custodian) fetch() {
 			}
 		}
 		f.requests = append(f.requests, r)
-		f.pace.spend(c.env.Uptime(), r.size)
+		f.pace.spend(c.env.Uptime(), r.size*c.slowness(r))
 		c.env.Send(r.to, r.Fetch)
 		c.due(r.deadline)
 	}
+}
+
+// slowness is more than 1 if nothing but a move waits for a request: all its
+// ranges are moving, and every node that they are listed on is up.
+func (c *Custodian) slowness(r *request) int64 {
+	p := c.view.Local
+	down := func(node string) bool { m, _ := p.Member(node); return m.Down }
+	for _, t := range r.owners {
+		if placed := p.Ranges[t.manifest.Range]; placed.Goal == nil || slices.ContainsFunc(slices.Concat(placed.Replicas, placed.Keepers), down) {
+			return 1
+		}
+	}
+	return moveSlowness
 }
 
 // readyTransfers puts first those that a range is waiting to run on.

@@ -29,6 +29,7 @@ type job struct {
 	pinned  []*Manifest
 	round   bool
 	upkeep  bool
+	giveWay func()
 	err     error
 }
 
@@ -88,7 +89,7 @@ func (c *Custodian) flushDue() bool {
 }
 
 func (c *Custodian) gather(round, hurry bool) *job {
-	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow}
+	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow, giveWay: c.courtesy(round)}
 	c.fetcher.staged, c.fetcher.size = nil, 0
 	for _, h := range c.holdings {
 		if h.pinned != nil {
@@ -110,6 +111,19 @@ func (c *Custodian) gather(round, hurry bool) *job {
 	return j
 }
 
+// courtesy has a commit between rounds give way to live work, until the next round is near.
+func (c *Custodian) courtesy(round bool) (giveWay func()) {
+	if round || c.cfg.Courtesy == nil {
+		return func() {}
+	}
+	yield, until := c.cfg.Courtesy(), c.writer.roundAt-c.patience
+	return func() {
+		if c.env.Uptime() < until {
+			yield()
+		}
+	}
+}
+
 func (j *job) run() {
 	// Cutting is quick, and locks one range at a time. Doing it all first leaves
 	// the ranges at nearly the same positions, so they replay the log together.
@@ -121,10 +135,12 @@ func (j *job) run() {
 	b := j.store.begin()
 	for _, piece := range j.pieces {
 		_, _ = b.put(piece) // commit returns the error
+		j.giveWay()
 	}
 	for _, e := range j.entries {
 		if e.cut != nil && e.cut.At().covers(e.floor.At) {
 			e.encode(b)
+			j.giveWay()
 		}
 		e.set = e.manifest != nil && b.set(e.manifest)
 	}
