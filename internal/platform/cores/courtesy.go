@@ -8,38 +8,46 @@ import (
 const (
 	// turn is the longest that anything waits behind courteous work.
 	turn = 200 * time.Microsecond
-	// It gives away at most generosity times what it has used, and saves up
-	// for no more than the longest burst that live traffic makes.
-	generosity, longestBurst = 3, 50 * time.Millisecond
+	// If a turn or a yield took this much too long, others want the cores, and it rests.
+	// Yielding alone leaves no core idle, so the kernel has nowhere to wake their threads.
+	lateTurn, lateYield, rest = 800 * time.Microsecond, 100 * time.Microsecond, 4 * time.Millisecond
+	// It gives away at most generosity times what it has used, and saves up no more than mostCredit.
+	generosity, mostCredit = 7, 250 * time.Millisecond
 )
 
 // Courtesy returns a function for one goroutine's long work to call between its
 // steps, with no lock held. Whatever else is ready to run then goes first, in
-// this process or another. On a machine that is always busy, the work is slowed but never starved.
+// this process or another. The work has its full speed on a core that nobody
+// wants, and an eighth of its fair share on a machine that is always busy.
 //
-// A thread of low priority would do the same, but could be set aside while it
-// holds a lock or holds up the collector, and so stall what it was meant to spare.
+// A thread of low priority could be set aside while it holds a lock or holds
+// up the collector, and so stall what it was meant to spare.
 func Courtesy() (giveWay func()) {
-	c := &courtesy{now: time.Now, yield: func() { runtime.Gosched(); yieldCore() }, resumed: time.Now(), credit: longestBurst}
+	start := time.Now()
+	c := &courtesy{now: func() time.Duration { return time.Since(start) }, sleep: time.Sleep,
+		yield: func() { runtime.Gosched(); yieldCore() }, credit: mostCredit}
 	return c.giveWay
 }
 
 type courtesy struct {
-	now     func() time.Time
-	yield   func()
-	resumed time.Time
-	credit  time.Duration
+	now   func() time.Duration
+	sleep func(time.Duration)
+	yield func()
+
+	resumed, credit time.Duration
 }
 
 func (c *courtesy) giveWay() {
-	now := c.now()
-	worked := now.Sub(c.resumed)
+	paused := c.now()
+	worked := paused - c.resumed
 	if worked < turn {
 		return
 	}
-	if c.resumed, c.credit = now, min(c.credit+generosity*worked, longestBurst); c.credit > 0 {
-		c.yield()
-		c.resumed = c.now()
-		c.credit -= c.resumed.Sub(now)
+	if c.credit = min(c.credit+generosity*worked, mostCredit); c.credit > 0 {
+		if c.yield(); c.now()-paused > lateYield || worked > turn+lateTurn {
+			c.sleep(rest)
+		}
 	}
+	c.resumed = c.now()
+	c.credit -= c.resumed - paused
 }

@@ -82,6 +82,7 @@ type Host struct {
 	queued   []checkpoint.Load
 	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
 	loading  [2]int                 // by turn
+	canWait  []atomic.Bool          // by range: others serve it, so a load of it gives way to live work
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
@@ -100,7 +101,7 @@ func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
-		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
 	return h
 }
@@ -130,6 +131,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.mu.Lock()
 		h.plan = m.Local
 		h.mu.Unlock()
+		h.noteWhatCanWait()
 		h.follower.Receive(from, msg)
 	default:
 		h.follower.Receive(from, msg)
@@ -171,24 +173,6 @@ func (h *Host) turn(id event.Range) int {
 
 // moving reports whether others serve a range meanwhile, so that loading it is no reason to crowd out reads.
 func (h *Host) moving(id event.Range) bool { return h.plan != nil && h.plan.Ranges[id].Goal != nil }
-
-// courtesy returns nil if readers may be waiting for the range. A plan from before
-// a restart says nothing of that, and is known by its not having this node warming.
-func (h *Host) courtesy(id event.Range) (giveWay func()) {
-	if h.plan == nil || h.cfg.Courtesy == nil {
-		return nil
-	}
-	self, _ := h.plan.Member(h.node)
-	if (self.Warming || h.moving(id)) && slices.ContainsFunc(h.plan.Ranges[id].Replicas, h.othersServe) {
-		return h.cfg.Courtesy()
-	}
-	return nil
-}
-
-func (h *Host) othersServe(node string) bool {
-	m, ok := h.plan.Member(node)
-	return ok && node != h.node && !m.Down && !m.Warming
-}
 
 // firstTurnBusy reports whether preferred ranges are still on their way to
 // serving. The others would take their cores, but don't wait for ever.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -457,9 +458,13 @@ func TestALoadGivesWayOnlyWhileOthersServeTheRange(t *testing.T) {
 		"a plan from before the stop": {},
 	} {
 		c.self.Name, c.other.Name = "a", "b"
-		h := &Host{node: "a", cfg: Config{Courtesy: func() func() { return func() {} }},
-			plan: &plan.Plan{Members: []plan.Member{c.self, c.other}, Ranges: []plan.Range{{Replicas: []string{"b", "a"}, Goal: c.goal}}}}
-		if got := h.courtesy(0) != nil; got != c.want {
+		g, got := newRig(t).start(), false
+		g.host.cfg.Courtesy = func() func() { return func() { got = true } }
+		giveWay := g.host.courtesy(0)
+		g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{c.self, c.other},
+			Ranges: slices.Repeat([]plan.Range{{Replicas: []string{"b", "a"}, Goal: c.goal}}, cluster.Ranges)}})
+		g.Run(time.Second)
+		if giveWay(); got != c.want {
 			t.Errorf("%s: gives way is %v", name, got)
 		}
 	}
