@@ -1,8 +1,10 @@
 package test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 )
@@ -64,6 +66,65 @@ func (c *cluster) matchesUntouchedCluster(l *ledger) {
 	for i, cell := range cells {
 		if ours[i].Windows != theirs[i].Windows || ours[i].Totals != theirs[i].Totals {
 			c.t.Fatalf("cell %s:\nrescaled  %+v\nuntouched %+v", cell, ours[i], theirs[i])
+		}
+	}
+}
+
+func TestAMoveOutlivesItsTargetItsSourceAndThePlanner(t *testing.T) {
+	long(t)
+	c, l := newCluster(t), new(ledger)
+	h := c.startReaders()
+	load := c.startLoad(l, everyday, east, west)
+	for round, victim := range []string{"target", "source", "planner"} {
+		c.waitUntilHealthy()
+		planner, target := c.awaitPlanner("east-1", "").withRole("planner")[0], fmt.Sprint("east-", 4+round)
+		source := slices.DeleteFunc(c.names(east), func(name string) bool { return name == planner })[0]
+		var adding sync.WaitGroup
+		adding.Go(func() { c.Add(t.Context(), east, 1) }) // it gives up if the new node dies
+		c.waitForStatus(east, target+" has a part of its share", func(s status) bool { return !s.Settled && s.serves(target) > 0 })
+
+		name := map[string]string{"target": target, "source": source, "planner": planner}[victim]
+		c.kill(name)
+		load.flows()
+		c.start(name)
+		adding.Wait()
+		c.waitForStatus(east, "the moves end", func(s status) bool { return s.Settled && s.serves(target) >= 20 })
+	}
+	c.waitUntilHealthy()
+	load.stop()
+	h.check()
+	c.verify(l)
+}
+
+var growTo = flag.Int("grow-to", 8, "the nodes that a region is grown to; 100 take about 10 GiB")
+
+func TestARegionGrowsWithoutARestart(t *testing.T) {
+	long(t)
+	c, l := newCluster(t), new(ledger)
+	load := c.startLoad(l, everyday, east, west)
+	load.flows()
+	founders, began := c.Nodes(), time.Now()
+	c.run("cluster", "add", "--region", east, "--count", fmt.Sprint(*growTo-3))
+	t.Logf("grown to %d nodes in %v", *growTo, time.Since(began).Round(time.Second))
+
+	// In a large region, those that hold a log or run etcd are given no ranges.
+	c.waitForStatus(east, "every node has a share", func(s status) bool {
+		serving, most := 0, 0
+		for _, n := range s.Nodes {
+			if len(n.Roles) == 0 {
+				return false
+			}
+			serving, most = serving+min(s.serves(n.Name), 1), max(most, s.serves(n.Name))
+		}
+		t.Logf("%d nodes serve ranges, and none more than %d", serving, most)
+		return s.Settled && len(s.Nodes) == *growTo && most <= 2*2*len(s.Ranges) / *growTo
+	})
+	load.flows()
+	load.stop()
+	c.verify(l)
+	for _, n := range founders {
+		if c.Node(n.Name).PID != n.PID {
+			t.Errorf("%s was restarted", n.Name)
 		}
 	}
 }
