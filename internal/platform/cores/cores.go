@@ -32,7 +32,7 @@ const (
 	spareThreads = 3
 )
 
-// Governor sets GOMAXPROCS either to one, or wide: as a rule, to what it was at the start.
+// Governor sets GOMAXPROCS either to one, or wide: to what it was at the start, and as a rule spareThreads more.
 type Governor struct {
 	all, wide int
 	set       func(procs int) int
