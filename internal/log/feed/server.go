@@ -3,8 +3,6 @@ package feed
 import (
 	"cmp"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -21,11 +19,10 @@ const (
 	// Recent entries are kept split by range, for other nodes to share.
 	// A reader that has fallen out of the cache costs as much as all the rest
 	// together, and the more there are the likelier that is. So the cache has one
-	// part for each membersPerPart nodes in the region, up to maxParts.
+	// part for each membersPerPart nodes in the region, up to maxParts. Where every node
+	// has a replica of its own there is none: it would fill only in an overload.
 	eventsPerPart, entriesPerPart = 512 << 10, 128
 	membersPerPart, maxParts      = 8, 12
-	// Where every node has its own replica, others pull only in a rush. The cache doesn't outlast it.
-	cacheIdle = 2 * time.Second
 )
 
 // Log is a replica's committed entries. It may be read from any goroutine.
@@ -70,8 +67,8 @@ type split struct {
 	starts    []uint32 // of each range, and then the end
 }
 
-// splitPool holds the splits that one node's own ranges have finished with.
-var splitPool = sync.Pool{New: func() any { return new(split) }}
+// spareSplits holds the splits that no cache has, and that their readers have finished with.
+var spareSplits spares[split]
 
 // unsorted is an entry's events on their way into a split.
 type unsorted struct {
@@ -80,8 +77,8 @@ type unsorted struct {
 	order  []uint32
 }
 
-// unsortedPool is shared by a node's Servers, which run one after another and so find it in the cache.
-var unsortedPool = sync.Pool{New: func() any { return new(unsorted) }}
+// spareUnsorted is shared by a node's Servers, which run one after another and so find it in the cache.
+var spareUnsorted spares[unsorted]
 
 // Server is the actor that answers Pulls from one log replica. It is apart from
 // the replica's own actor so that reading old entries delays no heartbeat.
@@ -94,7 +91,6 @@ type Server struct {
 	cache        []*split // oldest first
 	cachedEvents int
 	cacheParts   int
-	sharedAt     time.Duration // the last pull from another node
 	scratch      []reader
 }
 
@@ -106,22 +102,20 @@ func NewServer(env actor.Env, cluster *settings.Cluster, log Log) *Server {
 // Receive implements actor.Actor.
 func (s *Server) Receive(from actor.Addr, msg any) {
 	if view, ok := msg.(*plan.View); ok {
-		s.cacheParts = min(1+len(view.Local.Members)/membersPerPart, maxParts)
+		if s.cacheParts = min(1+len(view.Local.Members)/membersPerPart, maxParts); len(view.Local.Members) <= plan.Copies {
+			s.cacheParts, s.cache, s.cachedEvents = 0, nil, 0
+		}
 	}
 	pull, ok := msg.(*feedpb.Pull)
 	if !ok || from.Region != s.env.Self().Region {
 		return
 	}
 	local := from.Node == s.env.Self().Node
-	if now := s.env.Uptime(); !local {
-		s.sharedAt = now
-	} else if now-s.sharedAt > cacheIdle {
-		s.cache, s.cachedEvents = nil, 0
-	}
-	if answer := s.answer(pull, !local); local {
+	if answer := s.answer(pull, !local && s.cacheParts > 0); local {
 		s.env.Send(from, answer)
 	} else {
 		s.env.Send(from, answer.marshal())
+		answer.release()
 	}
 }
 
@@ -246,7 +240,7 @@ func (s *Server) read(closed event.Millis, keep bool) (*split, error) {
 	}
 	entry := new(split)
 	if !keep {
-		entry = splitPool.Get().(*split)
+		entry = spareSplits.take()
 	}
 	s.split(entry, batches).closed = closed
 	return entry, nil
@@ -255,8 +249,8 @@ func (s *Server) read(closed event.Millis, keep bool) (*split, error) {
 // split unpacks batches and sorts their events by range, by counting. It fills and returns entry.
 func (s *Server) split(entry *split, batches []Batch) *split {
 	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+2)...)}
-	loan := unsortedPool.Get().(*unsorted)
-	defer unsortedPool.Put(loan)
+	loan := spareUnsorted.take()
+	defer spareUnsorted.give(loan)
 	decoded, ranges, starts := loan.events[:0], loan.ranges[:0], entry.starts
 	for _, b := range batches {
 		start := len(decoded)

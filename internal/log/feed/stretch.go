@@ -25,7 +25,7 @@ type stretch struct {
 func (s *stretch) release() {
 	for _, entry := range s.borrowed {
 		entry.batches = nil
-		splitPool.Put(entry)
+		spareSplits.give(entry)
 	}
 	s.borrowed = nil
 }
