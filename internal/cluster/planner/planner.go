@@ -39,11 +39,12 @@ type Report struct {
 
 // Planner holds the latest reports. Times are offsets on any one monotonic clock.
 type Planner struct {
-	cfg   Config
-	since time.Duration // nobody is blamed for silence before this
-	swept time.Duration // when old reports were last dropped
-	heard map[string]*heard
-	loads []load // by range
+	cfg      Config
+	since    time.Duration // nobody is blamed for silence before this
+	swept    time.Duration // when old reports were last dropped
+	lastMove time.Duration // when one was last seen under way
+	heard    map[string]*heard
+	loads    []load // by range
 }
 
 // heard is a report, indexed.

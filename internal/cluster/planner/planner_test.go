@@ -270,7 +270,7 @@ func TestAStrainedNodeIsRelievedUntilItHasLongBeenCalm(t *testing.T) {
 		t.Fatal("it still leads a log")
 	}
 	slow.busy = 0.5
-	if w.run(10 * time.Minute); leads() || w.shares()[slow.Name] > share/3 {
+	if w.run(10 * time.Minute); leads() || w.shares()[slow.Name] > share/2 {
 		t.Fatalf("it leads (%t), or has %d of its %d ranges", leads(), w.shares()[slow.Name], share)
 	}
 	slow.busy = 0.1

@@ -10,11 +10,12 @@ import (
 // else runs on them. The slowest sets the pace of its logs, and so every watermark.
 const (
 	// A node is strained from when its machine is this busy, and strainedRatio times as busy as the region's median.
-	strainedFrom, strainedRatio = 0.75, 1.3
+	// That is well before it runs out, while moving its work is still cheap.
+	strainedFrom, strainedRatio = 0.65, 1.4
 	// It then counts as this share of its cores, and leads no log.
-	strainedShare = 0.3
+	strainedShare = 0.5
 	// It stays so until it has been less busy than calmBelow for calmFor.
-	calmBelow, calmFor = 0.3, 5 * time.Minute
+	calmBelow, calmFor = 0.25, 5 * time.Minute
 
 	// Only one node in this many may be strained, since the rest take up its work.
 	nodesPerStrained = 5
@@ -40,6 +41,7 @@ func (e effort) next(h *heard, elapsed time.Duration) effort {
 }
 
 // markStrained finds the nodes that are running out of CPU while most are not.
+// Copying makes nodes busy, so none is marked during a move: one mark would lead to the next.
 func (r *round) markStrained() {
 	busiest := slices.SortedStableFunc(slices.Values(r.open), func(m, n *node) int { return cmp.Compare(n.report.busy, m.report.busy) })
 	room := len(busiest) / nodesPerStrained
@@ -48,8 +50,12 @@ func (r *round) markStrained() {
 			room--
 		}
 	}
+	if moving(r.current) {
+		r.lastMove = r.now
+	}
+	quiet := r.now-r.lastMove >= busySmoothing
 	for _, n := range busiest {
-		if !n.Strained && room > 0 && n.report.busy >= max(strainedFrom, strainedRatio*busiest[len(busiest)/2].report.busy) {
+		if quiet && !n.Strained && room > 0 && n.report.busy >= max(strainedFrom, strainedRatio*busiest[len(busiest)/2].report.busy) {
 			n.Strained, room = true, room-1
 		}
 		if n.Strained {
