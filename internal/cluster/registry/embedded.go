@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"runtime"
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -53,11 +58,13 @@ func (h Host) url(addr string) *url.URL {
 // A member never restarts. Each begins on an empty directory under a new ID, so
 // it needs no fsync, and no old or damaged disk can make it vote twice.
 type Embedded struct {
-	etcd   *embed.Etcd
-	client *clientv3.Client
-	dir    string
-	life   context.Context // ends, with the cause, if etcd gives up
-	fail   context.CancelCauseFunc
+	etcd     *embed.Etcd
+	client   *clientv3.Client
+	listener net.Listener
+	peers    *http.Server
+	dir      string
+	life     context.Context // ends, with the cause, if etcd gives up
+	fail     context.CancelCauseFunc
 }
 
 // Found starts a cluster of one. The token must never have been used before.
@@ -77,7 +84,7 @@ func Join(h Host, peers map[string]string) (*Embedded, error) {
 func (h Host) config(peers map[string]string) *embed.Config {
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = h.Name, h.Dir
-	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{*h.url(h.Listen)}, []url.URL{*h.url(h.Advertise)}
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{*h.url(h.Advertise)}
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
 	cfg.PeerTLSInfo = h.TLS.info()
 	var cluster []string
@@ -95,24 +102,27 @@ func (h Host) config(peers map[string]string) *embed.Config {
 	return cfg
 }
 
+// start serves the peers' port itself, since an etcd that gives up while starting would keep it.
 func start(h Host, cfg *embed.Config) (*Embedded, error) {
 	if err := os.RemoveAll(h.Dir); err != nil {
 		return nil, err
 	}
+	listener, err := transport.NewListenerWithOpts(h.Listen, h.url(h.Listen).Scheme,
+		transport.WithTLSInfo(new(h.TLS.info())), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
 	life, fail := context.WithCancelCause(context.Background())
-	e, stopping := &Embedded{dir: h.Dir, life: life, fail: fail}, make(chan struct{})
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(h.Logger, giveUp{fail, stopping}))
-	err := contain(func() (err error) {
-		e.etcd, err = embed.StartEtcd(cfg)
-		return err
-	})
-	if err := errors.Join(err, context.Cause(life)); err != nil {
-		if e.etcd != nil {
-			e.Close()
-		}
+	e, stopping := &Embedded{dir: h.Dir, life: life, fail: fail, listener: listener}, make(chan struct{})
+	logger := newLogger(h.Logger, giveUp{fail, stopping})
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
+	if e.etcd, err = launch(life, cfg); err != nil {
+		listener.Close()
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	e.client = v3client.New(e.etcd.Server)
+	e.peers = &http.Server{Handler: etcdhttp.NewPeerHandler(logger, e.etcd.Server), ReadTimeout: 5 * time.Minute, ErrorLog: zap.NewStdLog(logger)}
+	go e.peers.Serve(listener)
 	context.AfterFunc(life, e.etcd.Server.HardStop)
 	go func() {
 		<-e.etcd.Server.StoppingNotify()
@@ -120,6 +130,32 @@ func start(h Host, cfg *embed.Config) (*Embedded, error) {
 		fail(errors.New("etcd has stopped"))
 	}()
 	return e, nil
+}
+
+// launch returns as soon as etcd gives up. If that is over a database that it
+// can't create, the call that starts it never returns.
+func launch(life context.Context, cfg *embed.Config) (*embed.Etcd, error) {
+	var etcd *embed.Etcd
+	started := make(chan error)
+	go func() {
+		err := contain(func() (err error) {
+			etcd, err = embed.StartEtcd(cfg)
+			return err
+		})
+		select {
+		case started <- err:
+		case <-life.Done():
+			if err == nil {
+				etcd.Server.HardStop()
+			}
+		}
+	}()
+	select {
+	case err := <-started:
+		return etcd, err
+	case <-life.Done():
+		return nil, context.Cause(life)
+	}
 }
 
 // contain runs f on a goroutine of its own, which etcd may end or panic.
@@ -188,9 +224,7 @@ func (e *Embedded) Close() {
 	case <-time.After(closeTimeout):
 		go e.etcd.Server.HardStop()
 	}
-	for _, listener := range e.etcd.Peers {
-		_ = listener.Close()
-	}
+	_, _ = e.listener.Close(), e.peers.Close()
 	_ = os.RemoveAll(e.dir) // the next start tries again
 }
 

@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,6 +43,21 @@ func leadOnce(t *testing.T, h Host, lead func(context.Context, *Embedded, *Term)
 		lead(ctx, e, term)
 	})
 	return errors.Join(err, context.Cause(e.life))
+}
+
+// inOwnProcess reports whether the test is running in one. If not, it runs it
+// there, and fails unless that passes or prints one of the excuses.
+func inOwnProcess(t *testing.T, excuses ...string) bool {
+	if os.Getenv("IN_OWN_PROCESS") != "" {
+		return true
+	}
+	cmd := exec.Command(os.Args[0], "-test.run", t.Name(), "-test.timeout", "1m")
+	cmd.Env = append(os.Environ(), "IN_OWN_PROCESS=1", "TMPDIR="+t.TempDir())
+	out, err := cmd.CombinedOutput()
+	if err != nil && !slices.ContainsFunc(excuses, func(excuse string) bool { return strings.Contains(string(out), excuse) }) {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return false
 }
 
 func TestADeposedPlannerCannotSave(t *testing.T) {
@@ -117,12 +134,7 @@ func TestTheProcessOutlivesAnEntryThatCanNotBeApplied(t *testing.T) {
 // The newcomer used to be sent the database, and its process ended on opening it.
 func TestALeaderWithADamagedDatabaseStopsInsteadOfInviting(t *testing.T) {
 	t.Parallel()
-	if os.Getenv("DAMAGE_ETCD") == "" { // in a process of its own, which bbolt may end
-		cmd := exec.Command(os.Args[0], "-test.run", t.Name())
-		cmd.Env = append(os.Environ(), "DAMAGE_ETCD=1", "TMPDIR="+t.TempDir())
-		if out, err := cmd.CombinedOutput(); err != nil && !bytes.Contains(out, []byte("freepages")) {
-			t.Fatalf("%v: %s", err, out)
-		}
+	if !inOwnProcess(t, "freepages") { // which bbolt may end
 		return
 	}
 	h := newHost(t)
@@ -148,5 +160,28 @@ func TestALeaderWithADamagedDatabaseStopsInsteadOfInviting(t *testing.T) {
 	})
 	if err == nil || !strings.Contains(err.Error(), "unfit") {
 		t.Fatalf("etcd ended with %v", err)
+	}
+}
+
+// It used to hang and keep its port, and the other nodes waited for it to become the planner.
+func TestAStartOnAFullDiskFailsAndLeavesNothingInTheWay(t *testing.T) {
+	t.Parallel()
+	if !inOwnProcess(t) {
+		return
+	}
+	h := newHost(t)
+	var usual syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual); err != nil {
+		t.Fatal(err)
+	}
+	for _, room := range []uint64{0, 1 << 20} { // for nothing, and for the database but not the log
+		_ = syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: room, Max: usual.Max})
+		if _, err := Found(h, "full"); err == nil || errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatalf("with room for %d bytes: %v", room, err)
+		}
+	}
+	_ = syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)
+	if err := leadOnce(t, h, func(context.Context, *Embedded, *Term) {}); err != nil {
+		t.Fatal(err)
 	}
 }
