@@ -141,6 +141,35 @@ which is draining too, and can't give a multiplier anyway.
 Single reads still miss their 20 ms by a little. Many of the long runs in the traces come at one moment of each second, when every range takes its sheets off the windows and combines the stirred ones;
 spreading that out was not tried. Nor has any of this been run at full size. The speed can't go much lower: at 3.5 times real time, ten minutes take four to drain.
 
+## The drain's two ends
+
+The third full-size drain was worst in its first 30 s and its last 20. Its series shows what else happened then: memory grew by 9 GiB in the first, and 60 GiB of log were deleted in the last.
+Each took about two cores more than the rest of the drain.
+
+**Those peaks did not show at a smaller size**: at scale 0.2 on six shared cores the whole drain had single reads at 10 to 14 ms. With scale 0.3, and the six nodes pinned in twos to two cores each, it did miss
+throughout, as the full-size drain's median did. One node was traced from end to end. What the traces showed:
+
+| seen | at full size, by arithmetic | change |
+|---|---|---|
+| Goroutines waited up to 49 ms for a thread, while the feed, a checkpoint or the collector held them all. With none idle, Go also polls the network only every 10 ms. | The same, on three cores of four and a checkpoint | A busy node runs three threads more than it has cores, and the kernel lets the one that wakes go first (`28b196f`) |
+| Deleting one segment of 8 MiB took up to 20 ms in the kernel, and a trim deleted them back to back. | 900 a node, on three threads at once | Five a second for each shard, or all at once if the disk is low (`fb9d54d`) |
+| The arena gave slabs back with its lock held, and a range waited 23 ms for that lock. Making one resident again took up to 43 ms, as the host must back it. | More slabs come and go | Both are done in the background, and a slab is kept for 20 s (`e184dc5`) |
+| The heap's goal grew from 590 to 950 MiB, and each new page was faulted in by whoever touched it. | About 1 GiB a node, with a range's lock held for much of it | Unsaved events lie in the arena (the same commit), and [the feed keeps less](overload.md#what-held-the-memory) |
+
+`bench --scale 0.3 --scenario long-cut --cut 100s --fill 1m --settle 3s --fault-at 2s --seed 1`, one run each, on a machine that others used. Times are the worst p99 of the drain's four intervals.
+
+| | drained in | ack | single read | 300 cells | fresh | memory grew by |
+|---|--:|--:|--:|--:|--:|--:|
+| before (`83d1207`) | 34 s | 87 ms | 29 ms | 62 ms | 240 ms | 3.4 GiB |
+| all but the spare threads (and acks on the half beat, from other work) | 35 s | 80 | 32 | 65 | 235 | 1.9 |
+| with them | 34 s | 64 | 18 | 41 | 219 | 2.0 |
+| as it is (`9459e63`, with other work since) | 34 s | 61 | 14 | 29 | 210 | 1.7 |
+
+So **only the threads are shown to help the tails**. The other three answer what grows with a node's size, and only a full-size run can say whether they were the peaks. Against the second of them: the second
+full-size drain deleted as much without harm. The last run also had acks of 650 ms in its cut, for 15 s in which the shared disk stalled every sync. The fill's log was being deleted then, as it was in the two before without a stall.
+
+The threads cost nothing that could be measured: 280,000 events per CPU-second twice with the first three changes and them, against 285,000 and 274,000, at scale 0.1 on three cores. A process with a CPU quota, or `GOMAXPROCS`, gets none.
+
 ## A backlog that doesn't fit
 
 If one region's disks are smaller, the other can take more in a cut than they hold. The merge then stops, and nothing can be trimmed: our own entries of the cut are needed until the whole backlog

@@ -111,3 +111,4 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | harness/bench | Two seconds without an answer ended a drain, so one of 200 s was reported as 107. | a full-size long cut | 8961142 |
 | harness/chaos | `price_reset` let an old watermark excuse an old price, and saw neither of those. | an outside check | a8d71cc |
 | harness/sim | In one script the simulated operator could wipe the region while the script waited for its leader. | a shifted seed | a8d71cc |
+| state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |

@@ -64,7 +64,7 @@ One shard, pinned as above but with no delay between the regions; two runs each,
 | 3M | 190, 307 ms | 170, 151 ms | 0.76, 0.76 | 0.80, 0.87 |
 | 3.5M | shed, 397 ms | 1,754, 166 ms | 0.85, 0.82 | 0.92, 0.97 |
 
-It costs about 8% more CPU, and `GOMAXPROCS=1` turns it off.
+It costs about 8% more CPU, and `GOMAXPROCS=1` turns it off. A larger node now has [three spare threads too](backlog.md#the-drains-two-ends).
 
 ## Limits
 

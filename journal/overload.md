@@ -96,6 +96,25 @@ and while it stays over 40 ms halves the number of requests let in.
 | Before (0e187e9) | Not recovered when the runs ended, 30 and 45 s later: 0 to 35,000 events/s, and a watermark 10 to 40 s old |
 | With the doorman | Level within 5 s |
 
+## What held the memory
+
+`paused-owner` at scale 0.1 peaked at 21 GiB on 32 cores, where four copies of the state are 4.5 before the overload. Heap profiles showed three things, and Go's collector doubled each.
+
+- **Events that no checkpoint held yet**, 16 bytes each, up to 1 GiB on any node however small. They now lie outside the heap (`e184dc5`). A checkpoint starts early once they are a tenth of the node's
+  ranges, and ranges stop following at a fifth: at least 192 MiB, and at most that 1 GiB (`cdd7cfb`). In an overload, a drain or a fill, checkpoints may therefore come every 3 s.
+- **The feed's cache**, 16 MiB a shard and more, since a small entry could sit in a large borrowed buffer. With three nodes it filled only in a rush, and stayed. Such a region now has none (`9459e63`).
+- **A spare buffer for each core**, of megabytes, in `sync.Pool`s. They are now one stack (the same commit). With the cache that took a node's live heap in an overload from 317 to 194 MB, at `GOMAXPROCS=32`.
+
+`bench --scale 0.1 --scenario paused-owner --seed 1`, one run each. Every gate held, and no answer was wrong.
+
+| | nodes' cores | most taken in 10 s | after the fill | peak, of 12.8 GiB |
+|---|---|--:|--:|--:|
+| the first change | 3 | 2.0M/s | 8.2 GiB | 10.6 GiB |
+| and most of the second | 8, with the senders | 5.1M/s | 7.2 | 12.1 |
+| all three | 7, with the senders, and `GOMAXPROCS=32` | 6.2M/s | 7.2 | 10.7 |
+
+What is left follows the events that were really taken: in the last run they left each copy at 1.48 GiB, from 1.11. So more cores mean more memory, and 32 were not tried again.
+
 ## What it doesn't do
 
 - A sender of tiny requests that never waits for an answer can still take a node's whole core in being refused. 12,000 single-event
