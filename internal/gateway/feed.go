@@ -99,7 +99,7 @@ func (f *feed) listen(ctx context.Context, p *peer, greet func()) {
 		stream = f.gateway.publicationsHere
 	}
 	for missed := false; ; missed = true {
-		err := stream(ctx, f.zone, func(quotes []quote) error {
+		err := stream(ctx, f.zone, f.gateway.publishersBeat(), func(quotes []quote) error {
 			greet()
 			if missed {
 				missed = false

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -12,7 +13,7 @@ import (
 
 // A feed holds a stream from every publisher, so if every node had one, streams
 // would grow as nodes squared. In a region of more than gatherFrom nodes only the
-// few coordinators have feeds, and the rest pass a subscriber's stream through.
+// plan's few gatherers have feeds, and the rest pass a subscriber's stream through.
 const gatherFrom = 32
 
 var errGathererLost = refusal.New(refusal.Unavailable, "the node that gathers this stream is out of reach: watch again")
@@ -25,14 +26,21 @@ func (g *Gateway) gatherers() (nodes []*peer) {
 	}
 	for _, m := range here.plan.Members {
 		switch {
-		case m.Coordinator && m.Name == g.Node:
+		case m.Gatherer && m.Name == g.Node:
 			return nil
-		case m.Coordinator && !m.Down:
+		case m.Gatherer && !m.Down:
 			nodes = append(nodes, here.peers[m.Name])
 		}
 	}
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return byStanding(nodes)
+}
+
+// publishersBeat is how often a publisher with no news must say so. It grows with
+// the region, so that a feed's heartbeats don't. No news waits for it: a feed
+// already listens to whoever takes over from a dead publisher.
+func (g *Gateway) publishersBeat() time.Duration {
+	return heartbeat * time.Duration(1+len(g.placement(g.Region).plan.Members)/gatherFrom)
 }
 
 // watchThrough ends with the first gatherer that answers: only one feed can keep a stream in order.
@@ -43,7 +51,7 @@ func (g *Gateway) watchThrough(ctx context.Context, gatherers []*peer, zone even
 	for _, p := range gatherers {
 		var answered bool
 		var ownErr error
-		_ = listen(ctx, p.oneOff.WatchAll, zone, func(res *relaypb.Gathered) error {
+		_ = listen(ctx, p.oneOff.WatchAll, zone, heartbeat, func(res *relaypb.Gathered) error {
 			answered, ownErr = true, send(res.Multipliers)
 			return ownErr
 		})

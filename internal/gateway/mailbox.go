@@ -60,9 +60,9 @@ func (m *mailbox) putLocked(q *quote) {
 	m.index[q.Cell], m.letters, m.held = len(m.letters), append(m.letters, *q), m.held+bytesPerLetter
 }
 
-// drain passes on what arrives, until an error. After a heartbeat's worth of
+// drain passes on what arrives, until an error. After each beat of
 // silence it passes on nothing, so that the receiver can tell quiet from dead.
-func (m *mailbox) drain(ctx context.Context, deliver func([]quote) error) error {
+func (m *mailbox) drain(ctx context.Context, beat time.Duration, deliver func([]quote) error) error {
 	quiet := time.NewTimer(0)
 	defer quiet.Stop()
 	for {
@@ -79,7 +79,7 @@ func (m *mailbox) drain(ctx context.Context, deliver func([]quote) error) error 
 		if err := deliver(letters); err != nil {
 			return err
 		}
-		quiet.Reset(heartbeat)
+		quiet.Reset(beat)
 	}
 }
 

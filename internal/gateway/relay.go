@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -121,7 +122,8 @@ func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteReques
 }
 
 func (r relay) Watch(ctx context.Context, req *connect.Request[relaypb.WatchRequest], stream *connect.ServerStream[relaypb.Quotes]) error {
-	return r.g.publicationsHere(ctx, event.Cell(req.Msg.Zone), inBatches(func(quotes []quote) error {
+	beat := max(heartbeat, time.Duration(req.Msg.BeatMs)*time.Millisecond)
+	return r.g.publicationsHere(ctx, event.Cell(req.Msg.Zone), beat, inBatches(func(quotes []quote) error {
 		return stream.Send(encodeQuotes(quotes, r.g.Node))
 	}))
 }

@@ -55,7 +55,7 @@ func (g *Gateway) gather(ctx context.Context, zone event.Cell, send func([]*apiv
 	case <-f.connected:
 	case <-ctx.Done():
 	}
-	return box.drain(ctx, func(quotes []quote) error {
+	return box.drain(ctx, heartbeat, func(quotes []quote) error {
 		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(quotes))
 		for i := range quotes {
 			messages[i] = quotes[i].message(now)
@@ -79,7 +79,7 @@ func parseZone(hex string) (event.Cell, error) {
 }
 
 // publicationsHere passes on what this node publishes in a zone, until an error.
-func (g *Gateway) publicationsHere(ctx context.Context, zone event.Cell, deliver func([]quote) error) error {
+func (g *Gateway) publicationsHere(ctx context.Context, zone event.Cell, beat time.Duration, deliver func([]quote) error) error {
 	box := newMailbox(zone, g.watches.budget)
 	defer box.close(errStopping)
 	defer context.AfterFunc(g.life, func() { box.close(errStopping) })()
@@ -90,7 +90,7 @@ func (g *Gateway) publicationsHere(ctx context.Context, zone event.Cell, deliver
 			box.putLocked(&quote{Publication: p, region: g.Region, node: g.Node})
 		}
 	})()
-	return box.drain(ctx, deliver)
+	return box.drain(ctx, beat, deliver)
 }
 
 // hub shares feeds among this node's subscribers. Without any, it costs nothing.

@@ -105,12 +105,12 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 	}
 }
 
-func TestInALargeRegionOnlyCoordinatorsListenToEveryPublisher(t *testing.T) {
+func TestInALargeRegionOnlyGatherersListenToEveryPublisher(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	large := *w.view[event.West]
 	large.Members = append(slices.Clone(large.Members), make([]plan.Member, gatherFrom)...)
-	large.Members[0].Coordinator, large.Members[3] = true, plan.Member{Name: "dead", PeerAddr: "127.0.0.1:1", Coordinator: true}
+	large.Members[0].Gatherer, large.Members[3] = true, plan.Member{Name: "dead", PeerAddr: "127.0.0.1:1", Gatherer: true}
 	for _, n := range w.nodes[event.West] {
 		n.SetView(&plan.View{Local: &large, Twin: w.view[event.East]})
 	}

@@ -121,19 +121,19 @@ func (p *peer) quote(cells []event.Cell) ([]quote, error) {
 }
 
 // publications passes on what the peer publishes in a zone, until it fails or falls silent.
-func (p *peer) publications(ctx context.Context, zone event.Cell, deliver func([]quote) error) error {
-	return listen(ctx, p.oneOff.Watch, zone, func(res *relaypb.Quotes) error { return deliver(decodeQuotes(res, p.region)) })
+func (p *peer) publications(ctx context.Context, zone event.Cell, beat time.Duration, deliver func([]quote) error) error {
+	return listen(ctx, p.oneOff.Watch, zone, beat, func(res *relaypb.Quotes) error { return deliver(decodeQuotes(res, p.region)) })
 }
 
 // listen opens one of a peer's streams, and hangs up if it misses its heartbeats.
 func listen[Res any](ctx context.Context, open func(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[Res], error),
-	zone event.Cell, deliver func(*Res) error) error {
-	const silence = 2 * heartbeat
+	zone event.Cell, beat time.Duration, deliver func(*Res) error) error {
+	silence := 2 * beat
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	watchdog := time.AfterFunc(silence, hangUp)
 	defer watchdog.Stop()
-	stream, err := open(ctx, connect.NewRequest(&relaypb.WatchRequest{Zone: uint64(zone)}))
+	stream, err := open(ctx, connect.NewRequest(&relaypb.WatchRequest{Zone: uint64(zone), BeatMs: uint32(beat.Milliseconds())}))
 	if err != nil {
 		return err
 	}

@@ -1152,6 +1152,7 @@ type Member struct {
 	Coordinator   bool                   `protobuf:"varint,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	Warming       bool                   `protobuf:"varint,9,opt,name=warming,proto3" json:"warming,omitempty"`
 	Strained      bool                   `protobuf:"varint,10,opt,name=strained,proto3" json:"strained,omitempty"`
+	Gatherer      bool                   `protobuf:"varint,11,opt,name=gatherer,proto3" json:"gatherer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1253,13 @@ func (x *Member) GetWarming() bool {
 func (x *Member) GetStrained() bool {
 	if x != nil {
 		return x.Strained
+	}
+	return false
+}
+
+func (x *Member) GetGatherer() bool {
+	if x != nil {
+		return x.Gatherer
 	}
 	return false
 }
@@ -1554,7 +1562,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.twinsurge.cluster.ShardR\x06shards\x120\n" +
 	"\x06ranges\x18\x06 \x03(\v2\x18.twinsurge.cluster.RangeR\x06ranges\x12!\n" +
 	"\fremoved_from\x18\a \x01(\rR\vremovedFrom\x12\x18\n" +
-	"\aremoved\x18\b \x03(\tR\aremoved\"\x86\x02\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\"\xa2\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1566,7 +1574,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\vcoordinator\x18\b \x01(\bR\vcoordinator\x12\x18\n" +
 	"\awarming\x18\t \x01(\bR\awarming\x12\x1a\n" +
 	"\bstrained\x18\n" +
-	" \x01(\bR\bstrained\"i\n" +
+	" \x01(\bR\bstrained\x12\x1a\n" +
+	"\bgatherer\x18\v \x01(\bR\bgatherer\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +

@@ -36,6 +36,7 @@ type Member struct {
 	Draining bool   // being removed
 
 	Coordinator bool // one of the few that run etcd, and may be the planner
+	Gatherer    bool // in a large region, one of the few that gather streams of multipliers
 }
 
 // Shard places one log.

@@ -141,6 +141,7 @@ func holders(p *plan.Plan) map[string]bool {
 }
 
 // chooseCoordinators keeps the coordinators that still serve, and makes up the number.
+// All but the planner gather streams, which no number of subscribers may then starve.
 func (r *round) chooseCoordinators() {
 	want := 3
 	if len(r.nodes) >= largeRegion {
@@ -164,6 +165,9 @@ func (r *round) chooseCoordinators() {
 				want--
 			}
 		}
+	}
+	for _, n := range r.nodes {
+		n.Gatherer = n.Coordinator && n.Name != r.cfg.Self
 	}
 }
 

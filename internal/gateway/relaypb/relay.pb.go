@@ -503,7 +503,9 @@ func (x *Gathered) GetMultipliers() []*v1.Multiplier {
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for every zone.
-	Zone          uint64 `protobuf:"fixed64,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone uint64 `protobuf:"fixed64,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The longest silence wanted of Watch, if that is over a second.
+	BeatMs        uint32 `protobuf:"varint,2,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (*WatchRequest) Descriptor() ([]byte, []int) {
 func (x *WatchRequest) GetZone() uint64 {
 	if x != nil {
 		return x.Zone
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetBeatMs() uint32 {
+	if x != nil {
+		return x.BeatMs
 	}
 	return 0
 }
@@ -900,9 +909,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	" \x01(\x03R\vwatermarkMs\x12\"\n" +
 	"\rsince_step_ms\x18\v \x01(\x03R\vsinceStepMs\"F\n" +
 	"\bGathered\x12:\n" +
-	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\"\"\n" +
+	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\";\n" +
 	"\fWatchRequest\x12\x12\n" +
-	"\x04zone\x18\x01 \x01(\x06R\x04zone2\xf1\x03\n" +
+	"\x04zone\x18\x01 \x01(\x06R\x04zone\x12\x17\n" +
+	"\abeat_ms\x18\x02 \x01(\rR\x06beatMs2\xf1\x03\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12I\n" +
 	"\x06Append\x12\x1e.twinsurge.relay.AppendRequest\x1a\x1f.twinsurge.relay.AppendResponse\x12C\n" +

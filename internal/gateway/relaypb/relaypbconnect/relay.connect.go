@@ -56,7 +56,7 @@ type RelayClient interface {
 	Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
-	// Sends a message at once, and then at least once a second, even if empty.
+	// Sends a message at once, and then at least once a beat, even if empty.
 	Watch(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Quotes], error)
 	// The same, of what the node gathers from every publisher's Watch.
 	WatchAll(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Gathered], error)
@@ -171,7 +171,7 @@ type RelayHandler interface {
 	Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
-	// Sends a message at once, and then at least once a second, even if empty.
+	// Sends a message at once, and then at least once a beat, even if empty.
 	Watch(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Quotes]) error
 	// The same, of what the node gathers from every publisher's Watch.
 	WatchAll(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Gathered]) error
