@@ -120,6 +120,20 @@ func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyAMovingRangeRestsAsItCatchesUp(t *testing.T) {
+	for _, goal := range [][]string{nil, {"reader", "a", "b"}} {
+		s := newStage(1)
+		s.Run(10 * time.Minute)
+		s.follower.plan.Ranges = slices.Repeat([]plan.Range{{Goal: goal}}, ranges)
+		s.at[1] = Position{}
+		s.follower.Follow(1, []Position{{}})
+		level := func() bool { return s.Now()-s.at[1].Closed < LagNoticed }
+		if soon := s.RunUntil(time.Second, level); soon != (goal == nil) || s.Now()-s.at[0].Closed > LagNoticed || !s.RunUntil(5*time.Second, level) {
+			t.Errorf("with the goal %v: level within a second is %v, and the ranges are at %v", goal, soon, s.at)
+		}
+	}
+}
+
 func TestARangeBehindTheTrimOrOfAnotherLogIsStranded(t *testing.T) {
 	s := newStage(1)
 	s.Run(2 * time.Second)

@@ -24,6 +24,11 @@ const (
 	hedgeAfter = 250 * time.Millisecond
 	// How long before the preferred replica gets another chance.
 	returnAfter = 5 * time.Second
+
+	// A moving range catches up at this many times the speed of the log. A stretch
+	// of more than longestReplay is of a quiet log, and counts as no longer.
+	replaySpeed                = 10
+	longestReplay event.Millis = 3000
 )
 
 // Follower keeps a node's ranges level with every shard, and tells the shards'
@@ -64,6 +69,8 @@ type lane struct {
 	pull  *feedpb.Pull
 	tries int
 	sent  time.Duration
+	// resting means that a timer will start the next pull.
+	resting bool
 }
 
 // NewFollower returns a Follower of no ranges yet.
@@ -136,7 +143,7 @@ func (f *Follower) onBeat() {
 		}
 		for i := range src.lanes {
 			switch l := &src.lanes[i]; {
-			case l.pull == nil && f.beats%f.pace == 0:
+			case l.pull == nil && !l.resting && f.beats%f.pace == 0:
 				f.startPull(shard, i)
 			case l.pull != nil && f.env.Uptime()-l.sent > hedgeAfter*time.Duration(min(l.tries, 4)):
 				f.passOver(src)
@@ -193,6 +200,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 	if laneIndex < 0 {
 		return
 	}
+	asked := src.lanes[laneIndex]
 	src.lanes[laneIndex].pull = nil
 	waiting := func(r event.Range) *followed {
 		if i, ok := f.find(r); ok && f.ranges[i].pull[s] == answer.id {
@@ -235,20 +243,47 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 		f.Unfollow(event.Range(r))
 		f.sink.Stranded(event.Range(r), answer.rebuilding)
 	}
-	f.afterTake(from, laneIndex, answer, len(frame.Parts) > 0)
+	f.afterTake(from, laneIndex, asked, answer, len(frame.Parts) > 0)
 }
 
-func (f *Follower) afterTake(from actor.Addr, laneIndex int, answer *stretch, moved bool) {
+func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer *stretch, moved bool) {
 	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
 	f.last[s].leader = answer.leader
 	if answer.head < now-staleAfter && from.Node == src.replica() {
 		f.passOver(src)
 	}
 	if moved && answer.through.Closed < answer.head-event.Millis(beat.Milliseconds()) {
-		f.startPull(s, laneIndex)
+		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))
 	}
 	if moved && laneIndex == 0 {
 		f.last[s].answered = f.env.Uptime()
 		f.report(s, answer.through.Closed < now-LagNoticed)
 	}
+}
+
+func (f *Follower) pullAgain(s event.Shard, laneIndex int, rest time.Duration) {
+	if rest <= 0 {
+		f.startPull(s, laneIndex)
+		return
+	}
+	l := &f.shards[s].lanes[laneIndex]
+	l.resting = true
+	f.env.After(rest/2+time.Duration(f.env.Rand().Int64N(int64(rest))), func() { // so that the shards' stretches come apart
+		l.resting = false
+		f.startPull(s, laneIndex)
+	})
+}
+
+// restAfter holds ranges that are moving to replaySpeed. Others serve them
+// meanwhile, and unpacking the log's tail at full speed takes every core.
+func (f *Follower) restAfter(asked lane, answer *stretch) time.Duration {
+	from := answer.through.Closed
+	for _, cursor := range asked.pull.Cursors {
+		if slices.ContainsFunc(cursor.Ranges, func(r uint32) bool { return int(r) >= len(f.plan.Ranges) || f.plan.Ranges[r].Goal == nil }) {
+			return 0
+		}
+		from = min(from, positionOf(cursor.At).Closed)
+	}
+	replayed := time.Duration(min(answer.through.Closed-from, longestReplay)) * time.Millisecond
+	return replayed/replaySpeed - (f.env.Uptime() - asked.sent)
 }
