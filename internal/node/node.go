@@ -139,8 +139,7 @@ type computing struct {
 }
 
 func (c computing) Go(work, done func()) {
-	c.cores.Widen()
-	c.Env.Go(work, done)
+	c.Env.Go(func() { c.cores.Compute(work) }, done)
 }
 
 func (n *node) serve(ctx context.Context) error {

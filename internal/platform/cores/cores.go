@@ -20,11 +20,14 @@ import (
 const (
 	// sampleEvery is a beat on which the node wakes anyway.
 	sampleEvery = 100 * time.Millisecond
-	// One core is given up at once if more of it than crowded was used, or if a
-	// sample is late. It is taken again after calmSamples that average under calm.
+	// The mean of calmSamples chooses one thread if it is under calm, few if it is under crowded, and
+	// otherwise all. A sample that is late, or crowded for the threads that it had, is answered at once.
 	crowded, calm = 0.5, 0.3
 	late          = 20 * time.Millisecond
 	calmSamples   = 5
+	// few is the step between one and all. Without it, the wake-ups of a machine
+	// with many cores could be enough to keep a quiet node from looking calm.
+	few = 4
 
 	// spareThreads may run beyond one for each core. The kernel lets a thread that wakes go ahead of one
 	// that computes; Go makes it wait its turn, and with no thread idle polls the network only every 10 ms.
@@ -32,47 +35,62 @@ const (
 	spareThreads = 3
 )
 
-// Governor sets GOMAXPROCS either to one, or wide: to what it was at the start, and as a rule spareThreads more.
+// Governor sets GOMAXPROCS to one, to few, or wide: to what it was at the start, and as a rule spareThreads more.
 type Governor struct {
 	all, wide int
 	set       func(procs int) int
 
 	mu      sync.Mutex
-	narrow  bool
-	samples int     // since the process was last seen to be busy
+	procs   int     // as last set
+	needed  int     // by the load
+	samples int     // since that was last decided
 	used    float64 // their sum
+	jobs    int     // calls of Compute under way
+	worked  bool    // there was one since the last sample
 }
 
-// NewGovernor changes nothing until Run.
+// NewGovernor changes nothing until it is used.
 func NewGovernor() *Governor {
 	all := runtime.GOMAXPROCS(0)
+	g := &Governor{all: all, wide: all, procs: all, set: runtime.GOMAXPROCS}
 	if runtime.NumCPU() == all && os.Getenv("GOMAXPROCS") == "" {
-		return &Governor{all: all, wide: all + spareThreads, narrow: true, set: runtime.GOMAXPROCS}
+		g.wide += spareThreads
 	}
-	return &Governor{all: all, wide: all, set: runtime.GOMAXPROCS}
+	g.needed = g.wide
+	return g
 }
 
 // All returns how many cores the process may use.
 func (g *Governor) All() int { return g.all }
 
-// Widen gives the process all its cores now. Call it before work that computes
-// for long: on one core, the network would be polled only every 10 ms meanwhile.
-func (g *Governor) Widen() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.widen()
+// Compute runs work that computes for long, on more than one thread: on one,
+// the network would be polled only every 10 ms meanwhile.
+func (g *Governor) Compute(work func()) {
+	g.change(func() { g.jobs, g.worked = g.jobs+1, true })
+	defer g.change(func() { g.jobs-- })
+	work()
 }
 
-func (g *Governor) widen() {
-	if g.samples, g.used = 0, 0; g.narrow {
-		g.narrow = false
-		g.set(g.wide)
+// change calls fn under the lock, and then sets GOMAXPROCS if it must.
+func (g *Governor) change(fn func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	fn()
+	procs := g.needed
+	if g.worked {
+		procs = max(procs, few)
+	}
+	if procs = min(procs, g.wide); procs != g.procs {
+		g.procs = procs
+		g.set(procs)
 	}
 }
 
+func (g *Governor) need(procs int) { g.needed, g.samples, g.used = procs, 0, 0 }
+
 // Run follows the load until ctx ends.
 func (g *Governor) Run(ctx context.Context, clock actor.Clock) {
-	defer g.Widen()
+	defer g.change(func() { g.need(g.wide) })
 	alarm := time.NewTimer(0)
 	for at, cpu := clock.Uptime(), Used(); ; {
 		due := at.Truncate(sampleEvery) + sampleEvery
@@ -83,29 +101,36 @@ func (g *Governor) Run(ctx context.Context, clock actor.Clock) {
 			return
 		}
 		now, total := clock.Uptime(), Used()
-		g.observe(float64(total-cpu)/float64(now-at), now-due)
+		g.change(func() { g.observe(float64(total-cpu)/float64(now-at), now-due) })
 		at, cpu = now, total
 	}
 }
 
 // observe takes a sample: the cores used since the last, and how late it was taken.
 func (g *Governor) observe(used float64, delay time.Duration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if used > crowded || delay > late {
-		g.widen()
-		return
+	worked := g.worked
+	g.worked = g.jobs > 0
+	switch {
+	case delay > late || used > crowded*few:
+		g.need(g.wide)
+	case worked: // which says nothing of the load
+	case used > crowded && g.needed == 1:
+		g.need(few)
+	default:
+		g.average(used)
 	}
-	if g.samples, g.used = g.samples+1, g.used+used; g.samples < calmSamples {
-		return
-	}
-	if g.used >= calm*calmSamples {
-		g.widen()
-		return
-	}
-	if g.samples, g.used = 0, 0; !g.narrow {
-		g.narrow = true
-		g.set(1)
+}
+
+func (g *Governor) average(used float64) {
+	g.samples, g.used = g.samples+1, g.used+used
+	switch mean := g.used / calmSamples; {
+	case g.samples < calmSamples:
+	case mean < calm:
+		g.need(1)
+	case mean < crowded:
+		g.need(few)
+	default:
+		g.need(g.wide)
 	}
 }
 
