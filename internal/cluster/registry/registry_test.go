@@ -19,7 +19,11 @@ import (
 )
 
 func newHost(t *testing.T) Host {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	// On the usual loopback address, any outgoing connection could take the port before etcd does.
+	l, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		l, err = net.Listen("tcp", "127.0.0.1:0")
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
