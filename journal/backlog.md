@@ -152,7 +152,7 @@ throughout, as the full-size drain's median did. One node was traced from end to
 | seen | at full size, by arithmetic | change |
 |---|---|---|
 | Goroutines waited up to 49 ms for a thread, while the feed, a checkpoint or the collector held them all. With none idle, Go also polls the network only every 10 ms. | The same, on three cores of four and a checkpoint | A busy node runs three threads more than it has cores, and the kernel lets the one that wakes go first (`28b196f`) |
-| Deleting one segment of 8 MiB took up to 20 ms in the kernel, and a trim deleted them back to back. | 900 a node, on three threads at once | Five a second for each shard, or all at once if the disk is low (`fb9d54d`) |
+| Deleting one segment of 8 MiB took 2 ms in the kernel on idle cores and up to 20 on busy ones, and a trim deleted them back to back. | 900 a node, on three threads at once | Five a second for each shard, or all at once if the disk is low (`fb9d54d`) |
 | The arena gave slabs back with its lock held, and a range waited 23 ms for that lock. Making one resident again took up to 43 ms, as the host must back it. | More slabs come and go | Both are done in the background, and a slab is kept for 20 s (`e184dc5`) |
 | The heap's goal grew from 590 to 950 MiB, and each new page was faulted in by whoever touched it. | About 1 GiB a node, with a range's lock held for much of it | Unsaved events lie in the arena (the same commit), and [the feed keeps less](overload.md#what-held-the-memory) |
 
@@ -166,7 +166,11 @@ throughout, as the full-size drain's median did. One node was traced from end to
 | as it is (`9459e63`, with other work since) | 34 s | 61 | 14 | 29 | 210 | 1.7 |
 
 So **only the threads are shown to help the tails**. The other three answer what grows with a node's size, and only a full-size run can say whether they were the peaks. Against the second of them: the second
-full-size drain deleted as much without harm. The last run also had acks of 650 ms in its cut, for 15 s in which the shared disk stalled every sync. The fill's log was being deleted then, as it was in the two before without a stall.
+full-size drain deleted as much without harm.
+
+**The last three runs missed the ack gate**, in spells when the shared disk stalled every sync: the table's last, with 646 ms in its cut, and two with four nodes a region at scale 0.25, with 157 ms just after the drain and
+4.2 s in the cut. In those two drains single reads had 13 ms at worst, and acks 63 and 208. We suspected the deleting, but most of the stalls came while nothing of ours was being deleted,
+and a bare loop of syncs kept a p99 under 9 ms while a gigabyte was deleted beside it, at once or slowly.
 
 The threads cost nothing that could be measured: 280,000 events per CPU-second twice with the first three changes and them, against 285,000 and 274,000, at scale 0.1 on three cores. A process with a CPU quota, or `GOMAXPROCS`, gets none.
 
