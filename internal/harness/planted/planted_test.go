@@ -3,6 +3,7 @@
 package planted
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -14,13 +15,19 @@ import (
 
 const maxSeeds = "1000"
 
+// scenarios has the script that must catch a bug which random seeds seldom reach.
+var scenarios = map[string]string{
+	"identities forgotten during a cut":                "CutOutlastsTheAgeOfABlockOfIdentities",
+	"a zone is handed over before its publishers stop": "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
+}
+
 func TestSimulatorCatches(t *testing.T) {
 	for _, bug := range Bugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			symptom := `seed \d+: .*?` + bug.Symptom + `.*`
 			cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
-				"../sim", "-run", "^TestSeeds$", "-seeds", maxSeeds, "-until", bug.Symptom)
+				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", bug.Symptom)
 			cmd.Env = append(os.Environ(), "GOGC=800")
 			out, _ := cmd.CombinedOutput()
 			caught := regexp.MustCompile(symptom).Find(out)

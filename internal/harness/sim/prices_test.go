@@ -3,13 +3,16 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/pricing/zone"
 )
 
 // crowd sends a hundred people to a cell.
@@ -51,5 +54,31 @@ func TestZoneMovedAfterACutKeepsItsPrice(t *testing.T) {
 		heal()
 		owner.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, func() {})
 		owner.twin().expectPrice(cell, 10)
+	})
+}
+
+// A publisher that doesn't hear of a handover goes on until its lease ends, and the twin must wait for that.
+func TestZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped(t *testing.T) {
+	scenario(t, 6, func(s *shape) { s.wildClocks, s.cluster.Lease = false, 2*time.Second }, func(r *run, east, west *region) {
+		for _, g := range []*region{east, west, east, west} {
+			r.await(r.unhealthy)
+			r.pass(15 * time.Second) // so that prices are steady
+			publisher := g.find(g.plan.Ranges[0].Replicas[0])
+			heal := r.Network.Sever(func(from, to *world.Machine) bool { return from != to && to == publisher.Machine })
+			for _, home := range []event.Region{east.id, west.id} {
+				g.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(home))}}, func() {})
+			}
+			for range 100 {
+				r.readSomething()
+				r.pass(20 * ms)
+			}
+			heal()
+			r.await(func() error {
+				if r.storm.unfinished > 0 {
+					return errors.New("the handover is unfinished")
+				}
+				return nil
+			})
+		}
 	})
 }

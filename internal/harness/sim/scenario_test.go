@@ -208,6 +208,27 @@ func TestCutOutlastsTheAgeLimitAndEveryWindow(t *testing.T) {
 	})
 }
 
+// Identities are forgotten a block at a time, and no seed sends enough of them to fill one.
+func TestCutOutlastsTheAgeOfABlockOfIdentities(t *testing.T) {
+	scenario(t, 1, func(s *shape) {
+		s.cluster.MaxAge, s.cluster.MaxAhead, s.cluster.Ranges, s.sendEvery = 5*time.Second, time.Second, 1, 600*ms
+	}, func(r *run, east, west *region) {
+		heal := cutRegions(east, 0)
+		s := &source{name: "block"}
+		for i := range 9000 {
+			s.facts = append(s.facts, r.ledger.Add(event.Event{Time: r.Now(), Cell: r.clients.cells[0], Kind: event.DriverBusy}))
+			if r.send(s, i, i+1, east.id); i < 10 {
+				r.send(s, i, i+1, west.id)
+			}
+			if i%100 == 0 {
+				r.pass(50 * ms)
+			}
+		}
+		r.pass(130 * time.Second)
+		heal()
+	})
+}
+
 // Both lives of a region used to count their terms from the same number, so Raft
 // took the entries on a disk from the first for those of the second.
 func TestDiskFromALostRegionIsRefused(t *testing.T) {
