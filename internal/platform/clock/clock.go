@@ -98,14 +98,13 @@ func (c *Steady) Adjust() {
 	}
 	slices.Sort(offsets)
 	median := offsets[len(offsets)/2]
-	agreeing := len(slices.DeleteFunc(slices.Clone(offsets), func(o time.Duration) bool { return !agree(o, median) }))
 	switch step, stood := median-steady, now-c.inStep; {
-	case len(offsets) < 3 || 2*agreeing <= len(offsets):
+	case len(offsets) < 3 || !mostAgree(offsets, median):
 	case agree(steady, median):
 		c.inStep = now
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
-	case step > 0 && stood > max(remembered, step/witnessedShare) && c.witnessed(median):
+	case step > 0 && stood > max(remembered, step/witnessedShare) && c.witnessed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
 	}
 	if agree(steady, wall) {
@@ -115,15 +114,28 @@ func (c *Steady) Adjust() {
 	c.vouches.Store(now < c.vouchUntil && steady == wall)
 }
 
-// witnessed reports whether there are witnesses, and all of them tell that time.
-func (c *Steady) witnessed(offset time.Duration) (some bool) {
+// witnessed reports whether both regions tell that time: all witnesses, of which there
+// must be some, and most of the rest. The other region may be a majority by itself.
+func (c *Steady) witnessed(offset, wall time.Duration) bool {
+	some, locals := false, []time.Duration{wall}
 	for _, r := range c.peers {
-		if r.witness && !agree(r.offset, offset) {
+		if !r.witness {
+			locals = append(locals, r.offset)
+		} else if some = true; !agree(r.offset, offset) {
 			return false
 		}
-		some = some || r.witness
 	}
-	return some
+	return some && mostAgree(locals, offset)
+}
+
+func mostAgree(offsets []time.Duration, with time.Duration) bool {
+	agreeing := 0
+	for _, o := range offsets {
+		if agree(o, with) {
+			agreeing++
+		}
+	}
+	return 2*agreeing > len(offsets)
 }
 
 func agree(a, b time.Duration) bool { return (a - b).Abs() < agreement }

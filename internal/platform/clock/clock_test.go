@@ -89,3 +89,14 @@ func TestAStepForwardInBothRegionsIsFollowedSoon(t *testing.T) {
 		}
 	}
 }
+
+// A region with a node down, or with fewer nodes, used to follow the other's wrong clocks within seconds.
+func TestAStepOfTheOtherRegionAloneIsNotFollowedSoon(t *testing.T) {
+	for _, own := range []time.Duration{0, time.Minute} {
+		b := newBench([6]time.Duration{})
+		b.witnesses = 4
+		b.expect(t, time.Second, 0)
+		b.wrong = [6]time.Duration{own, 0, time.Minute, time.Minute, time.Minute, time.Minute}
+		b.expect(t, patience-time.Minute, 0)
+	}
+}
