@@ -34,8 +34,14 @@ const slowFlush = time.Second
 
 func (g *Group) stopped() bool { return g.err != nil }
 
-// Stop ends the replica; Failed follows once its files are closed.
-func (g *Group) Stop(err error) { g.fail(err) }
+// Stop ends the replica; Failed follows once its files are closed. It may
+// never be opened again, so nothing is left for a later sweep.
+func (g *Group) Stop(err error) {
+	if !g.stopped() {
+		g.background(g.log.Sweep(g.log.Obsolete()), func() {})
+		g.fail(err)
+	}
+}
 
 func (g *Group) fail(err error) {
 	if g.stopped() {

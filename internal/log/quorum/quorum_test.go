@@ -277,3 +277,25 @@ func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 		t.Fatalf("%d files are left on a disk that is low", files())
 	}
 }
+
+// A retired replica is closed and never opened again, so its segments used to stay for good.
+func TestARetiredReplicaLeavesNoSegments(t *testing.T) {
+	w := newTrio(t, 1)
+	for range 40 {
+		w.write(strings.Repeat("x", 512))
+		w.Run(TickInterval)
+	}
+	d := &diary{name: "d", disk: vfs.NewCrashableMem()}
+	w.start(d)
+	for _, each := range append(w.running(), d) {
+		each.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
+	}
+	if !w.RunUntil(time.Minute, func() bool { return w.c.Status().Retired }) {
+		t.Fatal("it never retired")
+	}
+	w.c.Stop(io.EOF)
+	w.Run(time.Second)
+	if names, _ := w.c.disk.List("/log/0"); len(names) > 2 {
+		t.Fatalf("it retired with %d files", len(names))
+	}
+}
