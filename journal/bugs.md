@@ -39,6 +39,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | The fix for that also held a healthy region to twice its usual traffic while its twin answered but merged nothing: with full disks, or after a change of leader in a one-way cut. | review, then `TestATwinThatAnswersButMergesNothingHoldsNothingBack` | ff52b62 |
 | log/quorum | After an override, damage took committed entries from the only disk that had them. Every candidate was rightly refused, but status gave no reason, and no command could end the wait. | simulator seed 426782, at 419de34 | f533046 |
 | platform/clock | A step forward of every clock in both regions was ignored for 10 minutes. | inferred from a benchmark's watermark | 7b5326c |
+| platform/clock | With that fix, a region that had fewer nodes running than the other followed a step of the other's clocks alone, within seconds. | a second reading | e3cd215 |
+| log/quorum | Once segments were deleted slowly, a replica whose log had moved away was closed first, and left them on its disk for good. | a second reading | 3e1254a |
 
 ## Prices
 
