@@ -70,4 +70,5 @@ It costs about 8% more CPU, and `GOMAXPROCS=1` turns it off. A larger node now h
 
 - The pace passes 1.5 s at about 900 readers, and the gate with it. Beyond that it has to be relays, or fewer and larger nodes for the ranges.
 - A node that gathers a watch holds a stream from every range node of both regions, about 560 at 1,000 nodes, each with a message a second or more. Any node used to, which is squared if
-  subscribers are spread over all. Above 32 nodes a region only the five coordinators gather, and the others pass their streams through. Every subscriber's bytes then leave one of those five.
+  subscribers are spread over all. Above 32 nodes a region only the coordinators gather, and the others pass their streams through. Every subscriber's bytes then leave one of those.
+  On 100 machines, four streams and a reader of the status took the planner's machine from about half busy to full. So the planner no longer gathers, and a publisher with no news says so less often in a large region: every 15 s at 479 nodes.

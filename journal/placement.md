@@ -79,3 +79,24 @@ can die just after any report. The model allows for exactly that much, and it is
 | The model ignores an unlisted replica on a revived node | Yes: it was dropped while the node was dead, so no plan drops it now. Its checkpoint still counts | Kept |
 | Replica counts may differ by 22, not 12 | Yes: a third log and a coordinator are worth 17 replicas. But 22 would also pass a real imbalance between like nodes | Duties, with those counted in, may differ by 9 |
 | Ranges beside the hot one take 300 events/s, not 500 | No. At 500 the hot range kept four neighbours, as its averaged rate crept up within the 30% gap | Both rates. A hot range's node sheds down to the 10% gap |
+
+## Machines that only look alike
+
+On 100 one-core virtual machines, the first run missed the watermark's 2 s at 4M events a second, which 20 machines had nearly held. The median machine was 38% busy, and two were at 86 and 91%.
+Those two lost a fifth of their time to other tenants, and one used three times the usual CPU when idle. Each had two logs and led one. The plan counted cores, and one slow log ages every watermark.
+
+A node now reports how busy its whole machine is, since the kernel and the neighbours matter as much as the process. One that is far busier than the median is *strained*: it counts as half its cores and leads no log (`planner/strain.go`).
+Nodes that share a machine report the same figure, so a local cluster marks nobody.
+
+| 100 machines, one run each | shards | held with the watermark under 2 s | |
+|---|---|---|---|
+| Cores alone (1e146db) | 20 | none of the steps, from 4M/s | took 12.7M/s of 14 offered |
+| Strained from 75% and 1.3 times the median, counting 0.3 (179b49d) | 20 | 7M/s | |
+| **From 65% and 1.4 times, counting 0.5, never during a move** (fae987a) | 15 | **14M/s** | twice |
+
+The second row fed itself. It began to move work when the node was already full, the copies made other nodes busy, and those were marked in turn. Within 20 s the limit of a fifth of the region was used up, and a node that was slow later could not be marked.
+
+The last row changed two things, and **their shares of the gain were not measured apart**. We had advised a shard for every two or three nodes, which gives some nodes two logs, and those were most of the busiest machines.
+Fitting the machines' load gave a log replica the cost of about 20 ranges, where the planner assumes 4. So on one-core nodes the advice is now one log each.
+
+We thought of timing a fixed piece of work on each node instead, which would need no load to show a slow machine. It was not built: these machines were slow mostly in the kernel and by neighbours, and which ones were slow changed from run to run.
