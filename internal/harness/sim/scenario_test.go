@@ -279,6 +279,24 @@ func TestOverrideAsksWhereTheLogWent(t *testing.T) {
 	})
 }
 
+// It used to empty its log again at each dismissal, and so was never idle enough to retire.
+func TestANodeWithASlowDiskCanBeRemoved(t *testing.T) {
+	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
+		slow := east.nodes[1]
+		east.addNode()
+		r.pass(2 * time.Second)
+		r.await(r.unhealthy)
+		slow.Disk.Latency = 2 * time.Second
+		east.remove(slow)
+		r.await(func() error {
+			if !slow.gone {
+				return fmt.Errorf("%s is still there", slow.Name)
+			}
+			return nil
+		})
+	})
+}
+
 // The leader's last reading of a clock that had just been put right used to
 // second the next wrong one, and commit time went an hour ahead.
 func TestClocksThatAreWrongInTurnAreNoMajority(t *testing.T) {

@@ -127,6 +127,7 @@ type membership struct {
 	changeAt    uint64 // the index of the last roster that this replica proposed
 	strangers   map[string]stranger
 	greeted     time.Duration
+	emptiedAs   uint64        // the ID that it took when it was dismissed
 	unsteady    time.Duration // when the preferred leader was last seen unfit
 }
 
@@ -199,16 +200,18 @@ func (g *Group) receiveHello(from string, id uint64) {
 	}
 }
 
-// receiveDismissal deletes a log that three other voters hold.
+// receiveDismissal deletes a log that three other voters hold. It does so once:
+// dismissals keep coming, and a slow disk would never be idle for it to retire.
 func (g *Group) receiveDismissal(d *quorumpb.Dismissal) {
 	floor := wal.ID{Term: d.GetTerm(), Index: d.GetIndex()}
-	if d.GetId() != g.id || g.wanted() || floor.Before(g.log.Last()) {
+	if d.GetId() != g.id || g.wanted() || floor.Before(g.log.Last()) || g.id == g.emptiedAs && g.log.Last() == (wal.ID{}) {
 		return
 	}
 	g.env.Logger().Info("the log has moved away; deleting this replica")
 	state := g.log.State()
 	state.Floor = floor
 	g.wipe(state)
+	g.emptiedAs = g.id
 }
 
 // level reports whether a member is in touch and has nearly all the log.
