@@ -41,6 +41,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | platform/clock | A step forward of every clock in both regions was ignored for 10 minutes. | inferred from a benchmark's watermark | 7b5326c |
 | platform/clock | With that fix, a region that had fewer nodes running than the other followed a step of the other's clocks alone, within seconds. | a second reading | e3cd215 |
 | log/quorum | Once segments were deleted slowly, a replica whose log had moved away was closed first, and left them on its disk for good. | a second reading | 3e1254a |
+| log/quorum | A replica whose log had moved away emptied it again five times a second. On a slow disk it never got to retire, so its node could not be removed. | a second reading | 14e4120 |
 
 ## Prices
 
