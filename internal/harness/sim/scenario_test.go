@@ -208,10 +208,11 @@ func TestCutOutlastsTheAgeLimitAndEveryWindow(t *testing.T) {
 	})
 }
 
-// Identities are forgotten a block at a time, and no seed sends enough of them to fill one.
+// Identities are forgotten a block at a time, and here a block has its real size.
 func TestCutOutlastsTheAgeOfABlockOfIdentities(t *testing.T) {
 	scenario(t, 1, func(s *shape) {
 		s.cluster.MaxAge, s.cluster.MaxAhead, s.cluster.Ranges, s.sendEvery = 5*time.Second, time.Second, 1, 600*ms
+		s.tuning.DedupeBlock = 0
 	}, func(r *run, east, west *region) {
 		heal := cutRegions(east, 0)
 		s := &source{name: "block"}

@@ -59,6 +59,7 @@ func drawShape(w *world.World) shape {
 	}
 	s.tuning.CommitEvery, s.tuning.TrimSlack = world.Pick(w, 25*ms, 50*ms), world.Pick(w, 0, time.Second, 4*time.Second)
 	s.tuning.Log.SegmentBytes, s.tuning.Log.CacheBytes = world.Pick[int64](w, 512, 4<<10, 32<<10), world.Pick(w, 0, 2<<10, 1<<20)
+	s.tuning.DedupeBlock = int(s.tuning.Log.SegmentBytes / 128) // small too, or none would ever be sealed
 	for _, i := range w.Rand.Perm(len(faults))[:world.Pick(w, 2, 4, 6, 10, len(faults))] {
 		s.faults = append(s.faults, faults[i])
 	}

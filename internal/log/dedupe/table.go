@@ -73,6 +73,9 @@ func NewTable() *Table {
 	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), sealAt: blockRecords}
 }
 
+// SealAt makes blocks of that many records from now on, for a simulation that would never fill one.
+func (t *Table) SealAt(records int) { t.sealAt = records }
+
 // Bytes returns about how much memory the table holds.
 func (t *Table) Bytes() int {
 	const perKey, perRecord = 64, 40

@@ -50,6 +50,8 @@ type ledger struct {
 
 	pricing          bool   // as the last entry says
 	accepted, merged uint64 // events applied by this process
+
+	dedupeBlock int // see Tuning
 }
 
 func newLedger(region event.Region, cluster *settings.Cluster, history *History) *ledger {
@@ -144,6 +146,9 @@ func (l *ledger) Restore(snapshot []byte) error {
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
 		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing}
 	l.dedupe, l.ownership = dedupe.NewTable(), lease.NewTable(l.region, l.cluster, at.Ownership)
+	if l.dedupeBlock > 0 {
+		l.dedupe.SealAt(l.dedupeBlock)
+	}
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.history.reset(&l.frontier)
 	return l.dedupe.Load(snapshot)

@@ -37,6 +37,7 @@ type Tuning struct {
 	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
 	DiskReserve int64         // bytes of the disk that events may not fill
 	DedupeBytes int           // the most that one shard's identities may hold
+	DedupeBlock int           // records in a sealed block of identities; zero is the usual number
 	Log         wal.Limits
 }
 
@@ -201,6 +202,7 @@ func (s *Shard) open() {
 	s.awake = true
 	s.publishStatus()
 	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), ballasts: ballasts{}}
+	r.ledger.dedupeBlock = s.DedupeBlock
 	var err error
 	s.env.Go(func() {
 		var snapshot []byte
