@@ -103,11 +103,13 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/health | Status offered `region abandon` for nodes that were up, and blamed the link when a log only waited for a replica. | an outside check | 79ceafc |
 | cluster/registry | When etcd gave up while applying an entry, the next entry ended the node's process. | chaos, `damaged_etcd` | e81b42b |
 | cluster/registry | A leader of etcd sent its damaged database to a joining member, and that node's process ended. | chaos, `damaged_etcd`, with frequent snapshots | be32836 |
+| cluster/registry | On a full disk etcd's start never returned, and kept its port. The other nodes deferred to that one, so the region had no planner even once there was room. | chaos seed 540975247, `full_etcd` | 044e3ba |
 
 ## Harnesses
 
 | where | what was wrong | found by | fix |
 |---|---|---|---|
+| harness/sim | Once identities came in blocks of 8,192, no seed sealed or forgot one. Two planted bugs, that one and an early handover, went uncaught in 1,000 seeds. | the planted bugs | 68a15d0, 9d6bd79 |
 | harness/local | `cluster up` could not resume once a node had been drained, and `--nodes 1` or `2` waited for ever. | the commands, by hand | 643d833 |
 | harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. The first fix was to its own dials, and the seed failed again: the link between the regions made more. | chaos seed 4121505647 | 4527c0a, 3c677b2 |
 | harness/bench | The fill never ended if acks took over 50 ms. | `bench --scenario concert` | 5868bb2 |

@@ -81,7 +81,8 @@ A whole plan of 500 nodes, 64 shards and 1,024 ranges is 74 KB. The delta for on
 ## Faults in etcd's own files
 
 A member that *returns* never reads its files, so an empty, old or damaged disk is nothing to it. But etcd bypasses the file system through which `chaos` injects faults, so nothing had hurt the files of a *running* one.
-`full_etcd` and `damaged_etcd` do. Refused writes broke nothing. Flipped bits ended a process in three ways:
+`full_etcd` and `damaged_etcd` do. With writes refused, a member that was *starting* hung and kept its port, and the region waited for it as its planner for good.
+Now a start ends when etcd gives up, and the port is ours to close; 23 more rounds passed. Flipped bits ended a process in three ways:
 
 | what happened | now |
 |---|---|

@@ -84,6 +84,8 @@ After the rule for ties, the floors under prices and the paced feed, about 10,50
 | 406203 | A takeover took its term while commit time was held back, and an epoch went back. | Fixed in d7fb33d |
 | 426782 | After repeated overrides that gave up acknowledged data, and flipped bits in the one copy left, a log had no replica that could win an election. Status named nobody to wait for. No answer was wrong. | Fixed in f533046; see [entries that no disk holds](restart-rule.md#entries-that-no-disk-holds) |
 
+After that fix, 14,000 seeds from 500,000 passed, and so did 3,000 from 520,000 with every seed made to draw overrides that lose data, and flipped bits. In 66 of those, lost entries were given up.
+
 ## Planted bugs
 
 Each is one edit, given to the compiler as an overlay. It counts as caught only if the expected check says so: a crash isn't enough.
@@ -107,6 +109,8 @@ Each is one edit, given to the compiler as an overlay. It counts as caught only 
 Three went uncaught at first, in two minutes of seeds each, and the simulator was at fault every time. The hard case of the restart rule
 picked its three nodes at random, and was over before anyone could be elected. No node was ever cut off at the moment of a handover. And no
 cut lasted until a whole chunk of identities was due to be forgotten.
+
+The first seeds shift with the code, and later the last two of those were again not reached in 1,000. Each now has a script that must catch it, and seeds use small blocks of identities.
 
 ## 1,000 nodes, simulated
 
