@@ -143,7 +143,8 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	return p, nil
 }
 
-// Ready reports whether every range that the plan has this node serve is being served.
+// Ready reports whether every range that the plan has this node serve is being served,
+// and has been priced from both regions' events, which in a new cluster takes a step more.
 func (h *Host) Ready() bool {
 	h.mu.Lock()
 	plan := h.plan
@@ -157,7 +158,10 @@ func (h *Host) Ready() bool {
 			if r == nil {
 				return false
 			}
-			r.mu.Unlock()
+			priced := r.pricedAt > 0
+			if r.mu.Unlock(); !priced {
+				return false
+			}
 		}
 	}
 	return true
