@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"net"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,16 +21,13 @@ import (
 )
 
 func newHost(t *testing.T) Host {
-	// On the usual loopback address, any outgoing connection could take the port before etcd does.
-	l, err := net.Listen("tcp", "127.0.0.2:0")
-	if err != nil {
-		l, err = net.Listen("tcp", "127.0.0.1:0")
+	// A port that was found by listening on it may still be taken when etcd wants it: a parallel
+	// test's child process holds it for a moment. So each host has an address of its own instead.
+	ip := "127.0.0.1"
+	if runtime.GOOS == "linux" {
+		ip = fmt.Sprintf("127.%d.%d.2", 100+rand.N(100), rand.N(256))
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	addr := l.Addr().String()
+	addr := fmt.Sprintf("%s:%d", ip, 20000+rand.N(10000))
 	return Host{Name: "a", Dir: filepath.Join(t.TempDir(), "etcd"), Listen: addr, Advertise: addr, Logger: slog.New(slog.DiscardHandler)}
 }
 
