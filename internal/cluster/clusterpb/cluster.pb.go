@@ -276,7 +276,9 @@ type HelloResponse struct {
 	Coordinator bool     `protobuf:"varint,4,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	RunsEtcd    bool     `protobuf:"varint,5,opt,name=runs_etcd,json=runsEtcd,proto3" json:"runs_etcd,omitempty"`
 	// It is stopping, or could not start etcd.
-	Unfit         bool `protobuf:"varint,6,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit bool `protobuf:"varint,6,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// Of its plan.
+	Lineage       uint64 `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *HelloResponse) GetUnfit() bool {
 		return x.Unfit
 	}
 	return false
+}
+
+func (x *HelloResponse) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 type Report struct {
@@ -1492,14 +1501,15 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\fHelloRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x124\n" +
 	"\aplanner\x18\x02 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12\x19\n" +
-	"\bhas_plan\x18\x03 \x01(\bR\ahasPlan\"\xc8\x01\n" +
+	"\bhas_plan\x18\x03 \x01(\bR\ahasPlan\"\xe2\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
 	"\aplanner\x18\x03 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12 \n" +
 	"\vcoordinator\x18\x04 \x01(\bR\vcoordinator\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12\x14\n" +
-	"\x05unfit\x18\x06 \x01(\bR\x05unfit\"\x87\x02\n" +
+	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x18\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"\x87\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.twinsurge.cluster.MemberR\x06member\x12\x1c\n" +
 	"\tfollowing\x18\x02 \x01(\x04R\tfollowing\x12\x1a\n" +

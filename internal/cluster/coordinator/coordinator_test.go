@@ -99,6 +99,37 @@ func TestTheNewestPlanSurvivesTheLossOfEtcd(t *testing.T) {
 	}
 }
 
+func TestADiskFromBeforeARebuildBringsNoPlanBack(t *testing.T) {
+	for stale := range 3 { // one of them is the founder
+		t.Run(fmt.Sprint(stale), func(t *testing.T) {
+			r := runningRegion(t, 3)
+			founders := slices.Clone(r.nodes)
+			start(r.prepare(founders[0].addr), r.prepare(founders[0].addr))
+			r.awaitWhole(r.nodes...)
+			rollBack, old := founders[stale].snapshot(), founders[stale].plan()
+
+			stop(r.nodes...)
+			for _, n := range founders {
+				n.wipe()
+			}
+			start(founders...)
+			r.awaitWhole(founders...)
+			rebuilt := founders[0].plan()
+			if rebuilt.Version >= old.Version {
+				t.Fatalf("the old plan, %d, should look newer than %d", old.Version, rebuilt.Version)
+			}
+
+			stop(founders...)
+			rollBack()
+			start(founders...)
+			r.awaitWhole(founders...)
+			if after := founders[stale].plan(); after.Lineage != rebuilt.Lineage || len(after.Members) != 3 {
+				t.Fatalf("the plan became %+v", after)
+			}
+		})
+	}
+}
+
 func TestALateNodeBringsALaterPlan(t *testing.T) {
 	r := runningRegion(t, 3)
 	founders := slices.Clone(r.nodes)

@@ -165,17 +165,59 @@ func (s *seeker) obstacle(local edition, answers []answer) string {
 	return ""
 }
 
-// found starts a new generation from the newest plan that any node has.
+// found starts a new generation from the newest plan of the prevailing lineage.
 func (s *seeker) found(ctx context.Context, answers []answer) {
-	for _, a := range answers {
-		if have := s.local.latest(); a.GetVersion() > have.version() {
-			if reply, err := call(ctx, helloTimeout, s.peer(a.addr).Fetch, &pb.FetchRequest{From: s.self, Have: have.stamp}); err == nil {
-				_ = s.local.apply(reply.Delta) // failing that, the planner fetches it when the node reports
-			}
-		}
+	own, lineage := s.local.latest(), prevailingLineage(append(answers, answer{HelloResponse: s.introduce()}))
+	var since uint64
+	if own.stamp.GetLineage() == lineage {
+		since = own.version()
+	}
+	if p := s.fetchNewest(ctx, answers, lineage, since); p != nil {
+		p.Version = max(p.Version, own.version()+1) // a node's own plan only ever rises
+		s.local.put(newEdition(p))
+	} else if own.plan != nil && since == 0 {
+		s.waitFor("this node's plan is from before a rebuild, and the region's could not be fetched")
+		return
 	}
 	s.since = time.Now()
 	s.foundSeat(ctx)
+}
+
+// fetchNewest returns nil if it gets no plan past that version. The planner
+// fetches any that it misses, when the node that has it reports.
+func (s *seeker) fetchNewest(ctx context.Context, answers []answer, lineage, version uint64) (newest *plan.Plan) {
+	for _, a := range answers {
+		if a.GetLineage() != lineage || a.GetVersion() <= version {
+			continue
+		}
+		if reply, err := call(ctx, helloTimeout, s.peer(a.addr).Fetch, &pb.FetchRequest{From: s.self}); err == nil {
+			if p, err := patch(nil, reply.Delta, s.cfg.Cluster); err == nil {
+				newest, version = p, p.Version
+			}
+		}
+	}
+	return newest
+}
+
+// prevailingLineage returns the one that most nodes have, and of equals the one founded
+// last. Versions can't decide: a disk from before a rebuild is likely to have the highest.
+func prevailingLineage(answers []answer) (best uint64) {
+	holders := map[uint64]map[string]bool{} // a node may have answered at two addresses
+	for _, a := range answers {
+		if a.GetVersion() == 0 {
+			continue
+		}
+		if holders[a.Lineage] == nil {
+			holders[a.Lineage] = map[string]bool{}
+		}
+		holders[a.Lineage][a.Name] = true
+	}
+	for lineage, nodes := range holders {
+		if cmp.Or(cmp.Compare(len(nodes), len(holders[best])), cmp.Compare(lineage, best)) > 0 {
+			best = lineage
+		}
+	}
+	return best
 }
 
 // A caller is another node that has asked after the planner. It may be one that

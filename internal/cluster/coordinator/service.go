@@ -69,7 +69,8 @@ func (s service) Hello(_ context.Context, r *connect.Request[pb.HelloRequest]) (
 func (c *Coordinator) introduce() *pb.HelloResponse {
 	local := c.local.latest()
 	self, _ := local.member(c.self.Name)
-	h := &pb.HelloResponse{Name: c.self.Name, Version: local.version(), Coordinator: self.Coordinator, RunsEtcd: c.seat.Load().taken()}
+	h := &pb.HelloResponse{Name: c.self.Name, Version: local.version(), Lineage: local.stamp.GetLineage(),
+		Coordinator: self.Coordinator, RunsEtcd: c.seat.Load().taken()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil)

@@ -152,7 +152,7 @@ func (t *term) foundRegion(ctx context.Context, first *plan.Plan) error {
 		return nil
 	}
 	t.note("founding", "", "")
-	first.Lineage = rand.Uint64()
+	first.Lineage = uint64(time.Now().UnixMilli())<<20 | rand.Uint64N(1<<20) // see prevailingLineage
 	t.c.log.Info("founding the region", "nodes", len(first.Members))
 	return t.publish(ctx, first)
 }

@@ -20,7 +20,7 @@ type Plan struct {
 	Shards  []Shard
 	Ranges  []Range
 	Removed []string // the nodes most lately removed, which may not return on their old disks
-	Lineage uint64   // drawn for the region's first plan, and inherited by all later ones
+	Lineage uint64   // drawn for the region's first plan, the time first, and inherited by all later ones
 }
 
 // Member is a node of the region.
