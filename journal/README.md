@@ -20,6 +20,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **The cluster** | |
 | [control-plane](control-plane.md) | How little etcd can be trusted with |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
+| [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [fan-out](fan-out.md) | How hundreds of nodes read every shard, and what limits one shard |
 | [compare](compare.md) | How to compare the regions without stopping traffic |
 | [operating](operating.md) | What a rolling restart costs; how the console and the Kafka connectors were chosen |

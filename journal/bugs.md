@@ -42,6 +42,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | platform/clock | With that fix, a region that had fewer nodes running than the other followed a step of the other's clocks alone, within seconds. | a second reading | e3cd215 |
 | log/quorum | Once segments were deleted slowly, a replica whose log had moved away was closed first, and left them on its disk for good. | a second reading | 3e1254a |
 | log/quorum | A replica whose log had moved away emptied it again five times a second. On a slow disk it never got to retire, so its node could not be removed. | a second reading | 14e4120 |
+| log/dedupe, log/shard | Identities took nearly three times the memory that was counted for them, and the untrimmed log grew with them, for an hour. | an 80-minute `bench` | 8dd4626 |
+| state, log | A move loaded, copied and caught up at full speed, and on few cores other cells missed the steady gate. | `bench --scenario concert` | 05dd527 to a8faf65 |
 
 ## Prices
 
@@ -66,6 +68,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
 | state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
+| state/replica | A step late in a pause of a log left a moving price with that old watermark for a whole second: 2.08 s during an add. That cause is inferred; a test shows the same figure. | an outside check | 04a4bb1 |
 
 ## Gateway and client
 

@@ -92,13 +92,25 @@ trimmed to between 33 and 125 s behind the present.
 
 ![Memory and disk over 40 minutes at scale 0.1](../docs/results/level-off.svg)
 
-    twinsurge bench --scale 0.1 --duration 40m --node-flag=--max-age=20m --json > level-off.json
+    twinsurge bench --scale 0.1 --duration 40m --json > level-off.json
     scripts/plot level-off.json rss_bytes disk_bytes
 
-At commit 6e04df0, over all six nodes: memory levels at 8.8 GiB and disk at 4.4 GiB, and the recount of 668M events was right. The fall at the start is the fill leaving the log.
-**The age limit was shortened to 20 minutes**, because identities pile up for that long; with the default, expect growth for an hour. The machine was busy with other work, and the run missed its latency gates.
+At commit bc6bfcd, with every setting at its default, over all six nodes: memory stays between 6.3 and 6.8 GiB once the fill has left, and disk levels at 4.1 GiB. From the third quarter to the fourth their peaks grew by 2.9% and 0.5%,
+against the benchmark's 5. The recount of 680M events was right.
 
-![The same over 80 minutes, with every setting at its default](../docs/results/level-off-80m.svg)
+- **Disk** rises until the checkpoints hold 31 minutes, which is the history and the longest window. It drops as the pieces from the fill expire, and the checkpoints then stay within 0.4%.
+- **What still creeps is the identities**, which the contract has us keep for an hour: 11.5 bytes a batch, or 0.15 GiB in ten minutes, in memory and a little less on disk. That ends at the hour, by arithmetic 0.3 GiB higher.
+- With full windows, a round wrote 1.5% of the checkpoints' bytes or less, and no range over 3.8% of its own, in samples 14 s apart. No checkpoint was older than 14.1 s.
+- The run **missed its latency gates**. It shared its disk and some of its cores with other clusters, and a bare fsync beside it took up to 975 ms. In the median ten seconds, acks had a p99 of 62 ms and reads of 13.
 
-With the default, at commit 0e187e9, it does grow for that hour: memory from 8 to 14.9 GiB, which it then keeps to within 1%, and disk to between 5.7 and 6.4. The recount of 1.17 billion events was right.
-The benchmark compares a run's last two quarters, and the third was still growing, so it failed the disk by 6% against 5. This machine was busy too.
+### What used to grow
+
+![Eighty minutes, before](../docs/results/level-off-80m.svg)
+
+At commit 0e187e9 memory grew from 8 to 14.9 GiB for the first hour, and disk failed the test by 6%. It was all identities: 4,000 batches a second on each of six nodes, at about 80 bytes where the table counted 28.
+
+| | before | now |
+|---|---|---|
+| A record in memory | 28 bytes, in slices with spare room | [11.5, in sealed blocks](identity.md#ten-bytes-a-batch) |
+| The collector's room for garbage | As much again | Identities are left out of it (`node/collector.go`) |
+| The log | Trimmed once that freed twice the snapshot, so it grew twice as fast as they did | Also every 20 s, if that frees half of it |

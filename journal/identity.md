@@ -10,16 +10,27 @@ noticed for an hour. At the standard load that is 7 billion events in 14 million
 | A hash of each event | over 28 GB (arithmetic) | The size of the windows again. |
 | The highest seq of each source | nothing | Gaps and reordering are allowed. |
 | Merged intervals of seqs | a few KB | Can't tell a resend from a reuse: the bounds and digest of each batch are gone. |
-| **A record for each batch** | 28.5 B and 320 ns a batch (`BenchmarkBatch`); 410 MB | |
+| **A record for each batch** | 11.5 B a batch; 165 MB | |
 
 So the cost follows batches, not events, and **levels off only after the age limit**. Many tiny sources are the worst case, at about 110 bytes each.
 A shard refuses with 429 at 1 GiB, and says why. That bounds a cluster that runs for ever, and a cut, in which nothing is forgotten. What the twin took
 is merged regardless, but is under the same limit there, so the worst is about 2 GiB.
 
-The records form one list in log order, linked by page. We first drew a map of sorted slices. The list won because three hard things become trivial: a
-leader enters identities as it proposes and, if deposed, pops them; a snapshot at any past commit time is a prefix; expiry drops whole chunks. A search
-walks back from the newest record and stops at once for a sender that counts upward. A page that is searched deep gets a directory, or 65,536
-single-event batches in random order would take quadratic time.
+## Ten bytes a batch
+
+The records were first one list in log order, 28 bytes each and linked by page, in which a take-back, a snapshot and expiry are all trivial. It was [what made memory grow for an hour](checkpoints.md#what-used-to-grow).
+Now the newest 8,192 lie in a map, and are then sealed into a block with a run for each page. A record is written against the one before it, so 4 of its bytes are the digest and about 5 are all the rest.
+A block is also the stored form, so a snapshot only copies, and can be taken often.
+
+| option | bytes a batch | |
+|---|---|---|
+| The list (83d1207) | 28.5, and 14 on disk by arithmetic | A snapshot encodes every record |
+| The list, with its columns packed into bits | 14, by arithmetic | Not built: still too near the test of 5% on disk |
+| Old records on disk only | none in memory | Not built: a late resend would make a leader wait for its disk, and the disk grows all the same |
+| **Sealed blocks** | **11.5**, measured in a cluster, with keys and index | |
+
+A leader enters identities as it proposes, and if deposed it unseals the last block to take them back. Expiry drops whole blocks. A search follows a page's runs back from the newest, and doesn't start for a sender that counts upward.
+A page that is searched deep gets a directory, or 65,536 single-event batches in random order would take quadratic time.
 
 A page's key is 128 bits of SHA-256 and not a faster hash, because a write token confined to one prefix must not be able to collide with another's.
 

@@ -60,7 +60,8 @@ On real processes, on a busy shared machine:
 | `bench --scenario concert --scale 0.02 --fill 1m` | longest pause 0.61 s, none wrong |
 
 Up to ten seconds of an add or a removal is not copying. A new replica takes the lease only once it has priced for that long, so that prices don't jump.
-Moves of full-sized ranges have not been timed. A node takes in 16 ranges or 256 MB at once, whichever is less.
+These are from before moves [gave way to live traffic](giving-way.md), which has times for larger ranges. Since then 3 → 100 nodes took 32 s again, under a light load and on 4 cores, and left 83 nodes with up to 4 ranges each:
+`go test ./test -run Grows -grow-to 100`. A node takes in 16 ranges or 256 MB at once, whichever is less.
 
 ## What the model found
 

@@ -36,3 +36,17 @@ The simulator beat the median once: a late copy of an old message made two clock
 
 Ranges pull from any replica of each shard every 100 ms, and [less often](fan-out.md) in a large region. A push would save about 50 ms, which nobody needs, and would give the log per-reader state, flow control and a failover protocol.
 With a pull, a reader that is slow, dead or new is the same as any other. Measured from an event being due until the other region shows it, p99 is 250-350 ms at 80 ms between regions.
+
+## A multiplier's watermark
+
+A price at rest is checked as it is read, and gets the range's watermark. One that is about to move has that of its last step, and may not move for a second. So the least that can be promised is a second, plus the age of the
+step's inputs. An outside check measured 1.33 s in calm, and 2.08 s once while nodes were added.
+
+| option | |
+|---|---|
+| Call a value right for as long as it may not change | Not taken: the watermark would vouch for events that the price ignores |
+| Step twice a second | Not built: twice the CPU, and no help to a cell that moves in every second |
+| **Step just after the beat's pulls are answered**, not just before | 1.21 s in calm, by the same check |
+| **Let a step wait out a pause of a log**, if that has lasted half a second | With a pause of 1 s, the oldest watermark in the package's rig fell from 2.08 s to 1.58 |
+
+Neither prices any more often. Over three adds and three removals on one machine the check then saw 1.59 s at most. A pause of more than about 1.2 s still takes a moving price past 2 s, and it then says `partial`.
