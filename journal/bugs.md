@@ -107,7 +107,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/registry | When etcd gave up while applying an entry, the next entry ended the node's process. | chaos, `damaged_etcd` | e81b42b |
 | cluster/registry | A leader of etcd sent its damaged database to a joining member, and that node's process ended. | chaos, `damaged_etcd`, with frequent snapshots | be32836 |
 | cluster/registry | On a full disk etcd's start never returned, and kept its port. The other nodes deferred to that one, so the region had no planner even once there was room. | chaos seed 540975247, `full_etcd` | 044e3ba |
-| cluster/coordinator | A node that founds a generation takes the plan with the highest version, even one from a disk of the region's life before a rebuild. A removed node is then a member again, and down for good. | chaos seed 540975247, at 044e3ba (`stuck`) | **not fixed** |
+| cluster/coordinator | A node that founds a generation takes the plan with the highest version, even one from a disk of the region's life before a rebuild. A removed node is then a member again, and down for good. | chaos seed 540975247, at 044e3ba (`stuck`) | 35573ca |
 
 ## Harnesses
 
