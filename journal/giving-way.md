@@ -58,6 +58,8 @@ Without the fourth change (bc6bfcd), reads took 28.7 on a busy host and 8.5 on a
 **The price is time.** An add takes two to four times as long on busy cores. At scale 1 on 4-core machines it took 175 s, and on one that lost much time to its host it had served 19 of 64 ranges after 170 s:
 time that the host takes looks like demand. A smaller generosity would shorten that, and has not been tried.
 
+Seven minutes of `chaos` at 75d4752 (seed 3107387722), with 6 adds and 6 removals among kills, freezes and flipped bits, had no violation, and a longest pause of 386 ms while rescaling.
+
 A region's restart did not slow. At scale 0.1 on 3 cores under load, every range was served 10.3 and 11.6 s after the start, and 13.3 and 11.4 s with courtesy taken out. Scale 1 was not timed again.
 
 ## Left
