@@ -91,3 +91,53 @@ Scale 0.75, six nodes with `GOMAXPROCS=4`, `--fill 20s`, 30 s, alternately:
 
 Up to 5 ms of that is the client waiting for other reads to share a request. At scale 0.1 the tail is longer than the baseline's: 12 to 14 ms against 10 to 11,
 and 27 to 31 against 13 to 16 for 300 cells. Sharing one core with the feed is the likely reason.
+
+## The half beat
+
+On separate machines the ack p99 was 113 ms against a gate of 100, and up to 50 ms of it was the wait for the beat. The beat saves a cost that is fixed, which matters little beside many events.
+So a lane that has 3,000 leaves on the half beat too (`6d052c2`), and `--commit-every` went from 30 to 20 ms. At scale 0.1 a lane seldom has that many. Scale 0.7, a short fill, alternately on 7 cores of a busy machine:
+
+| | ack p99, ms | fresh p99, ms | server cores |
+|---|---|---|---|
+| Before | 73, 66 | 302, 307 | 2.59, 2.36 |
+| After | 52, 48 | 240, 253 | 2.64, 2.75 |
+
+That is about 0.2 of a core, or 4% of the full load. Each client judges by its own lanes, so a heavy load from many light clients still waits for whole beats.
+
+The 5 ms for which reads gather stays. At the full load a shared request holds only about ten reads, so none fills early; halving the wait would nearly double the requests, to gain 2.5 ms at best. That is arithmetic, not a measurement.
+
+## A step between one thread and all
+
+With a client for each source and 32 cores in sight, one profile had Go's scheduler at 21%. A trace of the governor on 7 cores showed why: every piece of checkpoint work gave a node all its threads for half a second,
+and the same load then cost about a third more. With more cores, that could be enough to keep the node from looking calm again. Now such work gets four threads, only while it lasts, and so does a moderate load (`8590d24`).
+The scheduler then had 7%. In thousands of events per CPU-second, on a quiet machine:
+
+| trial | variant | runs |
+|---|---|---|
+| 3 minutes in the windows | `83d1207`; `a63887a` | 185, 177; 187, 174 |
+| | the latter with `GOMAXPROCS=4`; on 3 cores; with `GOGC=400` | 196, 199; 229; 183 |
+| Full windows, alternately | before the step | 195, 211, 183 |
+| | after it | 206, 207, and 175 under a profiler (which had made `a63887a` 135) |
+
+The gain is within the spread of those runs. It was kept for the profile, and because the cost no longer feeds itself.
+
+## Standbys that nobody reads
+
+A range counts in rounds of 4,096 events while it is unread, and of 256 otherwise. To save a request, the client sent parts of each 300-cell read to standbys, so none was ever unread. Now only small reads do that,
+and a delivery is counted in one round, which leaves no rest for the next read (`a63887a`). Side by side at scale 0.35 with reads, on an overloaded machine: 2.22 and 2.22 cores before, 2.15 and 2.12 after.
+Doing the same for small reads gave 0.81 cores against 0.79 at scale 0.1 with only the probes.
+
+## Tried again, and not kept
+
+On 7 cores of a busy machine, with a client for each source unless that is said. None of these was committed.
+
+| idea | measured | |
+|---|---|---|
+| Profile-guided optimisation, side by side, in thousands | 338, 362, 335 against 358, 346, 333; at scale 0.3 with reads, 446, 474, 482 against 459, 481, 482 | No gain |
+| Holding a node still for 2 or 4 ms when a burst begins, to take its requests in a row | 7% in two pairs of runs. Switched on and off each second within one run: 0.92 and 0.94 cores against 0.93 | The first was noise |
+| Pinning each node to a core, from outside | 245 and 225 against 218 and 212 | Left to the operator: a node can't know which core is free |
+| Three shards, side by side | 352 and 341 against 340 and 323 | Left to `--shards` |
+| A flatter directory of actor tables, as finding a table's page had 6% of a profile at scale 1; loading it ahead instead | 143 and 139 ns an event; 130 and 128; against 126 and 128 | The time was the wait for memory, and only showed there |
+| Counting all shards' events in one round | 111 ns an event against 126, in the windows' own benchmark | 2% of the whole, and reads would wait for the round |
+
+Two clusters on the same 7 cores each gave about 340,000 where one alone gave 211,000. So much of the cost at a light load is that of waking an idle core, and only figures taken in the same way compare.
