@@ -21,7 +21,7 @@ func newRegionCommand() *cobra.Command {
 		newTakeoverCommand(), newResumeCommand(), newRebuildCommand(), newAbandonCommand())
 }
 
-const takeoverRisk = `%[1]s will price every zone of %[2]s, on your word that %[2]s is dead.
+const takeoverRisk = `This has %[1]s price every zone of %[2]s, on your word that %[2]s is dead.
 The cluster can't check that: from %[1]s, a cut looks the same.
 
 If %[2]s is alive, both regions will publish different multipliers for the same cells
