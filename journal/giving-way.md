@@ -55,6 +55,8 @@ Times are in ms, misses are bold, and every run had `wrong` = 0 ([reports](../do
 The old run's acks, freshness and pause include a stall of the shared disk; before it they were 106, 350 and 304. Five of the six new runs held the whole gate, and **one missed single reads**, with 22.7.
 Without the fourth change (bc6bfcd), reads took 28.7 on a busy host and 8.5 on a quiet one, and 16.3 on 2 cores. With it, on 2 cores of a busier host, they took 21.7.
 
+Three more runs, at 35573ca, all held the whole gate, with single reads at 19.9, 18.9 and 15.2 and pauses of at most 229.
+
 **The price is time.** An add takes two to four times as long on busy cores. At scale 1 on 4-core machines it took 175 s, and on one that lost much time to its host it had served 19 of 64 ranges after 170 s:
 time that the host takes looks like demand. A smaller generosity would shorten that, and has not been tried.
 

@@ -81,6 +81,8 @@ can die just after any report. The model allows for exactly that much, and it is
 | Replica counts may differ by 22, not 12 | Yes: a third log and a coordinator are worth 17 replicas. But 22 would also pass a real imbalance between like nodes | Duties, with those counted in, may differ by 9 |
 | Ranges beside the hot one take 300 events/s, not 500 | No. At 500 the hot range kept four neighbours, as its averaged rate crept up within the 30% gap | Both rates. A hot range's node sheds down to the 10% gap |
 
+Six real nodes a region in three failure domains (`--domain`), under 100,000 events/s: every range and every log had its copies in all three, and nodes with 32 to 49 ranges took 29,000 to 37,000 events/s each.
+
 ## Machines that only look alike
 
 On 100 one-core virtual machines, the first run missed the watermark's 2 s at 4M events a second, which 20 machines had nearly held. The median machine was 38% busy, and two were at 86 and 91%.
