@@ -104,7 +104,6 @@ func millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()
 
 // sleep waits for d, and reports false if ctx ended first.
 func sleep(ctx context.Context, d time.Duration) bool {
-	endTurn(ctx)
 	select {
 	case <-time.After(d):
 		return true

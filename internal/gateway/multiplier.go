@@ -100,7 +100,10 @@ func (g *Gateway) quote(ctx context.Context, cells []event.Cell) []quote {
 	for start, again := time.Now(), false; ; again = true {
 		open = g.askRegion(ctx, g.Region, quotes, open, again)
 		open = g.askRegion(ctx, g.Region.Twin(), quotes, open, again)
-		if len(open) == 0 || time.Since(start) >= ownerPatience || !sleep(ctx, handoverPause) {
+		if len(open) == 0 || time.Since(start) >= ownerPatience {
+			return quotes
+		}
+		if endTurn(ctx); !sleep(ctx, handoverPause) {
 			return quotes
 		}
 	}

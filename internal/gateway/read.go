@@ -176,7 +176,7 @@ func (g *Gateway) fresher(a, b replica.Watermarks, wanted event.Millis) bool {
 func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live bool, minWatermark event.Millis, done func([]reading, error)) {
 	switch {
 	case to == g.self:
-		go func() { done(g.readHere(ctx, queries, minWatermark, true), nil) }()
+		go func() { done(g.readHere(withoutVisit(ctx), queries, minWatermark, true), nil) }()
 	case live && minWatermark == 0:
 		to.reads.Ask(queries, done)
 	default:

@@ -135,6 +135,12 @@ type visitKey struct{}
 
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
+// withoutVisit is the context to hand to another goroutine. A visit has no lock:
+// if two goroutines ended its turn at once, the line would gain a turn for good.
+func withoutVisit(ctx context.Context) context.Context {
+	return context.WithValue(ctx, visitKey{}, nil)
+}
+
 // Value implements context.Context.
 func (v *visit) Value(key any) any {
 	if key == (visitKey{}) {
