@@ -20,7 +20,7 @@ func (instantLog) Append(_ event.Shard, _ []event.Span, done func(shard.Ack, err
 	go done(shard.Ack{Commit: testNow}, nil)
 }
 
-// BenchmarkRequests measures all of a request but the client's socket.
+// BenchmarkRequests measures all of a request but its sockets.
 func BenchmarkRequests(b *testing.B) {
 	w := newWorld(b, func(c *Config) { c.Log = instantLog{} })
 	holder, other := w.nodes[0][1], w.nodes[0][0]

@@ -7,9 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
@@ -33,6 +32,8 @@ import (
 const (
 	testNow  event.Millis = 1798761600500 // the clock stands still
 	testCell event.Cell   = 0x892a100d2c3ffff
+
+	clientPort, peerPort, wanPort = ":7400", ":7401", ":7402"
 )
 
 type stillClock struct{}
@@ -40,10 +41,12 @@ type stillClock struct{}
 func (stillClock) Now() event.Millis     { return testNow }
 func (stillClock) Uptime() time.Duration { return 0 }
 
-// world is two regions of three real gateways on real sockets, over one log
+// world is two regions of three real gateways that speak real HTTP, over one log
 // and one state that are too simple to be wrong. Node 0 of each region has no
 // ranges; node 1 leads every shard and holds every lease, until told otherwise.
 type world struct {
+	network
+	browser *http.Client
 	cluster settings.Cluster
 	nodes   [2][3]*node
 	view    [2]*plan.Plan
@@ -71,7 +74,7 @@ type node struct {
 	index     int
 	url       string
 	client    apiv1connect.SurgeClient // over gRPC
-	peerPort  *httptest.Server
+	peerPort  *http.Server
 	frozen    atomic.Bool
 	peerCalls atomic.Int64
 
@@ -82,6 +85,7 @@ type node struct {
 func newWorld(t testing.TB, options ...func(*Config)) *world {
 	w := &world{cluster: settings.Default(), leader: [2]int{1, 1}, publisher: [2]int{1, 1}, commitTime: testNow,
 		stored: map[identity]event.Event{}, refusing: map[event.Shard]error{}, quotes: map[event.Cell]replica.Publication{}}
+	w.browser = &http.Client{Transport: &http.Transport{DialContext: w.dial}}
 	w.cluster.Ranges = 8
 	w.giveAllTo(event.East)
 	for region := range event.Region(2) {
@@ -89,9 +93,8 @@ func newWorld(t testing.TB, options ...func(*Config)) *world {
 		var names []string
 		for i := range w.nodes[region] {
 			n := w.startNode(t, region, i, options)
-			addr := n.peerPort.Listener.Addr().String()
 			names = append(names, n.Node)
-			p.Members = append(p.Members, plan.Member{Name: n.Node, URL: n.url, PeerAddr: addr, WANAddr: w.startWAN(t, n)})
+			p.Members = append(p.Members, plan.Member{Name: n.Node, URL: n.url, PeerAddr: n.Node + peerPort, WANAddr: n.Node + wanPort})
 		}
 		p.Shards = slices.Repeat([]plan.Shard{{Nodes: []string{names[1], names[2], names[0]}}}, w.cluster.Shards)
 		p.Ranges = slices.Repeat([]plan.Range{{Replicas: names[1:], Keepers: names[:1]}}, w.cluster.Ranges)
@@ -120,7 +123,7 @@ func (w *world) startNode(t testing.TB, region event.Region, i int, options []fu
 	n := &node{world: w, index: i, watermarks: replica.Watermarks{testNow - 100, testNow - 100},
 		subscribers: map[*int]func([]replica.Publication){}}
 	c := Config{Region: region, Node: fmt.Sprintf("%v-%d", region, i), Cluster: &w.cluster, Clock: stillClock{},
-		Log: n, State: n, Logger: slog.New(slog.DiscardHandler)}
+		Log: n, State: n, PeerDial: w.dial, Logger: slog.New(slog.DiscardHandler)}
 	for _, option := range options {
 		option(&c)
 	}
@@ -128,28 +131,19 @@ func (w *world) startNode(t testing.TB, region event.Region, i int, options []fu
 
 	mux := http.NewServeMux()
 	n.MountPeer(mux)
-	n.peerPort = httptest.NewServer(gated(&n.frozen, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	n.peerPort = &http.Server{Handler: gated(&n.frozen, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.peerCalls.Add(1)
 		mux.ServeHTTP(w, r)
-	})))
-	t.Cleanup(n.peerPort.Close)
+	}))}
+	w.serve(t, n.Node+peerPort, n.peerPort)
+	w.serve(t, n.Node+wanPort, &http.Server{Handler: gated(&w.cut, n.peerPort.Handler)})
+	w.serve(t, n.Node+clientPort, n.Server())
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := n.Server()
-	go server.Serve(listener)
-	t.Cleanup(func() { server.Close() })
-	n.url = "http://" + listener.Addr().String()
-	n.client = grpcClient(n.url)
+	h2c := &http.Transport{DialContext: w.dial, Protocols: new(http.Protocols)}
+	h2c.Protocols.SetUnencryptedHTTP2(true)
+	n.url = "http://" + n.Node + clientPort
+	n.client = apiv1connect.NewSurgeClient(&http.Client{Transport: h2c}, n.url, connect.WithGRPC())
 	return n
-}
-
-func (w *world) startWAN(t testing.TB, n *node) string {
-	wan := httptest.NewServer(gated(&w.cut, n.peerPort.Config.Handler))
-	t.Cleanup(wan.Close)
-	return wan.Listener.Addr().String()
 }
 
 // gated holds up new calls while shut, and loses what streams write meanwhile.
@@ -320,7 +314,7 @@ func (n *node) curl(t testing.TB, path, body string, headers ...string) (*http.R
 	for header := range slices.Chunk(headers, 2) {
 		req.Header.Set(header[0], header[1])
 	}
-	res, err := http.DefaultClient.Do(req)
+	res, err := n.world.browser.Do(req)
 	if err != nil {
 		t.Fatal(err)
 	}

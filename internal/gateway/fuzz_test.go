@@ -56,7 +56,7 @@ func FuzzRelay(f *testing.F) {
 	f.Add(uint8(1), mustMarshal(&relaypb.ReadRequest{Cells: []uint64{uint64(testCell)}, Ends: []int64{1}}))
 	f.Add(uint8(2), mustMarshal(&relaypb.QuoteRequest{Cells: []uint64{uint64(testCell)}}))
 	f.Add(uint8(3), mustMarshal(&apiv1.ScanRangeRequest{Range: 1, After: testCell.String()}))
-	handler := newWorld(f).nodes[0][1].peerPort.Config.Handler
+	handler := newWorld(f).nodes[0][1].peerPort.Handler
 	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
 		path := "/east/twinsurge.relay.Relay/" + methods[int(method)%len(methods)]
 		if res := serveBriefly(handler, http.MethodPost, &url.URL{Path: path}, "application/proto", body); res.Code == 500 || res.Code == 404 {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,16 +18,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
-
-func h2cClient() *http.Client {
-	protocols := new(http.Protocols)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{Transport: &http.Transport{Protocols: protocols}}
-}
-
-func grpcClient(url string) apiv1connect.SurgeClient {
-	return apiv1connect.NewSurgeClient(h2cClient(), url, connect.WithGRPC())
-}
 
 func reasonOf(err error) refusal.Reason {
 	if e, ok := errors.AsType[*connect.Error](err); ok {
@@ -47,152 +36,156 @@ func afterGood(e string) string {
 func spoiled(old, new string) string { return afterGood(strings.Replace(goodEvent, old, new, 1)) }
 
 func TestAnswersAreExactlyAsDocumented(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.nodes[0][1].publish(publication(testCell, 3, 7, 14))
-	counts := func(v int) string {
-		return fmt.Sprintf(`{"driver_available":"%d","driver_busy":"%d","ride_request":"%d","trip_completed":"%d","fare_cents":"%d"}`, v, v+1, v+2, v+3, v+4)
-	}
-	v := int(madeUp(testCell, testNow.Second()+1).Windows[0].ByKind[0])
-	window := func(seconds, v int) string {
-		return fmt.Sprintf(`{"seconds":%d,"counts":%s,"drivers":"%d","riders":"%d"}`, seconds, counts(v), v+5, v+6)
-	}
-	cell := fmt.Sprintf(`{"cell":"892a100d2c3ffff","window_end_ms":"1798761601000","watermark_ms":"1798761600400",`+
-		`"watermarks":{"east":"1798761600400","west":"1798761600400"},"partial":false,"windows":[%s,%s,%s],"totals":%s,"shards":{"east":%s,"west":%s,"both":%s}}`,
-		window(60, v), window(300, v+10), window(900, v+20), counts(v+60), counts(v+50), counts(v+40), counts(v+30))
-	multiplier := `{"cell":"892a100d2c3ffff","multiplier":1.4,"previous":1.2,"demand":"54","supply":"30","epoch":"3","version":"7",` +
-		`"owner_region":"east","owner_node":"east-1","published_ms":"1798761600000","watermark_ms":"1798761600400","partial":false}`
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.nodes[0][1].publish(publication(testCell, 3, 7, 14))
+		counts := func(v int) string {
+			return fmt.Sprintf(`{"driver_available":"%d","driver_busy":"%d","ride_request":"%d","trip_completed":"%d","fare_cents":"%d"}`, v, v+1, v+2, v+3, v+4)
+		}
+		v := int(madeUp(testCell, testNow.Second()+1).Windows[0].ByKind[0])
+		window := func(seconds, v int) string {
+			return fmt.Sprintf(`{"seconds":%d,"counts":%s,"drivers":"%d","riders":"%d"}`, seconds, counts(v), v+5, v+6)
+		}
+		cell := fmt.Sprintf(`{"cell":"892a100d2c3ffff","window_end_ms":"1798761601000","watermark_ms":"1798761600400",`+
+			`"watermarks":{"east":"1798761600400","west":"1798761600400"},"partial":false,"windows":[%s,%s,%s],"totals":%s,"shards":{"east":%s,"west":%s,"both":%s}}`,
+			window(60, v), window(300, v+10), window(900, v+20), counts(v+60), counts(v+50), counts(v+40), counts(v+30))
+		multiplier := `{"cell":"892a100d2c3ffff","multiplier":1.4,"previous":1.2,"demand":"54","supply":"30","epoch":"3","version":"7",` +
+			`"owner_region":"east","owner_node":"east-1","published_ms":"1798761600000","watermark_ms":"1798761600400","partial":false}`
 
-	w.each(func(n *node) {
-		for _, c := range []struct{ path, body, want string }{
-			{"/v1/cells/892a100d2c3ffff", "", cell},
-			{"/v1/cells/892A100D2C3FFFF?window_end_ms=1798761601000&min_watermark_ms=5", "", cell},
-			{"/v1/cells:read", `{"cells":["892a100d2c3ffff","892a100d2c3ffff"]}`, `{"cells":[` + cell + "," + cell + "]}"},
-			{"/v1/cells:read", `{"cells":[]}`, `{"cells":[]}`},
-			{"/v1/cells/892a100d2c3ffff/multiplier", "", multiplier},
-			{"/v1/multipliers:read", `{"cells":["892a100d2c3ffff"]}`, `{"multipliers":[` + multiplier + `],"refused":[]}`},
-			{"/healthz", "", "ok"},
-			{"/readyz", "", "ok"},
-		} {
-			if res, got := n.curl(t, c.path, c.body); res.StatusCode != 200 || got != c.want {
-				t.Errorf("%s %s: %s\n got %s\nwant %s", n.Node, c.path, res.Status, got, c.want)
+		w.each(func(n *node) {
+			for _, c := range []struct{ path, body, want string }{
+				{"/v1/cells/892a100d2c3ffff", "", cell},
+				{"/v1/cells/892A100D2C3FFFF?window_end_ms=1798761601000&min_watermark_ms=5", "", cell},
+				{"/v1/cells:read", `{"cells":["892a100d2c3ffff","892a100d2c3ffff"]}`, `{"cells":[` + cell + "," + cell + "]}"},
+				{"/v1/cells:read", `{"cells":[]}`, `{"cells":[]}`},
+				{"/v1/cells/892a100d2c3ffff/multiplier", "", multiplier},
+				{"/v1/multipliers:read", `{"cells":["892a100d2c3ffff"]}`, `{"multipliers":[` + multiplier + `],"refused":[]}`},
+				{"/healthz", "", "ok"},
+				{"/readyz", "", "ok"},
+			} {
+				if res, got := n.curl(t, c.path, c.body); res.StatusCode != 200 || got != c.want {
+					t.Errorf("%s %s: %s\n got %s\nwant %s", n.Node, c.path, res.Status, got, c.want)
+				}
 			}
+		})
+		_, got := w.nodes[0][0].curl(t, "/v1/events", `{"batches":[{"source":"s","first_seq":18446744073709551615,"events":[
+		{"time_ms":"1798761600123","lat":40.7580,"lng":-73.9855,"kind":"TRIP_COMPLETED","actor":18446744073709551615,"fare_cents":950}]}]}`)
+		if want := `{"commit_ms":"1798761600501","accepted":"1","duplicates":"0"}`; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		want := event.Event{Time: 1798761600123, Cell: 0x892a100d67bffff, Actor: 1<<64 - 1, FareCents: 950, Kind: event.TripCompleted}
+		if got := w.events()[identity{"s", 1<<64 - 1}]; got != want {
+			t.Errorf("stored %+v, want %+v", got, want)
 		}
 	})
-	_, got := w.nodes[0][0].curl(t, "/v1/events", `{"batches":[{"source":"s","first_seq":18446744073709551615,"events":[
-		{"time_ms":"1798761600123","lat":40.7580,"lng":-73.9855,"kind":"TRIP_COMPLETED","actor":18446744073709551615,"fare_cents":950}]}]}`)
-	if want := `{"commit_ms":"1798761600501","accepted":"1","duplicates":"0"}`; got != want {
-		t.Errorf("got %s, want %s", got, want)
-	}
-	want := event.Event{Time: 1798761600123, Cell: 0x892a100d67bffff, Actor: 1<<64 - 1, FareCents: 950, Kind: event.TripCompleted}
-	if got := w.events()[identity{"s", 1<<64 - 1}]; got != want {
-		t.Errorf("stored %+v, want %+v", got, want)
-	}
 }
 
 func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	const at = "batches[1].events[1]"
-	list := func(item string, n int) string { return strings.Join(slices.Repeat([]string{item}, n), ",") }
-	for _, c := range []struct {
-		path, body string
-		status     int
-		reason     refusal.Reason
-		names      string
-	}{
-		{"/v1/events", spoiled("892a100d2c3ffff", "892a100d2c3fff0"), 400, "invalid", at + ".cell"},
-		{"/v1/events", spoiled(`"cell":"892a100d2c3ffff",`, ""), 400, "invalid", at + ".cell"},
-		{"/v1/events", spoiled(`"cell":"892a100d2c3ffff"`, `"lat":91,"lng":0`), 400, "invalid", at + ".lat"},
-		{"/v1/events", spoiled(`"cell":"892a100d2c3ffff"`, `"lat":0,"lng":"NaN"`), 400, "invalid", at + ".lng"},
-		{"/v1/events", spoiled(`"cell":"892a100d2c3ffff"`, `"lat":0`), 400, "invalid", at + ".lng"},
-		{"/v1/events", spoiled("RIDE_REQUEST", "TELEPORT"), 400, "invalid", at + ".kind"},
-		{"/v1/events", spoiled(`"RIDE_REQUEST"`, "9"), 400, "invalid", at + ".kind"},
-		{"/v1/events", spoiled("42", "-1"), 400, "invalid", at + ".actor"},
-		{"/v1/events", spoiled("42", `1,"fare_cents":4294967296`), 400, "invalid", at + ".fare_cents"},
-		{"/v1/events", spoiled("42", `1,"fare":5`), 400, "invalid", at + ".fare"},
-		{"/v1/events", spoiled(`"time_ms":1798761600123,`, ""), 400, "invalid", at + ".time_ms"},
-		{"/v1/events", spoiled("1798761600123", "1798758000499"), 400, "too_old", at + ".time_ms"},
-		{"/v1/events", spoiled("1798761600123", "1798761660501"), 400, "too_new", at + ".time_ms"},
-		{"/v1/events", afterGood("null"), 400, "invalid", at},
-		{"/v1/events", strings.Replace(afterGood(goodEvent), `"b"`, `""`, 1), 400, "invalid", "batches[1].source"},
-		{"/v1/events", strings.Replace(afterGood(goodEvent), `"b"`, `"`+strings.Repeat("é", 65)+`"`, 1), 400, "invalid", "batches[1].source"},
-		{"/v1/events", strings.Replace(afterGood(goodEvent), `"7"`, "18446744073709551615", 1), 400, "invalid", "batches[1].first_seq"},
-		{"/v1/events", `{"batches":[{"source":"a","packed":"AQID"}]}`, 400, "invalid", "batches[0].packed"},
-		{"/v1/events", `{"batches":[]}`, 400, "invalid", "batches"},
-		{"/v1/events", `{"batches":[{`, 400, "invalid", "not JSON"},
-		{"/v1/events", `[]`, 400, "invalid", "body"},
-		{"/v1/events", afterGood(list(goodEvent, maxEvents-1)), 413, "too_large", "50000 events"},
-		{"/v1/events", afterGood(list("{}", 1_000_000)), 413, "too_large", "50000 events"},
-		{"/v1/events", afterGood(goodEvent) + strings.Repeat(" ", 20<<20), 413, "too_large", "16 MiB"},
-		{"/v1/cells:read", `{"cells":[` + list(`"892a100d2c3ffff"`, 1001) + "]}", 413, "too_large", "1000"},
-		{"/v1/multipliers:read", `{"cells":["892a100d2c3ffff","x"]}`, 400, "invalid", "cells[1]"},
-		{"/v1/cells/%ff", "", 400, "invalid", "cell"},
-		{"/v1/cells/zzz/multiplier", "", 400, "invalid", "cell"},
-		{"/v1/cells/892a100d2c3ffff?window_end_ms=1798761600500", "", 400, "invalid", "window_end_ms"},
-		{"/v1/cells/892a100d2c3ffff?window_end_ms=1798761602000", "", 400, "invalid", "window_end_ms"},
-		{"/v1/cells/892a100d2c3ffff?window_end_ms=1798760699000", "", 400, "invalid", "window_end_ms"},
-		{"/v1/cells/892a100d2c3ffff?min_watermark_ms=soon", "", 400, "invalid", "min_watermark_ms"},
-		{"/v1/multipliers:watch?zone=892a100d2c3ffff", "", 400, "invalid", "832a10fffffffff"},
-		{"/v1/ranges/8/cells", "", 400, "invalid", "range"},
-		{"/v1/events", "", 405, "invalid", "no call"},
-		{"/v1/nothing", "", 404, "invalid", "no call"},
-	} {
-		res, body := w.nodes[0][1].curl(t, c.path, c.body)
-		var answer struct{ Message string }
-		json.Unmarshal([]byte(body), &answer)
-		if res.StatusCode != c.status || res.Header.Get(reasonHeader) != string(c.reason) || !strings.Contains(answer.Message, c.names) {
-			t.Errorf("%s %.300s:\n got %d %s\nwant %d, %s, naming %s", c.path, c.body, res.StatusCode, body, c.status, c.reason, c.names)
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		const at = "batches[1].events[1]"
+		list := func(item string, n int) string { return strings.Join(slices.Repeat([]string{item}, n), ",") }
+		for _, c := range []struct {
+			path, body string
+			status     int
+			reason     refusal.Reason
+			names      string
+		}{
+			{"/v1/events", spoiled("892a100d2c3ffff", "892a100d2c3fff0"), 400, "invalid", at + ".cell"},
+			{"/v1/events", spoiled(`"cell":"892a100d2c3ffff",`, ""), 400, "invalid", at + ".cell"},
+			{"/v1/events", spoiled(`"cell":"892a100d2c3ffff"`, `"lat":91,"lng":0`), 400, "invalid", at + ".lat"},
+			{"/v1/events", spoiled(`"cell":"892a100d2c3ffff"`, `"lat":0,"lng":"NaN"`), 400, "invalid", at + ".lng"},
+			{"/v1/events", spoiled(`"cell":"892a100d2c3ffff"`, `"lat":0`), 400, "invalid", at + ".lng"},
+			{"/v1/events", spoiled("RIDE_REQUEST", "TELEPORT"), 400, "invalid", at + ".kind"},
+			{"/v1/events", spoiled(`"RIDE_REQUEST"`, "9"), 400, "invalid", at + ".kind"},
+			{"/v1/events", spoiled("42", "-1"), 400, "invalid", at + ".actor"},
+			{"/v1/events", spoiled("42", `1,"fare_cents":4294967296`), 400, "invalid", at + ".fare_cents"},
+			{"/v1/events", spoiled("42", `1,"fare":5`), 400, "invalid", at + ".fare"},
+			{"/v1/events", spoiled(`"time_ms":1798761600123,`, ""), 400, "invalid", at + ".time_ms"},
+			{"/v1/events", spoiled("1798761600123", "1798758000499"), 400, "too_old", at + ".time_ms"},
+			{"/v1/events", spoiled("1798761600123", "1798761660501"), 400, "too_new", at + ".time_ms"},
+			{"/v1/events", afterGood("null"), 400, "invalid", at},
+			{"/v1/events", strings.Replace(afterGood(goodEvent), `"b"`, `""`, 1), 400, "invalid", "batches[1].source"},
+			{"/v1/events", strings.Replace(afterGood(goodEvent), `"b"`, `"`+strings.Repeat("é", 65)+`"`, 1), 400, "invalid", "batches[1].source"},
+			{"/v1/events", strings.Replace(afterGood(goodEvent), `"7"`, "18446744073709551615", 1), 400, "invalid", "batches[1].first_seq"},
+			{"/v1/events", `{"batches":[{"source":"a","packed":"AQID"}]}`, 400, "invalid", "batches[0].packed"},
+			{"/v1/events", `{"batches":[]}`, 400, "invalid", "batches"},
+			{"/v1/events", `{"batches":[{`, 400, "invalid", "not JSON"},
+			{"/v1/events", `[]`, 400, "invalid", "body"},
+			{"/v1/events", afterGood(list(goodEvent, maxEvents-1)), 413, "too_large", "50000 events"},
+			{"/v1/events", afterGood(list("{}", 1_000_000)), 413, "too_large", "50000 events"},
+			{"/v1/events", afterGood(goodEvent) + strings.Repeat(" ", 20<<20), 413, "too_large", "16 MiB"},
+			{"/v1/cells:read", `{"cells":[` + list(`"892a100d2c3ffff"`, 1001) + "]}", 413, "too_large", "1000"},
+			{"/v1/multipliers:read", `{"cells":["892a100d2c3ffff","x"]}`, 400, "invalid", "cells[1]"},
+			{"/v1/cells/%ff", "", 400, "invalid", "cell"},
+			{"/v1/cells/zzz/multiplier", "", 400, "invalid", "cell"},
+			{"/v1/cells/892a100d2c3ffff?window_end_ms=1798761600500", "", 400, "invalid", "window_end_ms"},
+			{"/v1/cells/892a100d2c3ffff?window_end_ms=1798761602000", "", 400, "invalid", "window_end_ms"},
+			{"/v1/cells/892a100d2c3ffff?window_end_ms=1798760699000", "", 400, "invalid", "window_end_ms"},
+			{"/v1/cells/892a100d2c3ffff?min_watermark_ms=soon", "", 400, "invalid", "min_watermark_ms"},
+			{"/v1/multipliers:watch?zone=892a100d2c3ffff", "", 400, "invalid", "832a10fffffffff"},
+			{"/v1/ranges/8/cells", "", 400, "invalid", "range"},
+			{"/v1/events", "", 405, "invalid", "no call"},
+			{"/v1/nothing", "", 404, "invalid", "no call"},
+		} {
+			res, body := w.nodes[0][1].curl(t, c.path, c.body)
+			var answer struct{ Message string }
+			json.Unmarshal([]byte(body), &answer)
+			if res.StatusCode != c.status || res.Header.Get(reasonHeader) != string(c.reason) || !strings.Contains(answer.Message, c.names) {
+				t.Errorf("%s %.300s:\n got %d %s\nwant %d, %s, naming %s", c.path, c.body, res.StatusCode, body, c.status, c.reason, c.names)
+			}
 		}
-	}
-	if stored := w.events(); len(stored) > 0 {
-		t.Errorf("refused requests stored %v", stored)
-	}
-	eventually(t, "the budget is whole again", func() bool { return w.nodes[0][1].requests.used.Load() == 0 })
+		if stored := w.events(); len(stored) > 0 {
+			t.Errorf("refused requests stored %v", stored)
+		}
+		eventually(t, "the budget is whole again", func() bool { return w.nodes[0][1].requests.used.Load() == 0 })
+	})
 }
 
 func TestRefusalsOverGRPCCarryTheirReason(t *testing.T) {
-	t.Parallel()
-	n := newWorld(t).nodes[0][0]
-	forged := someEvents(3)
-	forged[2].Origin = event.EchoFrom(event.West)
-	for want, batches := range map[refusal.Reason][]*apiv1.Batch{
-		refusal.Invalid: {packed("a", 0, forged), packed("a", 0, []event.Event{{Time: testNow, Cell: 5}})},
-		refusal.TooOld:  {packed("a", 0, []event.Event{{Time: -1 << 63, Cell: testCell}})},
-		refusal.TooLarge: {packed("a", 0, slices.Repeat(someEvents(1), maxEvents+1)), {Packed: make([]byte, maxSendBytes+10)},
-			{Events: slices.Repeat([]*apiv1.Event{{}}, 200_000)}},
-	} {
-		for _, batch := range batches {
-			if _, err := n.send(batch); reasonOf(err) != want {
-				t.Errorf("got %v (%q), want %s", err, reasonOf(err), want)
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t).nodes[0][0]
+		forged := someEvents(3)
+		forged[2].Origin = event.EchoFrom(event.West)
+		for want, batches := range map[refusal.Reason][]*apiv1.Batch{
+			refusal.Invalid: {packed("a", 0, forged), packed("a", 0, []event.Event{{Time: testNow, Cell: 5}})},
+			refusal.TooOld:  {packed("a", 0, []event.Event{{Time: -1 << 63, Cell: testCell}})},
+			refusal.TooLarge: {packed("a", 0, slices.Repeat(someEvents(1), maxEvents+1)), {Packed: make([]byte, maxSendBytes+10)},
+				{Events: slices.Repeat([]*apiv1.Event{{}}, 200_000)}},
+		} {
+			for _, batch := range batches {
+				if _, err := n.send(batch); reasonOf(err) != want {
+					t.Errorf("got %v (%q), want %s", err, reasonOf(err), want)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestStalledUploadsCannotTakeMoreThanTheBudget(t *testing.T) {
-	t.Parallel()
-	n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 1 << 20 }).nodes[0][1]
-	stalled, err := net.Dial("tcp", strings.TrimPrefix(n.url, "http://"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	fmt.Fprintf(stalled, "POST /v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: 16000000\r\n\r\n%s", strings.Repeat(" ", 300_000))
-	eventually(t, "the upload is charged", func() bool { return n.requests.used.Load() > 900_000 })
-	if res, _ := n.curl(t, "/v1/events", afterGood(goodEvent)); res.StatusCode != 200 {
-		t.Errorf("a small request got %s: only what has arrived should be charged", res.Status)
-	}
-	large := afterGood(goodEvent) + strings.Repeat(" ", 100_000)
-	if res, _ := n.curl(t, "/v1/events", large); res.StatusCode != 429 || res.Header.Get("Retry-After") == "" {
-		t.Errorf("got %s %v, want 429 with Retry-After", res.Status, res.Header)
-	}
-	if _, err := n.send(&apiv1.Batch{Packed: make([]byte, 100_000)}); reasonOf(err) != refusal.Overloaded {
-		t.Errorf("over gRPC: got %v, want overloaded", err)
-	}
-	stalled.Close()
-	eventually(t, "there is room again", func() bool {
-		res, _ := n.curl(t, "/v1/events", large)
-		return res.StatusCode == 200
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 1 << 20 }).nodes[0][1]
+		stalled, err := n.world.dial(t.Context(), "tcp", n.Node+clientPort)
+		if err != nil {
+			t.Fatal(err)
+		}
+		fmt.Fprintf(stalled, "POST /v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: 16000000\r\n\r\n%s", strings.Repeat(" ", 300_000))
+		eventually(t, "the upload is charged", func() bool { return n.requests.used.Load() > 900_000 })
+		if res, _ := n.curl(t, "/v1/events", afterGood(goodEvent)); res.StatusCode != 200 {
+			t.Errorf("a small request got %s: only what has arrived should be charged", res.Status)
+		}
+		large := afterGood(goodEvent) + strings.Repeat(" ", 100_000)
+		if res, _ := n.curl(t, "/v1/events", large); res.StatusCode != 429 || res.Header.Get("Retry-After") == "" {
+			t.Errorf("got %s %v, want 429 with Retry-After", res.Status, res.Header)
+		}
+		if _, err := n.send(&apiv1.Batch{Packed: make([]byte, 100_000)}); reasonOf(err) != refusal.Overloaded {
+			t.Errorf("over gRPC: got %v, want overloaded", err)
+		}
+		stalled.Close()
+		eventually(t, "there is room again", func() bool {
+			res, _ := n.curl(t, "/v1/events", large)
+			return res.StatusCode == 200
+		})
 	})
 }
 
@@ -205,23 +198,24 @@ func (fakeAdmin) RemoveNode(_ context.Context, req *connect.Request[apiv1.Remove
 }
 
 func TestEveryMethodOfTheSchemaIsServed(t *testing.T) {
-	t.Parallel()
-	n := newWorld(t, func(c *Config) { c.Admin = fakeAdmin{} }).nodes[0][0]
-	for _, methods := range []protoreflect.MethodDescriptors{surgeMethods, adminMethods} {
-		for i := range methods.Len() {
-			if res, _ := n.curl(t, procedure(methods.Get(i)), "{}"); res.StatusCode != http.StatusUnsupportedMediaType {
-				t.Errorf("%s: got %s", procedure(methods.Get(i)), res.Status)
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t, func(c *Config) { c.Admin = fakeAdmin{} }).nodes[0][0]
+		for _, methods := range []protoreflect.MethodDescriptors{surgeMethods, adminMethods} {
+			for i := range methods.Len() {
+				if res, _ := n.curl(t, procedure(methods.Get(i)), "{}"); res.StatusCode != http.StatusUnsupportedMediaType {
+					t.Errorf("%s: got %s", procedure(methods.Get(i)), res.Status)
+				}
 			}
 		}
-	}
-	if res, body := n.curl(t, "/v1/nodes/east-9:remove", "{}"); res.StatusCode != 400 || !strings.Contains(body, "called east-9") {
-		t.Errorf("got %s %s", res.Status, body)
-	}
-	if _, body := n.curl(t, "/v1/ranges/3/cells?limit=5", ""); !strings.Contains(body, fmt.Sprint(uint64(testCell))) {
-		t.Errorf("a scan at a node without the range gave %s", body)
-	}
-	routes, err := n.client.GetRoutes(t.Context(), connect.NewRequest(&apiv1.GetRoutesRequest{}))
-	if err != nil || routes.Msg.Regions[1].Name != "west" || !slices.Equal(routes.Msg.Regions[0].Shards[3].Nodes, []uint32{1, 2, 0}) {
-		t.Errorf("got %v, %v", routes, err)
-	}
+		if res, body := n.curl(t, "/v1/nodes/east-9:remove", "{}"); res.StatusCode != 400 || !strings.Contains(body, "called east-9") {
+			t.Errorf("got %s %s", res.Status, body)
+		}
+		if _, body := n.curl(t, "/v1/ranges/3/cells?limit=5", ""); !strings.Contains(body, fmt.Sprint(uint64(testCell))) {
+			t.Errorf("a scan at a node without the range gave %s", body)
+		}
+		routes, err := n.client.GetRoutes(t.Context(), connect.NewRequest(&apiv1.GetRoutesRequest{}))
+		if err != nil || routes.Msg.Regions[1].Name != "west" || !slices.Equal(routes.Msg.Regions[0].Shards[3].Nodes, []uint32{1, 2, 0}) {
+			t.Errorf("got %v, %v", routes, err)
+		}
+	})
 }

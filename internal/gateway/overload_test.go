@@ -111,51 +111,55 @@ func countedWorld(t *testing.T) (*world, *atomic.Int64) {
 }
 
 func TestWaitingForALeaderCostsNoMoreForACrowd(t *testing.T) {
-	const senders, replicas = 200, 3
-	w, appends := countedWorld(t)
-	w.set(func() { w.leader[0] = -1 })
-	start := time.Now()
-	var sending sync.WaitGroup
-	for i := range uint64(senders) {
-		sending.Go(func() {
-			_, err := w.nodes[0][0].send(packed("a", i, someEvents(1)))
-			for reasonOf(err) == refusal.Unavailable {
-				_, err = w.nodes[0][0].send(packed("a", i, someEvents(1)))
-			}
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	time.Sleep(2 * time.Second)
-	// Each may have left once before the first refusal came back.
-	if got, most := appends.Load(), replicas*(senders+1+int64(time.Since(start)/rebuffSpan)); got > most {
-		t.Errorf("events were carried to a replica %d times; want at most %d", got, most)
-	}
-	w.set(func() { w.leader[0] = 2 })
-	if sending.Wait(); len(w.events()) != senders {
-		t.Errorf("%d events were stored", len(w.events()))
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		const senders, replicas = 200, 3
+		w, appends := countedWorld(t)
+		w.set(func() { w.leader[0] = -1 })
+		start := time.Now()
+		var sending sync.WaitGroup
+		for i := range uint64(senders) {
+			sending.Go(func() {
+				_, err := w.nodes[0][0].send(packed("a", i, someEvents(1)))
+				for reasonOf(err) == refusal.Unavailable {
+					_, err = w.nodes[0][0].send(packed("a", i, someEvents(1)))
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		// Each may have left once before the first refusal came back.
+		if got, most := appends.Load(), replicas*(senders+1+int64(time.Since(start)/rebuffSpan)); got > most {
+			t.Errorf("events were carried to a replica %d times; want at most %d", got, most)
+		}
+		w.set(func() { w.leader[0] = 2 })
+		if sending.Wait(); len(w.events()) != senders {
+			t.Errorf("%d events were stored", len(w.events()))
+		}
+	})
 }
 
 func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
-	w, appends := countedWorld(t)
-	s := event.ShardOf("a", 0, w.cluster.Shards)
-	w.set(func() { w.refusing[s] = refusal.New(refusal.Overloaded, "no") })
-	start, batch := time.Now(), packed("a", 0, someEvents(1))
-	for range 200 {
-		if _, err := w.nodes[0][0].send(batch); reasonOf(err) != refusal.Overloaded {
-			t.Fatalf("got %v", err)
+	inMadeUpTime(t, func(t *testing.T) {
+		w, appends := countedWorld(t)
+		s := event.ShardOf("a", 0, w.cluster.Shards)
+		w.set(func() { w.refusing[s] = refusal.New(refusal.Overloaded, "no") })
+		start, batch := time.Now(), packed("a", 0, someEvents(1))
+		for range 200 {
+			if _, err := w.nodes[0][0].send(batch); reasonOf(err) != refusal.Overloaded {
+				t.Fatalf("got %v", err)
+			}
 		}
-	}
-	// A machine that is slow enough has each request hedged to both followers.
-	if got, most := appends.Load(), 3*(1+int64(time.Since(start)/rebuffSpan)); got > most {
-		t.Errorf("the logs were asked %d times; want at most %d", got, most)
-	}
-	w.set(func() { clear(w.refusing) })
-	eventually(t, "events are taken again", func() bool {
-		_, err := w.nodes[0][0].send(batch)
-		return err == nil
+		// A machine that is slow enough has each request hedged to both followers.
+		if got, most := appends.Load(), 3*(1+int64(time.Since(start)/rebuffSpan)); got > most {
+			t.Errorf("the logs were asked %d times; want at most %d", got, most)
+		}
+		w.set(func() { clear(w.refusing) })
+		eventually(t, "events are taken again", func() bool {
+			_, err := w.nodes[0][0].send(batch)
+			return err == nil
+		})
 	})
 }
 

@@ -38,109 +38,116 @@ func (n *node) lag(east, west event.Millis) {
 }
 
 func TestReadsThatShareCallsEachGetTheirOwnAnswers(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	var readers sync.WaitGroup
-	for i := range 60 {
-		readers.Go(func() {
-			cells, end := someCells[i:i+1+i*5], testNow.Second()+1-event.Second(i%3)
-			res, err := w.nodes[0][0].client.ReadCells(t.Context(), connect.NewRequest(&apiv1.ReadCellsRequest{Cells: hexes(cells), WindowEndMs: int64(end.Millis())}))
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			for at, cell := range cells {
-				want := new(cellMessage).fill(cell, end, &replica.Reading{Reading: madeUp(cell, end), Watermarks: replica.Watermarks{testNow - 100, testNow - 100}}, testNow)
-				if !proto.Equal(res.Msg.Cells[at], want) {
-					t.Errorf("got %v, want %v", res.Msg.Cells[at], want)
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		var readers sync.WaitGroup
+		for i := range 60 {
+			readers.Go(func() {
+				cells, end := someCells[i:i+1+i*5], testNow.Second()+1-event.Second(i%3)
+				res, err := w.nodes[0][0].client.ReadCells(t.Context(), connect.NewRequest(&apiv1.ReadCellsRequest{Cells: hexes(cells), WindowEndMs: int64(end.Millis())}))
+				if err != nil {
+					t.Error(err)
 					return
 				}
-			}
-		})
-	}
-	readers.Wait()
+				for at, cell := range cells {
+					want := new(cellMessage).fill(cell, end, &replica.Reading{Reading: madeUp(cell, end), Watermarks: replica.Watermarks{testNow - 100, testNow - 100}}, testNow)
+					if !proto.Equal(res.Msg.Cells[at], want) {
+						t.Errorf("got %v, want %v", res.Msg.Cells[at], want)
+						return
+					}
+				}
+			})
+		}
+		readers.Wait()
+	})
 }
 
 func TestAStaleReplicaYieldsToTheFresher(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	for _, c := range []struct{ first, second, want event.Millis }{{5000, 100, 100}, {5000, 2000, 2000}, {1999, 5000, 1999}} {
-		w.nodes[0][1].lag(c.first, c.first)
-		w.nodes[0][2].lag(c.second, c.second)
-		for _, n := range w.nodes[0] {
-			if got := n.cell(t, 0); got.WatermarkMs != int64(testNow-c.want) || got.Partial != (c.want >= 2000) {
-				t.Errorf("%+v at %s: got a lag of %d, partial %v", c, n.Node, int64(testNow)-got.WatermarkMs, got.Partial)
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		for _, c := range []struct{ first, second, want event.Millis }{{5000, 100, 100}, {5000, 2000, 2000}, {1999, 5000, 1999}} {
+			w.nodes[0][1].lag(c.first, c.first)
+			w.nodes[0][2].lag(c.second, c.second)
+			for _, n := range w.nodes[0] {
+				if got := n.cell(t, 0); got.WatermarkMs != int64(testNow-c.want) || got.Partial != (c.want >= 2000) {
+					t.Errorf("%+v at %s: got a lag of %d, partial %v", c, n.Node, int64(testNow)-got.WatermarkMs, got.Partial)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestAReplicaFarBehindWaitsForASlowOne(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.nodes[0][1].lag(5000, 5000)
-	w.nodes[0][2].frozen.Store(true)
-	time.AfterFunc(2*readHedge, func() { w.nodes[0][2].frozen.Store(false) })
-	if got := w.nodes[0][1].cell(t, 0); got.Partial {
-		t.Errorf("got a lag of %d", int64(testNow)-got.WatermarkMs)
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.nodes[0][1].lag(5000, 5000)
+		w.nodes[0][2].frozen.Store(true)
+		time.AfterFunc(2*readHedge, func() { w.nodes[0][2].frozen.Store(false) })
+		if got := w.nodes[0][1].cell(t, 0); got.Partial {
+			t.Errorf("got a lag of %d", int64(testNow)-got.WatermarkMs)
+		}
+	})
 }
 
 func TestACutAloneSendsNoReadToAnotherNode(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.nodes[0][1].lag(100, 60_000)
-	if got := w.nodes[0][1].cell(t, 0); !got.Partial || w.nodes[0][2].peerCalls.Load() > 0 {
-		t.Errorf("got partial %v, and %d calls", got.Partial, w.nodes[0][2].peerCalls.Load())
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.nodes[0][1].lag(100, 60_000)
+		if got := w.nodes[0][1].cell(t, 0); !got.Partial || w.nodes[0][2].peerCalls.Load() > 0 {
+			t.Errorf("got partial %v, and %d calls", got.Partial, w.nodes[0][2].peerCalls.Load())
+		}
+	})
 }
 
 func TestMinWatermarkWaitsForEitherReplicaButNotForEver(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	time.AfterFunc(300*time.Millisecond, func() { w.nodes[0][2].lag(0, 0) })
-	if got := w.nodes[0][1].cell(t, testNow); got.WatermarkMs != int64(testNow) {
-		t.Errorf("got %d, want %d", got.WatermarkMs, testNow)
-	}
-	start := time.Now()
-	if got := w.nodes[0][0].cell(t, testNow+1); got.WatermarkMs != int64(testNow) || time.Since(start) < watermarkWait {
-		t.Errorf("got %d after %v", got.WatermarkMs, time.Since(start))
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		time.AfterFunc(300*time.Millisecond, func() { w.nodes[0][2].lag(0, 0) })
+		if got := w.nodes[0][1].cell(t, testNow); got.WatermarkMs != int64(testNow) {
+			t.Errorf("got %d, want %d", got.WatermarkMs, testNow)
+		}
+		start := time.Now()
+		if got := w.nodes[0][0].cell(t, testNow+1); got.WatermarkMs != int64(testNow) || time.Since(start) < watermarkWait {
+			t.Errorf("got %d after %v", got.WatermarkMs, time.Since(start))
+		}
+	})
 }
 
 func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	asker, sleeper := w.nodes[0][0], w.nodes[0][1]
-	sleeper.lag(7, 7)
-	sleeper.frozen.Store(true)
-	if got := asker.cell(t, 0); got.WatermarkMs != int64(testNow-100) {
-		t.Errorf("got %v", got)
-	}
-	frozen := asker.placement(event.East).peers[sleeper.Node]
-	if !frozen.probing.Load() {
-		t.Error("the hedge raised no doubt, so reads would wait for the frozen node until a call to it timed out")
-	}
-	eventually(t, "later reads go around it", frozen.suspect)
-	sleeper.frozen.Store(false)
-	eventually(t, "it is asked again", func() bool { return asker.cell(t, 0).WatermarkMs == int64(testNow-7) })
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		asker, sleeper := w.nodes[0][0], w.nodes[0][1]
+		sleeper.lag(7, 7)
+		sleeper.frozen.Store(true)
+		if got := asker.cell(t, 0); got.WatermarkMs != int64(testNow-100) {
+			t.Errorf("got %v", got)
+		}
+		frozen := asker.placement(event.East).peers[sleeper.Node]
+		if !frozen.probing.Load() {
+			t.Error("the hedge raised no doubt, so reads would wait for the frozen node until a call to it timed out")
+		}
+		eventually(t, "later reads go around it", frozen.suspect)
+		sleeper.frozen.Store(false)
+		eventually(t, "it is asked again", func() bool { return asker.cell(t, 0).WatermarkMs == int64(testNow-7) })
+	})
 }
 
 func TestAMultiplierReadWaitsWhileItsLeaseMoves(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.nodes[0][1].frozen.Store(true)
-	w.set(func() { w.publisher[0] = -1 })
-	time.AfterFunc(1200*time.Millisecond, func() { w.set(func() { w.publisher[0] = 2 }) })
-	var readers sync.WaitGroup
-	for _, n := range []*node{w.nodes[0][0], w.nodes[0][2], w.nodes[1][0], w.nodes[1][1]} {
-		readers.Go(func() {
-			if m, err := n.multiplier(testCell); err != nil || m.OwnerNode != "east-2" {
-				t.Errorf("at %s: got %v, %v", n.Node, m, err)
-			}
-		})
-	}
-	readers.Wait()
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.nodes[0][1].frozen.Store(true)
+		w.set(func() { w.publisher[0] = -1 })
+		time.AfterFunc(1200*time.Millisecond, func() { w.set(func() { w.publisher[0] = 2 }) })
+		var readers sync.WaitGroup
+		for _, n := range []*node{w.nodes[0][0], w.nodes[0][2], w.nodes[1][0], w.nodes[1][1]} {
+			readers.Go(func() {
+				if m, err := n.multiplier(testCell); err != nil || m.OwnerNode != "east-2" {
+					t.Errorf("at %s: got %v, %v", n.Node, m, err)
+				}
+			})
+		}
+		readers.Wait()
+	})
 }
 
 // fadingState refuses every multiplier for a while, and then answers no more.
@@ -161,89 +168,94 @@ func (s *fadingState) Multiplier(event.Cell) (replica.Publication, error) {
 
 // The hedge that a frozen replica takes up used to be allowed for only at the start of a read.
 func TestTheTwinIsTakenForCutOffOnlyAHedgeAndASilenceAfterItsLastWord(t *testing.T) {
-	t.Parallel()
-	fading := &fadingState{end: t.Context().Done()}
-	w := newWorld(t, func(c *Config) {
-		if c.Node == "east-1" || c.Node == "east-2" {
-			fading.State, c.State = c.State, fading
+	inMadeUpTime(t, func(t *testing.T) {
+		fading := &fadingState{end: t.Context().Done()}
+		w := newWorld(t, func(c *Config) {
+			if c.Node == "east-1" || c.Node == "east-2" {
+				fading.State, c.State = c.State, fading
+			}
+		})
+		_, err := w.nodes[1][0].multiplier(testCell)
+		if last := fading.last.Load(); reasonOf(err) != refusal.NotOwner || last == nil {
+			t.Fatalf("got %v", err)
+		} else if silence := time.Since(*last); silence < twinSilence+wanHedge {
+			t.Errorf("it gave up after %v of silence", silence)
 		}
 	})
-	_, err := w.nodes[1][0].multiplier(testCell)
-	if last := fading.last.Load(); reasonOf(err) != refusal.NotOwner || last == nil {
-		t.Fatalf("got %v", err)
-	} else if silence := time.Since(*last); silence < twinSilence+wanHedge {
-		t.Errorf("it gave up after %v of silence", silence)
-	}
 }
 
 func TestAManyCellReadNeedNotWaitForItsSlowestCell(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.set(func() { w.publisher[0] = -1 })
-	time.AfterFunc(ownerPatience-time.Second, func() { w.set(func() { w.publisher[0] = 1 }) })
-	if _, got := w.nodes[0][1].curl(t, "/v1/multipliers:read", `{"cells":["892a100d2c3ffff"],"patience_ms":20}`); got !=
-		`{"multipliers":[],"refused":[{"cell":"892a100d2c3ffff","reason":"unavailable","owner_region":"east"}]}` {
-		t.Errorf("got %s", got)
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set(func() { w.publisher[0] = -1 })
+		time.AfterFunc(ownerPatience-time.Second, func() { w.set(func() { w.publisher[0] = 1 }) })
+		if _, got := w.nodes[0][1].curl(t, "/v1/multipliers:read", `{"cells":["892a100d2c3ffff"],"patience_ms":20}`); got !=
+			`{"multipliers":[],"refused":[{"cell":"892a100d2c3ffff","reason":"unavailable","owner_region":"east"}]}` {
+			t.Errorf("got %s", got)
+		}
+	})
 }
 
 func TestAHandoverIsWaitedForAndOneThatSticksIsUnavailable(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.set(func() { w.owns[event.East] = w.owns[event.West] })
-	if _, err := w.nodes[0][1].multiplier(testCell); reasonOf(err) != refusal.Unavailable {
-		t.Errorf("got %v", err)
-	}
-	time.AfterFunc(300*time.Millisecond, func() { w.giveAllTo(event.West) })
-	if m, err := w.nodes[1][0].multiplier(testCell); err != nil || m.OwnerRegion != "west" {
-		t.Errorf("got %v, %v", m, err)
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set(func() { w.owns[event.East] = w.owns[event.West] })
+		if _, err := w.nodes[0][1].multiplier(testCell); reasonOf(err) != refusal.Unavailable {
+			t.Errorf("got %v", err)
+		}
+		time.AfterFunc(300*time.Millisecond, func() { w.giveAllTo(event.West) })
+		if m, err := w.nodes[1][0].multiplier(testCell); err != nil || m.OwnerRegion != "west" {
+			t.Errorf("got %v, %v", m, err)
+		}
+	})
 }
 
 func TestACutRefusesOnlyTheTwinsCellsAndOnlyWhileItLasts(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.set(func() {
-		w.owns[event.West] = func(c event.Cell) bool { return c != testCell }
-		w.owns[event.East] = func(c event.Cell) bool { return c == testCell }
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set(func() {
+			w.owns[event.West] = func(c event.Cell) bool { return c != testCell }
+			w.owns[event.East] = func(c event.Cell) bool { return c == testCell }
+		})
+		west := w.nodes[1][1]
+		w.cut.Store(true)
+		west.lag(5000, 100)
+		res, err := west.client.ReadMultipliers(t.Context(), connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: hexes([]event.Cell{testCell, someCells[0]})}))
+		want := &apiv1.Refused{Cell: testCell.String(), Reason: "not_owner", OwnerRegion: "east"}
+		if err != nil || len(res.Msg.Multipliers) != 1 || len(res.Msg.Refused) != 1 || !proto.Equal(res.Msg.Refused[0], want) {
+			t.Fatalf("got %v, %v", res, err)
+		}
+		eventually(t, "the cut is known", func() bool { return west.knownCut(t.Context(), []event.Cell{testCell}) })
+		if res, body := west.curl(t, "/v1/cells/892a100d2c3ffff/multiplier", ""); res.StatusCode != 503 || res.Header.Get(reasonHeader) != "not_owner" {
+			t.Errorf("got %s %s", res.Status, body)
+		}
+		w.cut.Store(false)
+		west.lag(100, 100)
+		if _, err := west.multiplier(testCell); err != nil {
+			t.Errorf("refused though no longer partial: %v", err)
+		}
 	})
-	west := w.nodes[1][1]
-	w.cut.Store(true)
-	west.lag(5000, 100)
-	res, err := west.client.ReadMultipliers(t.Context(), connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: hexes([]event.Cell{testCell, someCells[0]})}))
-	want := &apiv1.Refused{Cell: testCell.String(), Reason: "not_owner", OwnerRegion: "east"}
-	if err != nil || len(res.Msg.Multipliers) != 1 || len(res.Msg.Refused) != 1 || !proto.Equal(res.Msg.Refused[0], want) {
-		t.Fatalf("got %v, %v", res, err)
-	}
-	eventually(t, "the cut is known", func() bool { return west.knownCut(t.Context(), []event.Cell{testCell}) })
-	if res, body := west.curl(t, "/v1/cells/892a100d2c3ffff/multiplier", ""); res.StatusCode != 503 || res.Header.Get(reasonHeader) != "not_owner" {
-		t.Errorf("got %s %s", res.Status, body)
-	}
-	w.cut.Store(false)
-	west.lag(100, 100)
-	if _, err := west.multiplier(testCell); err != nil {
-		t.Errorf("refused though no longer partial: %v", err)
-	}
 }
 
 func TestForwardedMultipliersShareCallsAndNeverGoBack(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	owner := w.nodes[0][1]
-	const readers, rounds = 50, 10
-	var all sync.WaitGroup
-	for _, cell := range someCells[:readers] {
-		all.Go(func() {
-			for version := uint64(1); version <= rounds; version++ {
-				owner.publish(publication(cell, 1, version, 20))
-				if m, err := w.nodes[1][1].multiplier(cell); err != nil || m.Version != version || m.Cell != cell.String() {
-					t.Errorf("got %v, %v; want version %d", m, err, version)
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		owner := w.nodes[0][1]
+		const readers, rounds = 50, 10
+		var all sync.WaitGroup
+		for _, cell := range someCells[:readers] {
+			all.Go(func() {
+				for version := uint64(1); version <= rounds; version++ {
+					owner.publish(publication(cell, 1, version, 20))
+					if m, err := w.nodes[1][1].multiplier(cell); err != nil || m.Version != version || m.Cell != cell.String() {
+						t.Errorf("got %v, %v; want version %d", m, err, version)
+					}
 				}
-			}
-		})
-	}
-	all.Wait()
-	if calls := owner.peerCalls.Load(); calls >= readers*rounds {
-		t.Errorf("%d reads took %d calls", readers*rounds, calls)
-	}
+			})
+		}
+		all.Wait()
+		if calls := owner.peerCalls.Load(); calls >= readers*rounds {
+			t.Errorf("%d reads took %d calls", readers*rounds, calls)
+		}
+	})
 }

@@ -49,65 +49,68 @@ func (n *node) send(batches ...*apiv1.Batch) (*apiv1.SendResponse, error) {
 }
 
 func TestAnyBatchingAtAnyNodeStoresEachEventOnce(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	const firstSeq = 1<<event.PageBits - 300 // so that batches cross a page
-	events, want := someEvents(600), map[identity]event.Event{}
-	for round := range 200 {
-		var batches []*apiv1.Batch
-		known, sent := len(want), 0
-		for range 1 + rand.N(5) {
-			source, from := fmt.Sprint("source-", rand.N(20)), rand.N(len(events))
-			some := events[from : from+1+rand.N(len(events)-from)]
-			batches = append(batches, []func(string, uint64, []event.Event) *apiv1.Batch{packed, unpacked}[rand.N(2)](source, uint64(firstSeq+from), some))
-			for i, e := range some {
-				want[identity{source, uint64(firstSeq + from + i)}] = e
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		const firstSeq = 1<<event.PageBits - 300 // so that batches cross a page
+		events, want := someEvents(600), map[identity]event.Event{}
+		for round := range 200 {
+			var batches []*apiv1.Batch
+			known, sent := len(want), 0
+			for range 1 + rand.N(5) {
+				source, from := fmt.Sprint("source-", rand.N(20)), rand.N(len(events))
+				some := events[from : from+1+rand.N(len(events)-from)]
+				batches = append(batches, []func(string, uint64, []event.Event) *apiv1.Batch{packed, unpacked}[rand.N(2)](source, uint64(firstSeq+from), some))
+				for i, e := range some {
+					want[identity{source, uint64(firstSeq + from + i)}] = e
+				}
+				sent += len(some)
 			}
-			sent += len(some)
+			w.set(func() { w.leader = [2]int{rand.N(3), rand.N(3)} })
+			ack, err := w.nodes[round%2][round%3].send(batches...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var latest event.Millis
+			w.set(func() { latest = w.commitTime })
+			if fresh := len(want) - known; ack.Accepted != uint64(fresh) || ack.Duplicates != uint64(sent-fresh) || ack.CommitMs != int64(latest) {
+				t.Fatalf("got %v, want %d new of %d, at %d", ack, fresh, sent, latest)
+			}
 		}
-		w.set(func() { w.leader = [2]int{rand.N(3), rand.N(3)} })
-		ack, err := w.nodes[round%2][round%3].send(batches...)
-		if err != nil {
-			t.Fatal(err)
+		if !maps.Equal(w.events(), want) {
+			t.Error("the log doesn't hold what was sent")
 		}
-		var latest event.Millis
-		w.set(func() { latest = w.commitTime })
-		if fresh := len(want) - known; ack.Accepted != uint64(fresh) || ack.Duplicates != uint64(sent-fresh) || ack.CommitMs != int64(latest) {
-			t.Fatalf("got %v, want %d new of %d, at %d", ack, fresh, sent, latest)
-		}
-	}
-	if !maps.Equal(w.events(), want) {
-		t.Error("the log doesn't hold what was sent")
-	}
+	})
 }
 
 func TestPackedBytesReachTheLogUntouched(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	batch := packed("a", 5, someEvents(100))
-	batch.Packed = append([]byte{100 | 0x80, 0}, batch.Packed[1:]...) // a count that packing again would shorten
-	if _, err := w.nodes[0][0].send(batch); err != nil {
-		t.Fatal(err)
-	}
-	if w.events(); !bytes.Equal(w.blocks[0], batch.Packed) {
-		t.Error("the block was packed again")
-	}
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		batch := packed("a", 5, someEvents(100))
+		batch.Packed = append([]byte{100 | 0x80, 0}, batch.Packed[1:]...) // a count that packing again would shorten
+		if _, err := w.nodes[0][0].send(batch); err != nil {
+			t.Fatal(err)
+		}
+		if w.events(); !bytes.Equal(w.blocks[0], batch.Packed) {
+			t.Error("the block was packed again")
+		}
+	})
 }
 
 func TestSendOutlastsTheLossOfALeader(t *testing.T) {
-	t.Parallel()
-	for fault, strike := range map[string]func(*node){
-		"frozen": func(n *node) { n.frozen.Store(true) },
-		"killed": func(n *node) { n.peerPort.Close() },
-	} {
-		w := newWorld(t)
-		strike(w.nodes[0][1])
-		w.set(func() { w.leader[0] = -1 })
-		time.AfterFunc(500*time.Millisecond, func() { w.set(func() { w.leader[0] = 2 }) })
-		if ack, err := w.nodes[0][0].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
-			t.Errorf("%s: got %v, %v", fault, ack, err)
+	inMadeUpTime(t, func(t *testing.T) {
+		for fault, strike := range map[string]func(*node){
+			"frozen": func(n *node) { n.frozen.Store(true) },
+			"killed": func(n *node) { n.peerPort.Close() },
+		} {
+			w := newWorld(t)
+			strike(w.nodes[0][1])
+			w.set(func() { w.leader[0] = -1 })
+			time.AfterFunc(500*time.Millisecond, func() { w.set(func() { w.leader[0] = 2 }) })
+			if ack, err := w.nodes[0][0].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
+				t.Errorf("%s: got %v, %v", fault, ack, err)
+			}
 		}
-	}
+	})
 }
 
 // slowLog holds up the leader's answers.
@@ -121,47 +124,49 @@ func (l slowLog) Append(s event.Shard, spans []event.Span, done func(shard.Ack, 
 }
 
 func TestASlowLeaderDoesNotMultiplyTheLoad(t *testing.T) {
-	t.Parallel()
-	const delay = 2 * time.Second
-	w := newWorld(t, func(c *Config) {
-		if c.Node == "east-1" {
-			c.Log = slowLog{c.Log, delay}
+	inMadeUpTime(t, func(t *testing.T) {
+		const delay = 2 * time.Second
+		w := newWorld(t, func(c *Config) {
+			if c.Node == "east-1" {
+				c.Log = slowLog{c.Log, delay}
+			}
+		})
+		start := time.Now()
+		if ack, err := w.nodes[0][1].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
+			t.Fatalf("got %v, %v", ack, err)
+		}
+		if hedges, most := w.nodes[0][2].peerCalls.Load(), int64(time.Since(start)/appendRestraint); hedges == 0 || hedges > most+1 {
+			t.Errorf("a follower was called %d times in %v", hedges, time.Since(start))
 		}
 	})
-	start := time.Now()
-	if ack, err := w.nodes[0][1].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
-		t.Fatalf("got %v, %v", ack, err)
-	}
-	if hedges, most := w.nodes[0][2].peerCalls.Load(), int64(time.Since(start)/appendRestraint); hedges == 0 || hedges > most+1 {
-		t.Errorf("a follower was called %d times in %v", hedges, time.Since(start))
-	}
 }
 
 func TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	var batches []*apiv1.Batch
-	for i := range 50 {
-		batches = append(batches, packed(fmt.Sprint(i), 0, someEvents(1)))
-	}
-	const old, reused, full = refusal.TooOld, refusal.IdentityReused, refusal.DiskFull
-	for shards, want := range map[[4]refusal.Reason]refusal.Reason{
-		{old, old, old, old}:    old,
-		{old, "", "", ""}:       refusal.Unavailable, // too_old would promise that nothing was stored
-		{old, reused, old, old}: reused,
-		{"", reused, "", ""}:    reused,
-		{reused, "", "", full}:  full, // the rest must be sent again first
-	} {
-		w.set(func() {
-			clear(w.refusing)
-			for s, reason := range shards {
-				if reason != "" {
-					w.refusing[event.Shard(s)] = refusal.New(reason, "no")
-				}
-			}
-		})
-		if _, err := w.nodes[0][0].send(batches...); reasonOf(err) != want {
-			t.Errorf("%q: got %v, want %s", shards, err, want)
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		var batches []*apiv1.Batch
+		for i := range 50 {
+			batches = append(batches, packed(fmt.Sprint(i), 0, someEvents(1)))
 		}
-	}
+		const old, reused, full = refusal.TooOld, refusal.IdentityReused, refusal.DiskFull
+		for shards, want := range map[[4]refusal.Reason]refusal.Reason{
+			{old, old, old, old}:    old,
+			{old, "", "", ""}:       refusal.Unavailable, // too_old would promise that nothing was stored
+			{old, reused, old, old}: reused,
+			{"", reused, "", ""}:    reused,
+			{reused, "", "", full}:  full, // the rest must be sent again first
+		} {
+			w.set(func() {
+				clear(w.refusing)
+				for s, reason := range shards {
+					if reason != "" {
+						w.refusing[event.Shard(s)] = refusal.New(reason, "no")
+					}
+				}
+			})
+			if _, err := w.nodes[0][0].send(batches...); reasonOf(err) != want {
+				t.Errorf("%q: got %v, want %s", shards, err, want)
+			}
+		}
+	})
 }

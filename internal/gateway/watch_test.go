@@ -29,7 +29,7 @@ func publication(cell event.Cell, epoch lease.Epoch, version uint64, value price
 var watchers = map[string]func(context.Context, *testing.T, *node) func() *apiv1.Multiplier{
 	"REST": func(ctx context.Context, t *testing.T, n *node) func() *apiv1.Multiplier {
 		req, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/multipliers:watch?zone="+testCell.Zone().String(), nil)
-		res, err := http.DefaultClient.Do(req)
+		res, err := n.world.browser.Do(req)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -61,82 +61,84 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 	t.Parallel()
 	for name, open := range watchers {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t)
-			ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
-			defer hangUp()
-			next := open(ctx, t, w.nodes[1][2])
-			open(ctx, t, w.nodes[1][2])
-			first, second, local := w.nodes[0][1], w.nodes[0][2], w.nodes[1][2]
-			eventually(t, "one stream from each publisher", func() bool {
-				return first.subscriptions() == 1 && second.subscriptions() == 1 && local.subscriptions() == 1
-			})
-			expect := func(node string, cell event.Cell, epoch, version uint64) *apiv1.Multiplier {
-				t.Helper()
-				m := next()
-				if m.OwnerNode != node || m.Cell != cell.String() || m.Epoch != epoch || m.Version != version {
-					t.Fatalf("got %v, want %s's (%d, %d) of %v", m, node, epoch, version, cell)
+			inMadeUpTime(t, func(t *testing.T) {
+				w := newWorld(t)
+				ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
+				defer hangUp()
+				next := open(ctx, t, w.nodes[1][2])
+				open(ctx, t, w.nodes[1][2])
+				first, second, local := w.nodes[0][1], w.nodes[0][2], w.nodes[1][2]
+				eventually(t, "one stream from each publisher", func() bool {
+					return first.subscriptions() == 1 && second.subscriptions() == 1 && local.subscriptions() == 1
+				})
+				expect := func(node string, cell event.Cell, epoch, version uint64) *apiv1.Multiplier {
+					t.Helper()
+					m := next()
+					if m.OwnerNode != node || m.Cell != cell.String() || m.Epoch != epoch || m.Version != version {
+						t.Fatalf("got %v, want %s's (%d, %d) of %v", m, node, epoch, version, cell)
+					}
+					return m
 				}
-				return m
-			}
 
-			first.publish(publication(0x8928308280fffff, 1, 1, 15), publication(testCell, 1, 8, 15)) // the first is of another zone
-			expect("east-1", testCell, 1, 8)
-			second.publish(publication(testCell, 2, 1, 20))
-			expect("east-2", testCell, 2, 1)
-			first.publish(publication(testCell, 1, 9, 20), publication(someCells[0], 1, 1, 15)) // deposed, and late
-			expect("east-1", someCells[0], 1, 1)
-			local.publish(publication(testCell, 3, 1, 20))
-			expect("west-2", testCell, 3, 1)
+				first.publish(publication(0x8928308280fffff, 1, 1, 15), publication(testCell, 1, 8, 15)) // the first is of another zone
+				expect("east-1", testCell, 1, 8)
+				second.publish(publication(testCell, 2, 1, 20))
+				expect("east-2", testCell, 2, 1)
+				first.publish(publication(testCell, 1, 9, 20), publication(someCells[0], 1, 1, 15)) // deposed, and late
+				expect("east-1", someCells[0], 1, 1)
+				local.publish(publication(testCell, 3, 1, 20))
+				expect("west-2", testCell, 3, 1)
 
-			w.cut.Store(true)
-			first.publish(publication(someCells[0], 1, 2, 10))
-			eventually(t, "the stream breaks", func() bool { return first.subscriptions() == 0 })
-			w.cut.Store(false)
-			if m := expect("east-1", someCells[0], 1, 2); m.WatermarkMs != int64(testNow-600) {
-				t.Errorf("what the stream missed came with the watermark of a read, not of its step: %v", m)
-			}
+				w.cut.Store(true)
+				first.publish(publication(someCells[0], 1, 2, 10))
+				eventually(t, "the stream breaks", func() bool { return first.subscriptions() == 0 })
+				w.cut.Store(false)
+				if m := expect("east-1", someCells[0], 1, 2); m.WatermarkMs != int64(testNow-600) {
+					t.Errorf("what the stream missed came with the watermark of a read, not of its step: %v", m)
+				}
 
-			hangUp()
-			eventually(t, "everything is let go", func() bool {
-				return first.subscriptions()+local.subscriptions() == 0 && local.watches.budget.used.Load() == 0
+				hangUp()
+				eventually(t, "everything is let go", func() bool {
+					return first.subscriptions()+local.subscriptions() == 0 && local.watches.budget.used.Load() == 0
+				})
 			})
 		})
 	}
 }
 
 func TestInALargeRegionOnlyGatherersListenToEveryPublisher(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	large := *w.view[event.West]
-	large.Members = append(slices.Clone(large.Members), make([]plan.Member, gatherFrom)...)
-	large.Members[0].Gatherer, large.Members[3] = true, plan.Member{Name: "dead", PeerAddr: "127.0.0.1:1", Gatherer: true}
-	for _, n := range w.nodes[event.West] {
-		n.SetView(&plan.View{Local: &large, Twin: w.view[event.East]})
-	}
-	ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
-	defer hangUp()
-	var streams []func() *apiv1.Multiplier
-	for _, n := range w.nodes[event.West] {
-		streams = append(streams, watchers["REST"](ctx, t, n), watchers["gRPC"](ctx, t, n))
-	}
-	publisher := w.nodes[event.East][1]
-	eventually(t, "one stream from the publisher", func() bool { return publisher.subscriptions() == 1 })
-	publisher.publish(publication(testCell, 1, 8, 15))
-	for _, next := range streams {
-		if m := next(); m.OwnerNode != publisher.Node || m.Version != 8 {
-			t.Fatalf("got %v", m)
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		large := *w.view[event.West]
+		large.Members = append(slices.Clone(large.Members), make([]plan.Member, gatherFrom)...)
+		large.Members[0].Gatherer, large.Members[3] = true, plan.Member{Name: "dead", PeerAddr: "127.0.0.1:1", Gatherer: true}
+		for _, n := range w.nodes[event.West] {
+			n.SetView(&plan.View{Local: &large, Twin: w.view[event.East]})
 		}
-	}
+		ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
+		defer hangUp()
+		var streams []func() *apiv1.Multiplier
+		for _, n := range w.nodes[event.West] {
+			streams = append(streams, watchers["REST"](ctx, t, n), watchers["gRPC"](ctx, t, n))
+		}
+		publisher := w.nodes[event.East][1]
+		eventually(t, "one stream from the publisher", func() bool { return publisher.subscriptions() == 1 })
+		publisher.publish(publication(testCell, 1, 8, 15))
+		for _, next := range streams {
+			if m := next(); m.OwnerNode != publisher.Node || m.Version != 8 {
+				t.Fatalf("got %v", m)
+			}
+		}
 
-	stream, err := w.nodes[event.West][1].client.WatchMultipliers(ctx, connect.NewRequest(&apiv1.WatchMultipliersRequest{}))
-	if err != nil || stream.ResponseHeader() == nil {
-		t.Fatal(err)
-	}
-	w.nodes[event.West][0].Close()
-	if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
-		t.Fatalf("without its gatherer, a stream gave %v", stream.Err())
-	}
+		stream, err := w.nodes[event.West][1].client.WatchMultipliers(ctx, connect.NewRequest(&apiv1.WatchMultipliersRequest{}))
+		if err != nil || stream.ResponseHeader() == nil {
+			t.Fatal(err)
+		}
+		w.nodes[event.West][0].Close()
+		if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
+			t.Fatalf("without its gatherer, a stream gave %v", stream.Err())
+		}
+	})
 }
 
 func TestASlowSubscriberGetsEachCellsNewestOrIsDropped(t *testing.T) {
