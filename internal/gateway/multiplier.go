@@ -127,11 +127,12 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	}
 
 	type progress struct {
-		heard    time.Duration // since start
-		disowned bool
+		heard, disowned bool
+		heardAt         time.Duration // by the search's listened
 	}
-	start, seen := time.Now(), make([]progress, len(open))
-	s := search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
+	seen := make([]progress, len(open))
+	var s search[event.Cell, quote]
+	s = search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
 		nodes: func(cell event.Cell) []*peer {
 			if c := g.placement(region).rangeOf(cell); !c.vacant(g.Clock.Uptime()) {
 				return g.selfFirst(c.chiefFirst())
@@ -145,15 +146,15 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 				quotes[open[at]], seen[at].disowned = *q, false
 				return true
 			}
-			seen[at] = progress{time.Since(start), seen[at].disowned || q.refused.Reason == refusal.NotOwner}
+			seen[at] = progress{true, seen[at].disowned || q.refused.Reason == refusal.NotOwner, s.listened}
 			return seen[at].disowned && !thorough
 		},
 		enough: func(at int) bool {
-			if remote && !seen[at].disowned && time.Since(start)-seen[at].heard >= twinSilence+wanHedge { // a frozen replica may take up a hedge of it
+			if remote && !seen[at].disowned && s.listened-seen[at].heardAt >= twinSilence+wanHedge { // a frozen replica may take up a hedge of it
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
-			return seen[at].disowned || seen[at].heard > 0 && g.placement(region).rangeOf(cells[at]).giveUp(g.Clock.Uptime()) ||
+			return seen[at].disowned || seen[at].heard && g.placement(region).rangeOf(cells[at]).giveUp(g.Clock.Uptime()) ||
 				g.placement(region).rangeOf(cells[at]).vacant(g.Clock.Uptime())
 		}}
 	if remote {

@@ -259,3 +259,27 @@ func TestForwardedMultipliersShareCallsAndNeverGoBack(t *testing.T) {
 		}
 	})
 }
+
+// stallingClock stops whoever next asks for the uptime, as a pause of the process would.
+type stallingClock struct {
+	stillClock
+	stall atomic.Int64
+}
+
+func (c *stallingClock) Uptime() time.Duration {
+	time.Sleep(time.Duration(c.stall.Swap(0)))
+	return 0
+}
+
+func TestANodesOwnStallIsNotTheTwinsSilence(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		var clock stallingClock
+		w := newWorld(t, func(c *Config) { c.Clock = &clock })
+		w.cut.Store(true)
+		time.AfterFunc(twinSilence-time.Millisecond, func() { clock.stall.Store(int64(time.Second)) })
+		time.AfterFunc(twinSilence+time.Second+longestPause, func() { w.cut.Store(false) })
+		if m, err := w.nodes[1][1].multiplier(testCell); err != nil || m.OwnerRegion != "east" || clock.stall.Load() != 0 {
+			t.Errorf("got %v, %v", m, err)
+		}
+	})
+}

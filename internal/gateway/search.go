@@ -38,6 +38,9 @@ type search[Q, A any] struct {
 	settled []bool
 	open    int
 	busy    []*errand[Q, A] // calls that haven't returned
+	// listened is the time spent waiting for answers. It leaves out the time that
+	// this node was paused or short of CPU, which says nothing about the others.
+	listened time.Duration
 
 	mu       sync.Mutex
 	returned []*errand[Q, A]
@@ -144,17 +147,18 @@ func (s *search[Q, A]) awaitWave(ctx context.Context) {
 
 // await takes in answers for up to limit, or until over or all is settled.
 func (s *search[Q, A]) await(ctx context.Context, limit time.Duration, over func() bool) {
+	start, before, late := time.Now(), s.listened, false
 	s.timer.Reset(limit)
-	for s.collect(); s.open > 0 && !over(); s.collect() {
+	for s.collect(); s.open > 0 && !over() && !late; s.collect() {
 		endTurn(ctx)
 		select {
 		case <-s.wake:
 		case <-s.timer.C:
-			s.collect()
-			return
+			late = true
 		case <-ctx.Done():
 			return
 		}
+		s.listened = before + min(time.Since(start), limit)
 	}
 }
 
