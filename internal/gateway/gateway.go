@@ -45,6 +45,8 @@ type Config struct {
 	// MaxBytesInFlight bounds the memory that requests may hold, and again that
 	// which slow subscribers may; 256 MiB if zero.
 	MaxBytesInFlight int64
+	// Cores is how many requests of a kind may compute at once; GOMAXPROCS if zero.
+	Cores int
 }
 
 // The limits of one request.
@@ -81,12 +83,13 @@ type Gateway struct {
 func New(c Config) *Gateway {
 	c.Resolution = cmp.Or(c.Resolution, 9)
 	c.MaxBytesInFlight = cmp.Or(c.MaxBytesInFlight, 256<<20)
+	c.Cores = cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Metrics = cmp.Or(c.Metrics, prometheus.NewRegistry())
 	if c.Admin == nil {
 		c.Admin = apiv1connect.UnimplementedAdminHandler{}
 	}
-	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, admission: newAdmission(c.MaxBytesInFlight, runtime.GOMAXPROCS(0))}
+	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, admission: newAdmission(c.MaxBytesInFlight, c.Cores)}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
 	g.handler = g.newHandler()

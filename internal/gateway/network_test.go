@@ -8,16 +8,16 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/clock/clocktest"
 )
 
 // inMadeUpTime runs a test in which time passes only while everyone waits. A
 // gateway takes slowness for a cut or an overload, as it should, so in real time
 // a busy machine would change its answers.
 func inMadeUpTime(t *testing.T, test func(*testing.T)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for calls and probes to run out; any goroutine left fails the test
 		test(t)
 	})

@@ -58,7 +58,6 @@ var watchers = map[string]func(context.Context, *testing.T, *node) func() *apiv1
 }
 
 func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
-	t.Parallel()
 	for name, open := range watchers {
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {

@@ -5,8 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/clock/clocktest"
 )
 
 const gap, trip = 5 * time.Millisecond, time.Millisecond
@@ -37,7 +38,7 @@ func ask(q *Queue[int, answer], questions ...int) []answer {
 }
 
 func TestOneAskerNeverWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		q, start := newQueue(t, new(atomic.Int64)), time.Now()
 		for i := range 10 {
 			ask(q, i)
@@ -49,7 +50,7 @@ func TestOneAskerNeverWaits(t *testing.T) {
 }
 
 func TestACrowdSharesCallsThatLeaveAfterEachAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var calls atomic.Int64
 		var crowd sync.WaitGroup
 		q := newQueue(t, &calls)
