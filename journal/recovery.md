@@ -15,6 +15,14 @@ One run each. Our first guess was the order of loading, and that step made thing
 - **The planner saw idle nodes** and moved ranges onto them.
 - **Reads that nobody could answer** were forwarded between nodes again and again for seconds, 25,000 of them a second.
 
+## Files that a node did not write
+
+A node syncs each file before it counts on it, and copies its last log segment afresh at every start, so a SIGKILL leaves nothing half saved. We took that to cover all that it could find.
+But a directory put back by a plain copy is only in the page cache. The node verified it, told the others that it held those checkpoints, and lost them at the next power cut.
+
+It now syncs everything in its folders before it reads any (`internal/node/dir.go`). Even a clean file costs a flush of the disk: 1,000 took 153 to 179 ms one by one, and 33 ms at 32 at once (`BenchmarkClaimDir`).
+That is why it is done in one place, and not by each store as it opens a file: those run in the simulator, one call at a time. `syncfs` would be a single call, but waits for every other program's writes too.
+
 ## A change of leader
 
 Killing a log's leader cost 2.4 s of freshness at full size, against under 1 s on one machine, though the election took only 0.7 s. The new leader had to open connections to the twin and the twin

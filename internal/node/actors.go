@@ -50,7 +50,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards)}
 	for s := range event.Shard(c.Cluster.Shards) {
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
-			dir := c.FS.PathJoin(c.Dir, "log", fmt.Sprint(s))
+			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Tuning: c.Log})
 			return a.Shards[s]
 		})
@@ -63,7 +63,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		a.Checkpoints = checkpoint.NewCustodian(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
-			Dir: c.FS.PathJoin(c.Dir, "checkpoints"), Interval: c.CheckpointEvery, Courtesy: c.Courtesy})
+			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Courtesy: c.Courtesy})
 		return a.Checkpoints
 	})
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {

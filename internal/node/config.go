@@ -4,20 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -113,28 +107,4 @@ func (c *Config) member(scheme string) plan.Member {
 	peer := c.advertised(c.PeerListen)
 	return plan.Member{Name: c.Name, URL: scheme + "://" + c.advertised(c.Listen), PeerAddr: peer,
 		WANAddr: cmp.Or(c.AdvertiseWAN, peer), Domain: c.Domain}
-}
-
-// claimDir locks the data directory, and makes sure that it is this node's.
-// Under another region or number of ranges, its contents would be misread.
-func claimDir(c *Config) (io.Closer, error) {
-	if err := durable.MakeDir(vfs.Default, c.Dir); err != nil {
-		return nil, err
-	}
-	lock, err := vfs.Default.Lock(filepath.Join(c.Dir, "lock"))
-	if err != nil {
-		return nil, fmt.Errorf("%s is in use by another process: %w", c.Dir, err)
-	}
-	// The identity is a file's name, which a flipped bit or a torn write can't spoil.
-	want := fmt.Sprintf("owner.%s.%s.%d-shards.%d-ranges", c.Region, c.Name, c.Cluster.Shards, c.Cluster.Ranges)
-	found, _ := filepath.Glob(filepath.Join(c.Dir, "owner.*"))
-	if len(found) > 0 && filepath.Base(found[0]) != want {
-		lock.Close()
-		return nil, fmt.Errorf("%s was made as %s, not %s; use the same settings as then, or an empty directory", c.Dir, filepath.Base(found[0]), want)
-	}
-	if err := os.WriteFile(filepath.Join(c.Dir, want), nil, 0o644); err != nil {
-		lock.Close()
-		return nil, err
-	}
-	return lock, nil
 }

@@ -68,7 +68,7 @@ func Run(ctx context.Context, cfg *Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	lock, err := claimDir(cfg)
+	lock, err := claimDir(vfs.Default, &cfg.Core)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (n *node) build() (err error) {
 		Credentials: n.credentials, Resolution: n.Resolution, Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report})})
 	n.coordinator, err = coordinator.New(coordinator.Config{
-		Region: n.Region, Self: self, Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, "coordinator"),
+		Region: n.Region, Self: self, Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, coordinatorDir),
 		Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter,
 		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),

@@ -95,10 +95,3 @@ func (c *Coordinator) saveCache(local, twin edition) error {
 	}
 	return durable.SyncDir(disk, c.cfg.Dir)
 }
-
-func makeDir(disk vfs.FS, dir string) error {
-	if err := disk.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	return durable.SyncDir(disk, disk.PathDir(dir))
-}

@@ -24,6 +24,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // ErrRemoved is returned by Run once this node has been removed and drained.
@@ -63,7 +64,7 @@ func New(cfg Config) (*Coordinator, error) {
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
 	c.local = &shelf{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
 	c.twin = &shelf{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
-	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
+	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
 	if err := c.loadCache(); err != nil {

@@ -1,4 +1,4 @@
-// Package durable makes names survive a power cut. Syncing a file saves only its content.
+// Package durable makes files and their names survive a power cut. Syncing a file saves only its content.
 package durable
 
 import (
@@ -7,7 +7,11 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
+
+// syncsAtOnce lets syncs share the disk's flushes, one of which even a clean file costs.
+const syncsAtOnce = 32
 
 // SyncDir saves the names in a directory.
 func SyncDir(fs vfs.FS, path string) error {
@@ -29,4 +33,25 @@ func MakeDir(fs vfs.FS, path string) error {
 		return err
 	}
 	return SyncDir(fs, fs.PathDir(path))
+}
+
+// SyncTrees saves the files and directories at and under the paths, whoever wrote them.
+// It passes over what is missing or won't open, since nobody can read that either.
+func SyncTrees(fs vfs.FS, paths ...string) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(syncsAtOnce)
+	for len(paths) > 0 {
+		path := paths[0]
+		paths = paths[1:]
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			names, err := fs.List(path)
+			for _, name := range names {
+				paths = append(paths, fs.PathJoin(path, name))
+			}
+			syncs.Go(func() error { return errors.Join(err, SyncDir(fs, path)) })
+		} else if file, err := fs.Open(path); err == nil {
+			syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+		}
+	}
+	return syncs.Wait()
 }

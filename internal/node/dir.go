@@ -1,0 +1,73 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
+)
+
+// The folders of a data directory.
+const (
+	logDir         = "log"
+	checkpointDir  = "checkpoints"
+	coordinatorDir = "coordinator"
+)
+
+// claimDir locks the data directory, makes sure that it is this node's, and makes all of it durable.
+func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
+	if err := durable.MakeDir(disk, c.Dir); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(disk.PathJoin(c.Dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("%s is in use by another process: %w", c.Dir, err)
+	}
+	if err = markOwner(disk, c); err == nil {
+		err = syncFound(disk, c.Dir)
+	}
+	if err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock, nil
+}
+
+// markOwner refuses a directory that was made for another region or number of ranges, whose
+// contents would be misread. The mark is a file's name, which a flipped bit or a torn write can't spoil.
+func markOwner(disk vfs.FS, c *Core) error {
+	const prefix = "owner."
+	want := fmt.Sprintf("%s%s.%s.%d-shards.%d-ranges", prefix, c.Region, c.Name, c.Cluster.Shards, c.Cluster.Ranges)
+	names, err := disk.List(c.Dir)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) && name != want }); i >= 0 {
+		return fmt.Errorf("%s was made as %s, not %s; use the same settings as then, or an empty directory", c.Dir, names[i], want)
+	}
+	if slices.Contains(names, want) {
+		return nil
+	}
+	mark, err := disk.Create(disk.PathJoin(c.Dir, want), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return mark.Close()
+}
+
+// syncFound comes before anything is read. The node will tell others that it holds these
+// logs and checkpoints, and they trim their own on its word; but if the directory
+// was put here by a plain copy, all of it may be only in the page cache.
+func syncFound(disk vfs.FS, dir string) error {
+	err := durable.SyncTrees(disk, disk.PathJoin(dir, logDir), disk.PathJoin(dir, checkpointDir), disk.PathJoin(dir, coordinatorDir))
+	if err = errors.Join(err, durable.SyncDir(disk, dir)); err != nil {
+		return fmt.Errorf("%s can't be made durable; mend the disk, and start the node on an empty directory: %w", dir, err)
+	}
+	_ = durable.SyncDir(disk, disk.PathJoin(dir, "..")) // the node may have no right to read it
+	return nil
+}
