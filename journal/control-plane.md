@@ -14,7 +14,7 @@ So the question became: how little can etcd be trusted with, and still give one 
   an etcd member with no client port, and its Raft leader is the planner. An idle region commits nothing.
 - **A member never restarts.** It begins on an empty directory, under a new ID, as a learner. So it needs no fsync, and no disk is ever believed.
 - **A lost quorum is not repaired.** The best placed node founds a new cluster of one, a *generation*, from the newest plan
-  that any node has. Of two generations that meet, the lower gives way. A minority waits a minute first.
+  of the lineage that most nodes have. Of two generations that meet, the lower gives way. A minority waits a minute first.
 - **The first plan is the only dangerous one**, as it lets logs start from nothing. It is made only when every seed of every node says,
   at that moment, that it has no plan and follows this planner.
 - **The pace falls as the region grows**, to one report per node every 3 ms × nodes. The planner's load is then constant.
@@ -75,6 +75,8 @@ A whole plan of 500 nodes, 64 shards and 1,024 ranges is 74 KB. The delta for on
 - **A wiped seed lured its region.** With only itself as a seed, it founded a generation at once. Nodes that had briefly lost their planner
   followed it and left their own etcd, which lost its quorum: 10.8 s to recover instead of about 2. Now a node without a plan founds nothing until
   another has called on it, and nothing at all if that one has a plan (1a2ebb9).
+- **The newest plan** may be on a disk from before the region was rebuilt, whose versions had longer to rise. So plans have a *lineage*, and a founder takes the one that most nodes have (35573ca).
+  At first it asked only the nodes that its own old plan and its seeds named, yet counted those that called on it toward its majority. It now asks them too.
 - **Four seconds to stop** seemed ample. But a standby that has just restarted needs ten to have the publisher's prices, and rightly refuses the
   lease until then. A rolling restart hit the limit on two nodes of three. A stopping node now waits up to 15 s (905e7b9).
 
@@ -99,4 +101,5 @@ leading while its node was frozen. With the check, and snapshots still frequent,
   `panic` inside etcd or bbolt would still end the process. Only a child process would close that gap.
 - A member that has only lagged is sent the leader's database unchecked, so damage can end its process once. Damage within a value passes the check, and keeps newcomers out of etcd until the leader changes.
 - If every seed is wiped at once while all the other nodes are down, the seeds found a new region. The twin refuses to pair with it.
+- A founder on a disk from before a rebuild reckons its majority by its old plan. If that had twice as many nodes, the region waits a minute for a planner, and until three nodes are up.
 - A node is marked down after 2.5 report intervals: 2.5 s up to 333 nodes, 3.75 s at 500, and in proportion beyond.

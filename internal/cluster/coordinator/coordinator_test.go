@@ -130,6 +130,35 @@ func TestADiskFromBeforeARebuildBringsNoPlanBack(t *testing.T) {
 	}
 }
 
+func TestADiskFromBeforeARebuildAsksNodesThatItNeverKnew(t *testing.T) {
+	r := runningRegion(t, 3)
+	founders := slices.Clone(r.nodes)
+	stale := founders[0]
+	rollBack := stale.snapshot()
+	stop(founders...)
+	for _, n := range founders {
+		n.wipe()
+	}
+	start(founders...)
+	r.awaitWhole(founders...)
+	newcomers := []*testNode{r.prepare(stale.addr), r.prepare(stale.addr)}
+	start(newcomers...)
+	r.awaitWhole(r.nodes...)
+	rebuilt := stale.plan()
+
+	// The newcomers' calls give it a majority, though it has the address of neither.
+	stop(r.nodes...)
+	rollBack()
+	start(stale, newcomers[0], newcomers[1])
+	r.await("a planner", func() bool {
+		_, inTouch := newcomers[0].knownPlanner()
+		return inTouch && sameStamp(stampOf(stale.plan()), stampOf(newcomers[0].plan()))
+	})
+	if after := stale.plan(); after.Lineage != rebuilt.Lineage {
+		t.Fatalf("the plan became %+v", after)
+	}
+}
+
 func TestALateNodeBringsALaterPlan(t *testing.T) {
 	r := runningRegion(t, 3)
 	founders := slices.Clone(r.nodes)

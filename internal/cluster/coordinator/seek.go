@@ -167,6 +167,7 @@ func (s *seeker) obstacle(local edition, answers []answer) string {
 
 // found starts a new generation from the newest plan of the prevailing lineage.
 func (s *seeker) found(ctx context.Context, answers []answer) {
+	answers = append(answers, s.hello(ctx, s.unaskedCallers(answers), nil, nil)...)
 	own, lineage := s.local.latest(), prevailingLineage(append(answers, answer{HelloResponse: s.introduce()}))
 	var since uint64
 	if own.stamp.GetLineage() == lineage {
@@ -223,15 +224,17 @@ func prevailingLineage(answers []answer) (best uint64) {
 // A caller is another node that has asked after the planner. It may be one that
 // this node has no other way to know of.
 type caller struct {
+	addr    string
 	at      time.Time
 	hasPlan bool
 }
 
-func (c *Coordinator) noteCaller(name string, hasPlan bool) {
+func (c *Coordinator) noteCaller(from *pb.Sender, hasPlan bool) {
+	name := from.GetName()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, known := c.callers[name]; name != c.self.Name && (known || len(c.callers) < maxNodes) {
-		c.callers[name] = caller{time.Now(), hasPlan}
+		c.callers[name] = caller{from.GetAddr(), time.Now(), hasPlan}
 	}
 }
 
@@ -244,6 +247,19 @@ func (c *Coordinator) recentCallers() (names map[string]bool, anyHasPlan bool) {
 		names[name], anyHasPlan = true, anyHasPlan || k.hasPlan
 	}
 	return names, anyHasPlan
+}
+
+// unaskedCallers returns the addresses of those with a plan that answers leave out. They
+// count toward this node's majority, so they must have a say in which plan it starts from.
+func (c *Coordinator) unaskedCallers(answers []answer) (addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name, k := range c.callers {
+		if k.hasPlan && !slices.ContainsFunc(answers, func(a answer) bool { return a.GetName() == name || a.addr == k.addr }) {
+			addrs = append(addrs, k.addr)
+		}
+	}
+	return addrs
 }
 
 func distinct(addrs []string) []string {

@@ -61,7 +61,7 @@ func (s service) Hello(_ context.Context, r *connect.Request[pb.HelloRequest]) (
 	if err := s.admit(r.Msg.From, s.c.cfg.Region); err != nil {
 		return nil, err
 	}
-	s.c.noteCaller(r.Msg.From.GetName(), r.Msg.HasPlan)
+	s.c.noteCaller(r.Msg.From, r.Msg.HasPlan)
 	s.c.consider(r.Msg.Planner)
 	return connect.NewResponse(s.c.introduce()), nil
 }
