@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -115,7 +116,7 @@ func (p *Pool) upgrade() (*connection, time.Duration) {
 	if err != nil {
 		return nil, declinedGap
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
+	request.Header = socket.UpgradeHeader(protocol)
 	response, err := p.HTTP.Do(request)
 	if err != nil {
 		return nil, failedGap

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -52,15 +53,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this path is for the Go client: docs/api.md lists the calls", http.StatusUpgradeRequired)
 		return
 	}
-	conn, _, err := http.NewResponseController(w).Hijack()
+	conn, err := socket.AcceptUpgrade(w, protocol, s.SlowLimit)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
-	conn.SetWriteDeadline(time.Now().Add(s.SlowLimit))
-	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err == nil {
-		s.serve(conn, r.Header.Get("Authorization"))
-	}
+	s.serve(conn, r.Header.Get("Authorization"))
 }
 
 func (s *Server) serve(conn net.Conn, authorization string) {

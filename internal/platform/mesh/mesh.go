@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"strconv"
@@ -24,6 +25,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 )
 
 const (
@@ -292,8 +294,9 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, headerRegion: {m.Region.String()},
-		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}}
+	request.Header = socket.UpgradeHeader(protocol)
+	maps.Copy(request.Header, http.Header{headerRegion: {m.Region.String()},
+		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}})
 	if err := request.Write(conn); err != nil {
 		return err
 	}
@@ -312,16 +315,12 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not this node, or not the same cluster settings", http.StatusConflict)
 		return
 	}
-	conn, rw, err := http.NewResponseController(w).Hijack()
+	conn, err := socket.AcceptUpgrade(w, protocol, dialTimeout)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-	rw.WriteString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")
-	if rw.Flush() != nil {
-		return
-	}
 	peer := r.Header.Get(headerFrom)
 	defer m.noteCaller(route{region: region, node: peer}, r.Header.Get(headerReplyTo))()
 	for in := newFrameReader(conn); ; {

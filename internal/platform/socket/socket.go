@@ -4,6 +4,8 @@
 // if the process was idle. On a node that is mostly idle this happens for nearly
 // every message, and costs about as much as the message (journal/wake-ups.md).
 // A call on a non-blocking socket never waits, so it needs no watching.
+//
+// It also turns an HTTP connection into a plain one, for the protocols that share a port with HTTP.
 package socket
 
 import "net"
