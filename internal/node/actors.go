@@ -28,8 +28,8 @@ type Core struct {
 	Dir             string
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
-	Loaders         int                     // ranges loaded at once
-	Courtesy        func() (giveWay func()) // for work that can wait; may be nil
+	Loaders         int // ranges loaded at once
+	Courtesy        actor.Courtesy
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.

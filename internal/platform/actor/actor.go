@@ -100,3 +100,20 @@ func UntilBeat(clock Clock, interval time.Duration) time.Duration {
 // Call is a message that the runtime runs as the receiving actor, in place of
 // Receive. It is how the rest of a node reaches an actor's methods.
 type Call func()
+
+// Courtesy begins one piece of background work that can wait, and returns what
+// that calls between its steps so that live work goes first. Nil never gives way.
+type Courtesy func() (giveWay func())
+
+// While begins such work, which gives way only at the steps at which canWait says so.
+func (c Courtesy) While(canWait func() bool) (giveWay func()) {
+	if c == nil {
+		return func() {}
+	}
+	yield := c()
+	return func() {
+		if canWait() {
+			yield()
+		}
+	}
+}

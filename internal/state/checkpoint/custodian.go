@@ -26,8 +26,7 @@ type Config struct {
 	Interval time.Duration // between checkpoints; 15 s. Every other period follows from it.
 	CopyRate int64         // bytes a second to other nodes, and as many from them; 64 MiB
 
-	// Courtesy, if set, returns what work that can wait calls between its steps.
-	Courtesy func() (giveWay func())
+	Courtesy actor.Courtesy // for commits between rounds
 }
 
 // Custodian is the actor.Checkpoints actor. It saves the ranges that run on this

@@ -89,7 +89,10 @@ func (c *Custodian) flushDue() bool {
 }
 
 func (c *Custodian) gather(round, hurry bool) *job {
-	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow, giveWay: c.courtesy(round)}
+	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow}
+	// A commit between rounds can wait, until the next round is near.
+	until := c.writer.roundAt - c.patience
+	j.giveWay = c.cfg.Courtesy.While(func() bool { return !round && c.env.Uptime() < until })
 	c.fetcher.staged, c.fetcher.size = nil, 0
 	for _, h := range c.holdings {
 		if h.pinned != nil {
@@ -109,19 +112,6 @@ func (c *Custodian) gather(round, hurry bool) *job {
 		}
 	}
 	return j
-}
-
-// courtesy has a commit between rounds give way to live work, until the next round is near.
-func (c *Custodian) courtesy(round bool) (giveWay func()) {
-	if round || c.cfg.Courtesy == nil {
-		return func() {}
-	}
-	yield, until := c.cfg.Courtesy(), c.writer.roundAt-c.patience
-	return func() {
-		if c.env.Uptime() < until {
-			yield()
-		}
-	}
 }
 
 func (j *job) run() {

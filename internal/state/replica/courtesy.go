@@ -8,15 +8,7 @@ import (
 
 // courtesy returns what a load of the range calls between its steps.
 func (h *Host) courtesy(id event.Range) (giveWay func()) {
-	if h.cfg.Courtesy == nil {
-		return nil
-	}
-	yield := h.cfg.Courtesy()
-	return func() {
-		if h.canWait[id].Load() {
-			yield()
-		}
-	}
+	return h.cfg.Courtesy.While(h.canWait[id].Load)
 }
 
 // noteWhatCanWait follows the plan. One from before a restart can't say who

@@ -50,8 +50,8 @@ type Config struct {
 	MaxUnsaved int64
 	// Loaders is how many ranges may be loading at once; 1 if zero. A move gets a third of them.
 	Loaders int
-	// Courtesy, if set, returns what one load calls between its steps while others serve its range.
-	Courtesy func() (giveWay func())
+	// Courtesy is for loading a range that others serve meanwhile.
+	Courtesy actor.Courtesy
 }
 
 // follower is a *feed.Follower.

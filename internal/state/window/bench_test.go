@@ -105,7 +105,7 @@ func newStateCopy(b *testing.B, s shape) *stateCopy {
 	for i := range c.ranges {
 		h := &c.ranges[i]
 		h.pieces = map[window.PieceID][]byte{}
-		h.Range, _ = window.Load(nil, h, 900, nil)
+		h.Range, _ = window.Load(nil, h, 900, func() {})
 		h.board = price.NewBoard(price.Default(), h.Range, c.now)
 		b.Cleanup(h.Close)
 	}
@@ -242,7 +242,7 @@ func (c *stateCopy) measureLoad() {
 	spent := c.timed("load", func() {
 		for h := range slices.Values(c.ranges[:]) {
 			h.Close()
-			r, err := window.Load(h.checkpoint, &h, 900, nil)
+			r, err := window.Load(h.checkpoint, &h, 900, func() {})
 			c.must(err)
 			c.Cleanup(r.Close)
 		}

@@ -13,11 +13,8 @@ import (
 
 // Load restores the range that a checkpoint describes; no pieces make an empty
 // one. Windows may end up to history before the closed time. It calls
-// giveWay, unless that is nil, between any two short steps of the work.
+// giveWay between any two short steps of the work.
 func Load(checkpoint []Piece, disk Disk, history event.Second, giveWay func()) (*Range, error) {
-	if giveWay == nil {
-		giveWay = func() {}
-	}
 	r := newRange(disk, history)
 	if err := r.restore(checkpoint, giveWay); err != nil {
 		r.Close()

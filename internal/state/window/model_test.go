@@ -51,7 +51,7 @@ func (d *memoryDisk) keepOnly(checkpoint []Piece) {
 
 func mustLoad(t testing.TB, checkpoint []Piece, disk Disk) *Range {
 	t.Helper()
-	r, err := Load(checkpoint, disk, testHistory, nil)
+	r, err := Load(checkpoint, disk, testHistory, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}
