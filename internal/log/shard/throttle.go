@@ -45,7 +45,7 @@ type throttle struct {
 	credit   float64       // bytes; the last request taken may overdraw it
 	standing time.Duration // for how long there has been both a queue and a delay
 	wary     time.Duration // what is left of warySpan
-	strained bool          // the delay is past calmDelay
+	delayed  bool          // the delay is past calmDelay
 	ceiling  float64       // on the rate, unless zero; see leash
 
 	twinUsual, twinCredit float64
@@ -54,12 +54,12 @@ type throttle struct {
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
 func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bool) {
-	t.strained = delay > calmDelay
+	t.delayed = delay > calmDelay
 	if t.wary -= period; t.standing >= standingAfter || delay > overloadDelay {
 		t.wary = warySpan
 	}
 	gain, usual := float64(boldGain), float64(usualBytes)/usualSpan.Seconds()
-	if t.strained || t.wary > 0 {
+	if t.delayed || t.wary > 0 {
 		gain = eased(delay)
 	}
 	t.rate = gain * max(usual, leastUsualRate)
@@ -74,7 +74,7 @@ func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bo
 	switch {
 	case !queued:
 		t.standing = 0
-	case t.strained || t.ceiling > 0:
+	case t.delayed || t.ceiling > 0:
 		t.standing += period
 	}
 }
@@ -91,7 +91,7 @@ func earn(credit, rate float64, period time.Duration) float64 {
 func (t *throttle) merge(bytes int) bool {
 	if t.wary > 0 && bytes > 0 {
 		if t.twinCredit <= 0 {
-			if t.strained { // the flood goes on
+			if t.delayed { // the flood goes on
 				t.wary = warySpan
 			}
 			return false

@@ -97,7 +97,7 @@ func (c *Custodian) Receive(from actor.Addr, msg any) {
 		for _, h := range c.holdings {
 			h.hurry = true
 		}
-	case Strained:
+	case Behind:
 		c.writer.roundAt = min(c.writer.roundAt, c.writer.lastRound+c.cfg.Interval/2)
 	case damageFound:
 		c.assess()

@@ -37,9 +37,9 @@ type Lost struct {
 // Hurry asks for the next checkpoints early, to free memory.
 type Hurry struct{}
 
-// Strained says that the node is short of CPU, so the next round of checkpoints
+// Behind says that ranges trail the clock for want of CPU, so the next round of checkpoints
 // may take much longer than the last. It then starts after half the interval.
-type Strained struct{}
+type Behind struct{}
 
 // Live is a loaded range. It and its Cuts are used outside both actors, so that
 // a checkpoint never queues behind events.

@@ -87,7 +87,7 @@ type Host struct {
 	retrying bool // a timer will call loadNext
 
 	ticking   bool
-	warnedAt  time.Duration // of strain
+	warnedAt  time.Duration // of being behind
 	candidacy candidacy
 	audience  audience
 

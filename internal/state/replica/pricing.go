@@ -73,7 +73,7 @@ func (h *Host) tick() {
 	h.stand(now, uptime)
 	h.publish()
 	h.boundUnsaved()
-	h.warnOfStrain(now, uptime)
+	h.warnIfBehind(now, uptime)
 }
 
 // takeTurn reports whether r is to be priced now. Steps are a second apart, and

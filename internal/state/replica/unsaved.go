@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// strainedBy is how far behind the clock a serving range is when its node is overloaded.
-	strainedBy event.Millis = 750
+	// behindBy is how far behind the clock a serving range is when its node is overloaded.
+	behindBy event.Millis = 750
 
 	// Unsaved events may take one part in unsavedShare of the ranges' memory, so that
 	// a small node stays small in an overload. At a steady rate they take a twentieth.
@@ -18,12 +18,12 @@ const (
 	smallUnsaved = 192 << 20 // is allowed however little the ranges hold
 )
 
-// warnOfStrain has checkpoints start early enough to end on time.
-func (h *Host) warnOfStrain(now event.Millis, uptime time.Duration) {
-	behind := func(r *running) bool { return r.board != nil && now-r.at.Least() > strainedBy }
+// warnIfBehind has checkpoints start early enough to end on time.
+func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
+	behind := func(r *running) bool { return r.board != nil && now-r.at.Least() > behindBy }
 	if uptime-h.warnedAt >= time.Second && slices.ContainsFunc(h.running, behind) {
 		h.warnedAt = uptime
-		h.tellCustodian(checkpoint.Strained{})
+		h.tellCustodian(checkpoint.Behind{})
 	}
 }
 
