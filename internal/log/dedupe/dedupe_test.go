@@ -3,7 +3,6 @@ package dedupe
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -101,17 +100,6 @@ func TestForgettingFreesEverything(t *testing.T) {
 	}
 	if table.Forget(11); table.Bytes() != 0 {
 		t.Fatalf("%d bytes are left", table.Bytes())
-	}
-}
-
-func TestTheFirstFormatIsStillRead(t *testing.T) {
-	stored, _ := hex.DecodeString("0102d7fe8b5c4a504869334d9d78a1e3b18c4d000000020208c801090a4e000000000cfc0d281464")
-	table, want := NewTable(), []Record{{1, 5, 77, 90, 95, 100, event.West}, {6, 900, 78, 80, 130, 120, event.East}}
-	if err := table.Load(stored); err != nil {
-		t.Fatal(err)
-	}
-	if got := table.Overlaps(KeyOf("a", 0), spanAt(0, 1000)); !slices.Equal(got, want) {
-		t.Fatalf("got %v, want %v", got, want)
 	}
 }
 

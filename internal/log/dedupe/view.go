@@ -1,9 +1,7 @@
 package dedupe
 
 import (
-	"encoding/binary"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -55,9 +53,6 @@ func (b *block) between(after, through event.Millis) *block {
 
 // Load adds the records that View.Encode wrote.
 func (t *Table) Load(buf []byte) error {
-	if len(buf) > 0 && buf[0] != blockMagic[0] {
-		return t.loadVersion1(buf)
-	}
 	for len(buf) > 0 {
 		b, err := parseBlock(buf)
 		if err != nil {
@@ -66,28 +61,6 @@ func (t *Table) Load(buf []byte) error {
 		t.seal()
 		t.archive.push(b)
 		t.stamp, buf = max(t.stamp, b.newest), buf[len(b.data):]
-	}
-	return nil
-}
-
-// loadVersion1 reads the snapshot of a node that has just been upgraded.
-func (t *Table) loadVersion1(buf []byte) error {
-	for in := (reader{rest: buf}); len(in.rest) > 0; {
-		keyCount, count := in.unsigned(), in.unsigned()
-		if in.failed || keyCount > uint64(len(in.rest)/keyBytes) {
-			return ErrMalformed
-		}
-		keys, stamp := in.take(int(keyCount)*keyBytes), event.Millis(0)
-		for range count {
-			digest, key, first, more := binary.LittleEndian.Uint32(in.take(4)), in.signed(), in.signed(), in.signed()
-			stamp += event.Millis(in.signed())
-			latest := stamp + event.Millis(in.signed())
-			earliest := latest - event.Millis(in.signed())
-			if in.failed || uint64(key>>1) >= keyCount || min(first, more) < 0 || max(first, more, first+more) > math.MaxUint16 {
-				return ErrMalformed
-			}
-			t.Add(Key(keys[int(key>>1)*keyBytes:]), Record{uint16(first), uint16(first + more), digest, earliest, latest, stamp, event.Region(key & 1)})
-		}
 	}
 	return nil
 }
