@@ -178,7 +178,7 @@ func newAbandonCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		names, shards := strings.Join(named, ", "), operator.WaitingFor(status, what)
+		names, shards := strings.Join(named, ", "), operator.WaitingFor(status, nodes, *lostEntries)
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
 		}

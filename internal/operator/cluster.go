@@ -101,7 +101,7 @@ func (c Cluster) RegionOf(ctx context.Context, name string) (event.Region, error
 	}
 	var found []event.Region
 	for r, status := range statuses {
-		if FindNode(status, name) != nil || len(WaitingFor(status, &apiv1.AbandonReplicasRequest{Nodes: []string{name}})) > 0 {
+		if FindNode(status, name) != nil || len(WaitingFor(status, []string{name}, false)) > 0 {
 			found = append(found, event.Region(r))
 		}
 	}

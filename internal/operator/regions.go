@@ -45,17 +45,18 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		if err != nil {
 			return setback(err)
 		}
-		if shards := WaitingFor(status, what); len(shards) > 0 {
+		if shards := WaitingFor(status, what.Nodes, what.LostEntries); len(shards) > 0 {
 			return fmt.Sprintf("log shards %v are still waiting", shards), nil
 		}
 		return "", nil
 	})
 }
 
-// WaitingFor returns the log shards that can't go on without something that is to be abandoned.
-func WaitingFor(status *apiv1.Status, what *apiv1.AbandonReplicasRequest) (shards []uint32) {
+// WaitingFor returns the log shards that can't go on without one of the nodes,
+// and if lostEntries is set, those that lack entries which no replica holds.
+func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards []uint32) {
 	for _, s := range status.Shards {
-		if what.LostEntries && s.LostEntries || slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(what.Nodes, name) }) {
+		if lostEntries && s.LostEntries || slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(nodes, name) }) {
 			shards = append(shards, s.Shard)
 		}
 	}
