@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -78,11 +81,21 @@ func newFakeCluster() *fakeCluster {
 			n.server.Config.Protocols = new(http.Protocols)
 			n.server.Config.Protocols.SetHTTP1(true)
 			n.server.Config.Protocols.SetUnencryptedHTTP2(true)
+			moveToOwnAddress(n.server)
 			n.server.Start()
 			f.regions[region] = append(f.regions[region], n)
 		}
 	}
 	return f
+}
+
+// moveToOwnAddress keeps another test's node from taking a killed node's port,
+// and answering for it. Where loopback has only one address, it does nothing.
+func moveToOwnAddress(server *httptest.Server) {
+	if own, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.3:0", 1+rand.N(250), rand.N(256))); err == nil {
+		server.Listener.Close()
+		server.Listener = own
+	}
 }
 
 func exampleURL() string { return newFakeCluster().regions[0][0].server.URL }
