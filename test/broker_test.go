@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,11 +90,22 @@ func keystore(t *testing.T, dir string) string {
 	return path
 }
 
+var portsGiven atomic.Int64
+
+// freeAddress returns a port above the clusters' and below those that the
+// system hands out, where nothing else takes it while its server is down.
 func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	const first, count = 32_000, 768
+	for range count {
+		address := fmt.Sprint("127.0.0.1:", first+(16*os.Getpid()+int(portsGiven.Add(1)))%count)
+		conn, err := net.Dial("tcp", address) // a trial listener could linger in a child that is being forked
+		if err != nil {
+			return address
+		}
+		conn.Close()
+	}
+	t.Fatal("found no free port")
+	return ""
 }
 
 func (b *broker) client(options ...kgo.Opt) *kgo.Client {
