@@ -5,7 +5,7 @@
 // shows that it doesn't. So here a voter never restarts. A replica takes a new
 // Raft ID whenever it starts, and is a stranger: its log is only a head start,
 // and it has no vote until the leader has caught it up and a quorum without it
-// has committed its admission (roster.go). When too few voters are left for
+// has committed its admission (membership.go). When too few voters are left for
 // that, the most advanced log must be backed by every replica (election.go).
 //
 // The design that lost kept the ID and held back the vote. It needs the leader

@@ -1,9 +1,6 @@
 package quorum
 
 import (
-	"fmt"
-	"log/slog"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -151,26 +148,3 @@ func (g *Group) progress(id uint64) (found tracker.Progress) {
 	})
 	return found
 }
-
-// raftLogger keeps Raft's commentary at debug level, and its panics.
-type raftLogger struct{ log *slog.Logger }
-
-func (l raftLogger) Debug(...any)                {}
-func (l raftLogger) Debugf(string, ...any)       {}
-func (l raftLogger) Info(...any)                 {}
-func (l raftLogger) Infof(f string, v ...any)    { l.log.Debug("raft", "note", lazy{f, v}) }
-func (l raftLogger) Warning(...any)              {}
-func (l raftLogger) Warningf(f string, v ...any) { l.Infof(f, v...) }
-func (l raftLogger) Error(v ...any)              { l.log.Error(fmt.Sprint(v...)) }
-func (l raftLogger) Errorf(f string, v ...any)   { l.log.Error(fmt.Sprintf(f, v...)) }
-func (l raftLogger) Fatal(v ...any)              { l.Panic(v...) }
-func (l raftLogger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
-func (l raftLogger) Panic(v ...any)              { panic(fmt.Sprint(v...)) }
-func (l raftLogger) Panicf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
-
-type lazy struct {
-	format string
-	args   []any
-}
-
-func (l lazy) LogValue() slog.Value { return slog.StringValue(fmt.Sprintf(l.format, l.args...)) }

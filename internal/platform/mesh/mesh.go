@@ -4,17 +4,10 @@
 package mesh
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
-	"io"
 	"log/slog"
-	"maps"
 	"net"
-	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,19 +18,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
-	"github.com/twinsurge/twinsurge/internal/platform/socket"
 )
 
 const (
 	// Path is where a Mesh is served on the peer port.
 	Path     = "/mesh/v1"
 	protocol = "twinsurge-mesh"
-
-	headerRegion   = "Twinsurge-Region"
-	headerFrom     = "Twinsurge-From"
-	headerReplyTo  = "Twinsurge-Reply-To"
-	headerTo       = "Twinsurge-To"
-	headerSettings = "Twinsurge-Settings"
 
 	maxQueuedBytes = 64 << 20 // for one link; a single message may be larger
 	bulkBytes      = 8 << 20  // a larger message goes where it holds up nothing urgent
@@ -218,119 +204,4 @@ func (m *Mesh) writeFrames(conn net.Conn, frames []frame, buf []byte) (_ []byte,
 		}
 	}
 	return buf, nil
-}
-
-func (m *Mesh) address(r route) (string, bool) {
-	switch view := m.view.Load(); {
-	case view == nil:
-	case r.region == m.Region:
-		if member, ok := view.Local.Member(r.node); ok {
-			return member.PeerAddr, true
-		}
-	case view.Twin != nil:
-		if member, ok := view.Twin.Member(r.node); ok {
-			return member.WANAddr, true
-		}
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if addr := m.callers[route{region: r.region, node: r.node}]; addr != nil {
-		return *addr, true
-	}
-	return "", false
-}
-
-// noteCaller remembers a peer's address until forget is called.
-func (m *Mesh) noteCaller(peer route, addr string) (forget func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.callers[peer] = &addr
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if m.callers[peer] == &addr {
-			delete(m.callers, peer)
-		}
-	}
-}
-
-func (m *Mesh) dial(r route) (net.Conn, error) {
-	addr, ok := m.address(r)
-	if !ok {
-		return nil, errors.New("not a member")
-	}
-	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
-	defer cancel()
-	conn, err := m.Dial(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	if m.TLS != nil {
-		cfg := m.TLS.Clone()
-		if cfg.NextProtos = []string{"http/1.1"}; cfg.ServerName == "" {
-			cfg.ServerName, _, _ = net.SplitHostPort(addr)
-		}
-		conn = tls.Client(conn, cfg)
-	}
-	if err := m.upgrade(conn, addr, r); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	go func() { // nothing comes back, so a read ends only when the peer has gone
-		io.Copy(io.Discard, conn)
-		conn.Close()
-	}()
-	return conn, nil
-}
-
-func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
-	replyTo := m.PeerAddr
-	if to.region != m.Region {
-		replyTo = m.WANAddr
-	}
-	conn.SetDeadline(time.Now().Add(dialTimeout))
-	defer conn.SetDeadline(time.Time{})
-	request, err := http.NewRequest(http.MethodGet, "http://"+addr+Path, nil)
-	if err != nil {
-		return err
-	}
-	request.Header = socket.UpgradeHeader(protocol)
-	maps.Copy(request.Header, http.Header{headerRegion: {m.Region.String()},
-		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}})
-	if err := request.Write(conn); err != nil {
-		return err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(conn), request)
-	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
-		return fmt.Errorf("refused: %s", response.Status)
-	}
-	return err
-}
-
-// ServeHTTP takes one peer's connection, and delivers what comes over it.
-func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	region, err := event.ParseRegion(r.Header.Get(headerRegion))
-	if err != nil || r.Header.Get("Upgrade") != protocol || r.Header.Get(headerTo) != m.Node ||
-		r.Header.Get(headerSettings) != strconv.FormatUint(m.Settings, 16) {
-		http.Error(w, "not this node, or not the same cluster settings", http.StatusConflict)
-		return
-	}
-	conn, err := socket.AcceptUpgrade(w, protocol, dialTimeout)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-	peer := r.Header.Get(headerFrom)
-	defer m.noteCaller(route{region: region, node: peer}, r.Header.Get(headerReplyTo))()
-	for in := newFrameReader(conn); ; {
-		f, size, err := in.next()
-		if err != nil {
-			return
-		}
-		f.from.Region, f.from.Node, f.to.Region, f.to.Node = region, peer, m.Region, m.Node
-		m.messages.Add(1)
-		m.Clock.Observe(peer, f.wall, f.vouched || region != m.Region)
-		m.Deliver(f.from, f.to, f.msg, size)
-	}
 }

@@ -1,0 +1,126 @@
+package quorum
+
+import (
+	"encoding/binary"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+)
+
+// Mark is a point that the log can later be trimmed to.
+type Mark struct {
+	Index  uint64
+	roster roster
+}
+
+// Mark returns the point just after the last entry applied.
+func (g *Group) Mark() Mark { return Mark{g.applied, g.logRoster} }
+
+// Trim replaces the entries up to a mark by the state as it was there, then
+// calls done. It reports false if this isn't the moment.
+func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
+	if g.stopped() || g.compacting || g.catchingUpBefore(to.Index) {
+		return false
+	}
+	work := g.log.Compact(to.Index, func(w io.Writer) error {
+		roster := to.roster.marshal()
+		if _, err := w.Write(append(binary.AppendUvarint(nil, uint64(len(roster))), roster...)); err != nil {
+			return err
+		}
+		return encode(w)
+	})
+	if work == nil {
+		return false
+	}
+	g.compacting = true
+	var err error
+	g.background(func() { err = work() }, func() {
+		if g.compacting = false; err != nil {
+			g.env.Logger().Warn("could not trim the log", "error", err)
+		} else if !g.stopped() {
+			g.log.Drop()
+			done()
+		}
+	})
+	return true
+}
+
+// One obsolete segment is deleted in each sweepEvery, and another for each sweepBacklog that wait.
+const sweepEvery, sweepBacklog = 200 * time.Millisecond, 512
+
+// sweep deletes what trims have left, slowly unless the room is needed. The end of a drain
+// frees gigabytes, and deleting them keeps a core in the kernel for seconds, for each shard.
+func (g *Group) sweep() {
+	n, now := g.log.Obsolete(), g.env.Uptime()
+	if n == 0 || g.sweeping || now-g.sweptAt < sweepEvery {
+		return
+	}
+	if !g.diskLow {
+		n = 1 + n/sweepBacklog
+	}
+	g.sweeping, g.sweptAt = true, now
+	g.background(g.log.Sweep(n), func() { g.sweeping = false })
+}
+
+// catchingUpBefore reports whether a replica is busy reading the log before index.
+func (g *Group) catchingUpBefore(index uint64) bool {
+	for _, m := range g.roster {
+		p := g.peers[m.id]
+		if g.leading && !g.diskLow && p != nil && g.env.Uptime()-p.heard < silentAfter && g.progress(m.id).Match < index {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Group) restore(index uint64, snapshot []byte, state State) (err error) {
+	g.applied, g.priorRoster, g.logRoster = index, nil, nil
+	if len(snapshot) > 0 {
+		size, n := binary.Uvarint(snapshot)
+		if n <= 0 || size > uint64(len(snapshot)-n) {
+			return wal.ErrDamaged
+		}
+		if g.logRoster, err = parseRoster(snapshot[n:][:size]); err != nil {
+			return err
+		}
+		snapshot = snapshot[n+int(size):]
+	}
+	return state.Restore(snapshot)
+}
+
+func (g *Group) sendSnapshot(node string, m *raftpb.Message) {
+	const slowestBytesPerSecond = 10 << 20
+	_, _, size := g.log.Bytes(0)
+	g.peer(m.GetTo(), node).snapshot = g.env.Uptime() + time.Duration(2+size/slowestBytesPerSecond)*time.Second
+	var data []byte
+	var err error
+	g.background(func() {
+		var base wal.ID
+		if base, m.Snapshot.Data, err = g.log.Snapshot(); err == nil && base.Index == m.Snapshot.Metadata.GetIndex() {
+			data, err = proto.Marshal(m)
+		}
+	}, func() {
+		if err != nil {
+			g.fail(err)
+		} else if data != nil {
+			g.sendEncoded(node, data)
+		}
+	})
+}
+
+// expireSnapshots lets Raft send again a snapshot that was never acknowledged.
+func (g *Group) expireSnapshots() {
+	for _, m := range g.roster {
+		if p := g.peers[m.id]; p != nil && p.snapshot != 0 && g.env.Uptime() > p.snapshot {
+			if p.snapshot = 0; g.progress(m.id).State == tracker.StateSnapshot {
+				g.raft.ReportSnapshot(m.id, raft.SnapshotFailure)
+			}
+		}
+	}
+}
