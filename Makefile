@@ -3,7 +3,7 @@
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
-PACKAGES = $(shell go list ./... | grep -v '/twinsurge/test$$')
+PACKAGES = $$(go list ./... | grep -v '/twinsurge/test$$')
 
 build:
 	go build -trimpath -o bin/twinsurge ./cmd/twinsurge

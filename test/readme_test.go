@@ -28,7 +28,7 @@ func TestTheReadmesCommands(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for _, want := range []string{`"watermarks"`, `"multiplier":1`, `(?s)"accepted":"1".*"accepted":"1"`, `all time +0 +0 +2 `} {
+	for _, want := range []string{`"watermarks"`, `"multiplier":1`, `(?s)("accepted":"1".*){3}`, `all time +0 +0 +2 `} {
 		if !regexp.MustCompile(want).Match(out) {
 			t.Errorf("nothing like %s in:\n%s", want, out)
 		}

@@ -98,7 +98,7 @@ func (up *clusterUp) runDetached(ctx context.Context, cmd *cobra.Command) error 
 	if err != nil {
 		return err
 	}
-	up.printBanner(cmd, status, "twinsurge cluster down --dir "+up.config.Dir)
+	up.printBanner(cmd, status, os.Args[0]+" cluster down --dir "+up.config.Dir)
 	return nil
 }
 
@@ -108,8 +108,8 @@ func (up *clusterUp) printBanner(cmd *cobra.Command, status local.Status, stop s
 	printProcesses(out, status)
 	fmt.Fprintf(out, `
 Read    curl %s/v1/cells/892a100d2c3ffff
-Check   twinsurge status --dir %s
-Break   twinsurge cluster cut --dir %[2]s
+Check   %s status --dir %s
+Break   %[2]s cluster cut --dir %[3]s
 Stop    %s
-`, status.Nodes[0].URL, up.config.Dir, stop)
+`, status.Nodes[0].URL, os.Args[0], up.config.Dir, stop)
 }

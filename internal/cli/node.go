@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -108,6 +109,9 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 }
 
 func (o *nodeOptions) applyTo(cfg *node.Config) (err error) {
+	if o.region == "" {
+		return errors.New("--region is needed: east or west. To try both on this machine, run 'twinsurge cluster up'")
+	}
 	if cfg.Region, err = event.ParseRegion(o.region); err != nil {
 		return fmt.Errorf("--region: %w", err)
 	}
