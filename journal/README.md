@@ -28,7 +28,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
-| [recovery](recovery.md) | Why a restart and a change of leader were slow at full size |
+| [recovery](recovery.md) | Why a restart and a change of leader were slow at full size, and what a node syncs as it starts |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
@@ -37,6 +37,9 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [wake-ups](wake-ups.md) | Why the cost was in waking threads, and how it was cut |
 | [link](link.md) | How one machine gets an 80 ms link that can be cut |
+
+Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
+the [gatherers of streams](../internal/gateway/gatherers.go), and [certificates and tokens](../docs/security.md).
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
 [link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary.

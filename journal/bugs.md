@@ -44,6 +44,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/quorum | A replica whose log had moved away emptied it again five times a second. On a slow disk it never got to retire, so its node could not be removed. | a second reading | 14e4120 |
 | log/dedupe, log/shard | Identities took nearly three times the memory that was counted for them, and the untrimmed log grew with them, for an hour. | an 80-minute `bench` | 8dd4626 |
 | state, log | A move loaded, copied and caught up at full speed, and on few cores other cells missed the steady gate. | `bench --scenario concert` | 05dd527 to a8faf65 |
+| node | It did not sync the files that it found. After a plain copy it told others that it held logs and checkpoints, which its next power cut could take. | an outside check, on 8 machines | 34140be |
 
 ## Prices
 
@@ -109,6 +110,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/registry | A leader of etcd sent its damaged database to a joining member, and that node's process ended. | chaos, `damaged_etcd`, with frequent snapshots | be32836 |
 | cluster/registry | On a full disk etcd's start never returned, and kept its port. The other nodes deferred to that one, so the region had no planner even once there was room. | chaos seed 540975247, `full_etcd` | 044e3ba |
 | cluster/coordinator | A node that founds a generation takes the plan with the highest version, even one from a disk of the region's life before a rebuild. A removed node is then a member again, and down for good. | chaos seed 540975247, at 044e3ba (`stuck`) | 35573ca |
+| cluster/coordinator | A founder on a disk from before a rebuild still took its old plan if only nodes that it had never known were up: their calls made its majority, and it never asked them. | review of 35573ca | 036744c |
 
 ## Harnesses
 
