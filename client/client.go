@@ -71,8 +71,12 @@ type Config struct {
 	// goes by the time of day, so that all Clients' writes share a commit and its
 	// fsyncs. Under a heavy load they leave on the half beats too. The default is 50 ms.
 	GatherWrites time.Duration
-	// GatherReads is the same for single reads that overlap. The default is 5 ms.
+	// GatherReads is the same for single reads that overlap. The default is 2 ms.
 	GatherReads time.Duration
+	// HedgeReads is how long a read of the latest windows waits for one replica
+	// before it asks the other too. At most an eighth of all reads do. Raise it
+	// if the nodes are several milliseconds away. The default is 8 ms.
+	HedgeReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
 	MaxBufferedEvents int
@@ -84,7 +88,8 @@ type Config struct {
 func (cfg Config) withDefaults() Config {
 	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
 	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, settings.SendBeat)
-	cfg.GatherReads = cmp.Or(cfg.GatherReads, 5*time.Millisecond)
+	cfg.GatherReads = cmp.Or(cfg.GatherReads, 2*time.Millisecond)
+	cfg.HedgeReads = cmp.Or(cfg.HedgeReads, 8*time.Millisecond)
 	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)
 	cfg.RememberedCells = cmp.Or(cfg.RememberedCells, 1<<20)
 	return cfg
@@ -99,7 +104,7 @@ func (cfg Config) check() error {
 			return fmt.Errorf("client: %q is not a node's URL, such as http://127.0.0.1:7600", raw)
 		}
 	}
-	if cfg.Patience < 0 || cfg.GatherWrites < 0 || cfg.GatherReads < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
+	if cfg.Patience < 0 || cfg.GatherWrites < 0 || cfg.GatherReads < 0 || cfg.HedgeReads < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
 		return errors.New("client: no duration or bound may be negative")
 	}
 	if cfg.Region == "" {
@@ -123,6 +128,7 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
+	hedges  hedgeBudget
 	detours [64]detour   // by shard
 	stuck   atomic.Int64 // requests that are resting after a long failure
 

@@ -61,20 +61,20 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
-	prices := make([]Price, len(cells))
-	err := c.scatter(ctx, cells, false, func(ctx context.Context, g group) error {
-		req := &apiv1.ReadMultipliersRequest{Cells: g.names}
+	prices, err := scatter(ctx, c.divide(cells, cellRoute, false), func(ctx context.Context, g group) ([]Price, error) {
+		req := &apiv1.ReadMultipliersRequest{Cells: g.names()}
 		resp, err := ask(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
 			return message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
 		})
-		given := make(map[string]*apiv1.Multiplier, len(g.names))
+		given := make(map[string]*apiv1.Multiplier, len(g.cells))
 		for _, m := range resp.GetMultipliers() {
 			given[m.Cell] = m
 		}
-		for i, index := range g.indexes {
-			prices[index].Multiplier = given[g.names[i]]
+		prices := make([]Price, len(g.cells))
+		for i, name := range req.Cells {
+			prices[i].Multiplier = given[name]
 		}
-		return err
+		return prices, err
 	})
 	if err != nil {
 		return nil, err

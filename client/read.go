@@ -28,6 +28,9 @@ type ReadOptions struct {
 	MinWatermark Millis
 }
 
+// prompt reports whether a node answers from memory, and waits for nothing.
+func (o ReadOptions) prompt() bool { return o == ReadOptions{} }
+
 func (o ReadOptions) wait() time.Duration {
 	if o.MinWatermark == 0 {
 		return 0
@@ -38,36 +41,46 @@ func (o ReadOptions) wait() time.Duration {
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
 	req := &apiv1.GetCellRequest{Cell: cell.String(), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	return ask(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) {
-		return c.getCell(ctx, n, req)
-	})
+	read := func(ctx context.Context, via route) (*apiv1.Cell, error) {
+		return ask(ctx, c, via, o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, req) })
+	}
+	via := cellRoute(cell)
+	if !o.prompt() {
+		return read(ctx, via)
+	}
+	return hedged(ctx, c, via, 1,
+		func(ctx context.Context) (*apiv1.Cell, error) { return read(ctx, via) },
+		func(ctx context.Context, slow *node) (*apiv1.Cell, error) { return read(ctx, avoiding(slow)(cell)) })
 }
 
 // Cells reads any number of cells, and returns them in order. Without a
 // WindowEnd, their windows may end at different seconds.
 func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*apiv1.Cell, error) {
-	answers := make([]*apiv1.Cell, len(cells))
 	// Asking a standby may save a request. But a range counts far more cheaply while
 	// nobody reads it, so that is not worth it for a call that would disturb them all.
 	few := len(cells) < len(c.table.Load().own.ranges)
-	err := c.scatter(ctx, cells, few, func(ctx context.Context, g group) error {
-		req := &apiv1.ReadCellsRequest{Cells: g.names, WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-		resp, err := ask(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) (*apiv1.ReadCellsResponse, error) {
-			resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
-			if err == nil && len(resp.Cells) != len(g.names) {
-				return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}
-			}
-			return resp, err
-		})
-		for i, answer := range resp.GetCells() {
-			answers[g.indexes[i]] = answer
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
+	read := func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) }
+	if !o.prompt() {
+		return scatter(ctx, c.divide(cells, cellRoute, few), read)
 	}
-	return answers, nil
+	return scatter(ctx, c.divide(cells, cellRoute, few), func(ctx context.Context, g group) ([]*apiv1.Cell, error) {
+		return hedged(ctx, c, g.via, len(g.cells),
+			func(ctx context.Context) ([]*apiv1.Cell, error) { return read(ctx, g) },
+			func(ctx context.Context, slow *node) ([]*apiv1.Cell, error) {
+				return scatter(ctx, c.divide(g.cells, avoiding(slow), false), read)
+			})
+	})
+}
+
+func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {
+	req := &apiv1.ReadCellsRequest{Cells: g.names(), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
+	return ask(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
+		resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
+		if err == nil && len(resp.Cells) != len(g.cells) {
+			return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}
+		}
+		return resp.GetCells(), err
+	})
 }
 
 func message[T any](resp *connect.Response[T], err error) (*T, error) {
@@ -80,33 +93,59 @@ func message[T any](resp *connect.Response[T], err error) (*T, error) {
 // group is the cells of a call that one node is asked for.
 type group struct {
 	via     route
-	names   []string
+	cells   []Cell
 	indexes []int // of each in the call
 }
 
-// scatter divides cells among the nodes that hold them, and reads each group.
-// If anyReplica will do, it prefers a node that is being asked already.
-func (c *Client) scatter(ctx context.Context, cells []Cell, anyReplica bool, read func(context.Context, group) error) error {
+func (g group) names() []string {
+	names := make([]string, len(g.cells))
+	for i, cell := range g.cells {
+		names[i] = cell.String()
+	}
+	return names
+}
+
+// divide groups cells by the node that holds them. If anyReplica will do, it
+// prefers a node that is being asked already.
+func (c *Client) divide(cells []Cell, routeOf func(Cell) route, anyReplica bool) (groups []*group) {
 	own := c.table.Load().own
-	var groups []*group
 	open := map[*node]*group{}
 	for i, cell := range cells {
-		via := cellRoute(cell)
+		via := routeOf(cell)
 		n := c.best(own, via)
 		if j := slices.IndexFunc(via(own), func(n *node) bool { return open[n] != nil }); anyReplica && open[n] == nil && j >= 0 {
 			n = via(own)[j]
 		}
 		g := open[n]
-		if g == nil || len(g.names) == maxRequestCells {
+		if g == nil || len(g.cells) == maxRequestCells {
 			g = &group{via: via}
 			open[n], groups = g, append(groups, g)
 		}
-		g.names, g.indexes = append(g.names, cell.String()), append(g.indexes, i)
+		g.cells, g.indexes = append(g.cells, cell), append(g.indexes, i)
 	}
+	return groups
+}
+
+// scatter reads the groups at once, and returns their answers in the order of the call.
+func scatter[T any](ctx context.Context, groups []*group, read func(context.Context, group) ([]T, error)) ([]T, error) {
+	total := 0
+	for _, g := range groups {
+		total += len(g.cells)
+	}
+	answers := make([]T, total)
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxParallelReads)
 	for _, g := range groups {
-		reads.Go(func() error { return read(ctx, *g) })
+		reads.Go(func() error {
+			part, err := read(ctx, *g)
+			for i, answer := range part {
+				answers[g.indexes[i]] = answer
+			}
+			return err
+		})
 	}
-	return reads.Wait()
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return answers, nil
 }

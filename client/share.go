@@ -13,7 +13,7 @@ import (
 const (
 	// A read that crosses to the other region takes a round trip there anyway, so
 	// it can wait this many times longer for company.
-	foreignGathers = 4
+	foreignGathers = 10
 	// How long a node may hold a shared request for one multiplier. The second is
 	// enough for it to find out that it is cut off.
 	ownPatienceMs, foreignPatienceMs = 100, 1000

@@ -26,6 +26,8 @@ const (
 	// watermarkTurn at each replica, so that a stuck one can't use it all up.
 	watermarkWait, watermarkTurn = 2 * time.Second, 100 * time.Millisecond
 
+	fewCells = 16 // about the most that a client gathers from single reads
+
 	bytesPerCell = 4 << 10 // a reading, its message and its JSON
 )
 
@@ -114,9 +116,9 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[g.Region] < millis(staleAge)
 	}
 	live := end >= now.Second() // and so in memory
-	if len(cells) == 1 && live {
-		if r := new(replica.Reading); g.State.Read(cells[0], end, r) == nil && good(r) {
-			return []*replica.Reading{r}, nil
+	if len(cells) <= fewCells && live {
+		if readings := g.readAtOnce(cells, end, good); readings != nil {
+			return readings, nil
 		}
 	}
 
@@ -163,6 +165,18 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		}
 	}
 	return best, nil
+}
+
+// readAtOnce spares a small read the search, if this node has a good reading of every cell.
+func (g *Gateway) readAtOnce(cells []event.Cell, end event.Second, good func(*replica.Reading) bool) []*replica.Reading {
+	readings := make([]*replica.Reading, len(cells))
+	for i, cell := range cells {
+		readings[i] = new(replica.Reading)
+		if g.State.Read(cell, end, readings[i]) != nil || !good(readings[i]) {
+			return nil
+		}
+	}
+	return readings
 }
 
 // fresher reports whether a is at least as good as b. Reaching the wanted

@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/uber/h3-go/v4"
+
+	"github.com/twinsurge/twinsurge/client"
+)
+
+// cellsOfOneRange returns n cells whose first replica is the east's first node.
+func cellsOfOneRange(n int) (cells []client.Cell) {
+	for _, cell := range h3.Cell(0x862a100d7ffffff).Children(11) {
+		if client.Cell(cell).Range(fakeRanges) == 0 && len(cells) < n {
+			cells = append(cells, client.Cell(cell))
+		}
+	}
+	return cells
+}
+
+// With an hour's patience, only a hedge can get past the frozen node.
+func TestASlowReplicaIsHedgedByTheOther(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: time.Hour})
+	f.regions[0][0].frozen.Store(true)
+	var cells []client.Cell
+	for _, cell := range h3.Cell(0x862a100d7ffffff).Children(8) {
+		cells = append(cells, client.Cell(cell))
+	}
+	for _, cell := range cells {
+		if got, err := c.Cell(ctx, cell, client.ReadOptions{}); err != nil || got.Cell != cell.String() {
+			t.Fatalf("%v: got %v, %v", cell, got, err)
+		}
+	}
+	answers, err := c.Cells(ctx, cells, client.ReadOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, cell := range cells {
+		if answers[i].Cell != cell.String() {
+			t.Errorf("answer %d is for %s, not %v", i, answers[i].Cell, cell)
+		}
+	}
+}
+
+func TestHedgesStopAtTheirShareAndComeBackWithReads(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: time.Hour})
+	cells, slow := cellsOfOneRange(1000), f.regions[0][0]
+	read := func(ctx context.Context) error {
+		_, err := c.Cells(ctx, cells, client.ReadOptions{})
+		return err
+	}
+	slow.frozen.Store(true)
+	for range 4 {
+		if err := read(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	limited, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if read(limited) == nil {
+		t.Fatal("a fifth thousand cells were hedged")
+	}
+	slow.frozen.Store(false)
+	for range 16 {
+		if err := read(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	slow.frozen.Store(true)
+	if err := read(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
