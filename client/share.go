@@ -14,6 +14,8 @@ const (
 	// A read that crosses to the other region takes a round trip there anyway, so
 	// it can wait this many times longer for company.
 	foreignGathers = 10
+	// And one for a node whose answers are piling up, this many.
+	slowGathers = 4
 	// How long a node may hold a shared request for one multiplier. The second is
 	// enough for it to find out that it is cut off.
 	ownPatienceMs, foreignPatienceMs = 100, 1000
@@ -41,6 +43,7 @@ func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
 	s.stragglers = make(chan struct{}, maxStragglers)
 	s.cells.Gap, s.ownPrices.Gap, s.foreignPrices.Gap = c.cfg.GatherReads, c.cfg.GatherReads, foreignGathers*c.cfg.GatherReads
+	s.cells.LongestGap, s.ownPrices.LongestGap = slowGathers*c.cfg.GatherReads, slowGathers*c.cfg.GatherReads
 	s.cells.Max, s.ownPrices.Max, s.foreignPrices.Max = maxRequestCells, maxRequestCells, maxRequestCells
 	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
 	s.ownPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {

@@ -26,7 +26,7 @@ const (
 	// watermarkTurn at each replica, so that a stuck one can't use it all up.
 	watermarkWait, watermarkTurn = 2 * time.Second, 100 * time.Millisecond
 
-	fewCells = 16 // about the most that a client gathers from single reads
+	fewCells = 32 // about the most that a client gathers from single reads
 
 	bytesPerCell = 4 << 10 // a reading, its message and its JSON
 )

@@ -49,12 +49,13 @@ func newLine(cores int) *line { return &line{free: make([]time.Duration, cores)}
 type lines struct {
 	writes, relayedWrites *line
 	reads, relayedReads   *line
+	glances               *line // reads of a few cells, which would otherwise wait behind those of hundreds
 	recounts              *line // reads that may wait for the disk
 }
 
 func newLines(cores int) lines {
 	// A recount of a hot cell computes for 100 ms on end, so they get only half of the cores.
-	return lines{newLine(cores), newLine(cores), newLine(cores), newLine(cores), newLine(max(cores/2, 1))}
+	return lines{newLine(cores), newLine(cores), newLine(cores), newLine(cores), newLine(cores), newLine(max(cores/2, 1))}
 }
 
 // turn is the right to compute. The zero value is none.

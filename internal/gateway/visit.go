@@ -15,6 +15,8 @@ const (
 	bytesPerVisit = 16 << 10
 	// bodyCopies is how many times over a body is in memory while it is decoded.
 	bodyCopies = 3
+	// glanceBytes is about the size of a request for fewCells.
+	glanceBytes = 20 * fewCells
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5
 	// maxDiscardBytes is how much of a refused body is still read.
@@ -91,6 +93,14 @@ func (v *visit) authorize() (err error) {
 	return err
 }
 
+// ownLine is known once the body has been read.
+func (v *visit) ownLine() *line {
+	if v.line == v.gateway.reads && v.bodyBytes <= glanceBytes {
+		return v.gateway.glances
+	}
+	return v.line
+}
+
 // awaitTurn waits in the line, the first time that it is called.
 func (v *visit) awaitTurn() error {
 	if v.line == nil || v.queued {
@@ -98,7 +108,7 @@ func (v *visit) awaitTurn() error {
 	}
 	v.queued = true
 	joined, ok := time.Now(), false
-	if v.turn, ok = v.line.join(v); ok {
+	if v.turn, ok = v.ownLine().join(v); ok {
 		return nil
 	}
 	// A node that is slow even to refuse must be asked less often, or refusing is all that it will do.
@@ -117,7 +127,7 @@ func endTurn(ctx context.Context) {
 // resume takes a turn again after waiting for others, if there is much to encode.
 func (v *visit) resume(cells int) {
 	if cells > 1 && v.turn.line == nil {
-		v.turn = v.line.rejoin()
+		v.turn = v.ownLine().rejoin()
 	}
 }
 

@@ -13,9 +13,12 @@ import (
 // A question never joins a call that has already left, so its answer is always
 // found after it was asked. That is what keeps multiplier reads in order.
 type Queue[Q, A any] struct {
-	Gap  time.Duration
-	Max  int                    // questions in one call
-	Call func([]Q) ([]A, error) // returns one answer for each question, or an error
+	Gap time.Duration
+	// While more than two calls are out, each adds a Gap, up to LongestGap:
+	// a nearby server that is slow is probably short of CPU.
+	LongestGap time.Duration
+	Max        int                    // questions in one call
+	Call       func([]Q) ([]A, error) // returns one answer for each question, or an error
 
 	mu      sync.Mutex
 	open    *batch[Q, A]
@@ -70,7 +73,7 @@ func (q *Queue[Q, A]) wait() time.Duration {
 	if q.out == 0 && !q.crowded {
 		return 0
 	}
-	return q.Gap - time.Since(q.left)
+	return max(q.Gap, min(q.Gap*time.Duration(q.out-1), q.LongestGap)) - time.Since(q.left)
 }
 
 func (q *Queue[Q, A]) leave(askers int) {

@@ -69,3 +69,28 @@ func TestACrowdSharesCallsThatLeaveAfterEachAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsToASlowServerLeaveLessOften(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		var calls atomic.Int64
+		var crowd sync.WaitGroup
+		q := newQueue(t, &calls)
+		quick := q.Call
+		q.LongestGap, q.Call = 4*gap, func(questions []int) ([]answer, error) {
+			defer time.Sleep(100 * gap)
+			return quick(questions)
+		}
+		for i := range 400 {
+			time.Sleep(gap / 4)
+			crowd.Go(func() {
+				asked := time.Now()
+				if waited := ask(q, i)[0].left.Sub(asked); waited > q.LongestGap {
+					t.Errorf("question %d waited %v", i, waited)
+				}
+			})
+		}
+		if crowd.Wait(); calls.Load() > 30 {
+			t.Errorf("%d calls in 100 gaps", calls.Load())
+		}
+	})
+}
