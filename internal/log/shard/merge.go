@@ -25,7 +25,7 @@ const (
 	// An entry takes no more of a backlog once it has drainSpeed times its own span of
 	// time, and its shard's share of lightDrain bytes a second. Reads suffer long before the
 	// ranges lag, so the allowance alone would always find its limit at their cost.
-	drainSpeed = 3.5
+	drainSpeed = 3.3
 	lightDrain = 2 << 20
 
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
@@ -50,6 +50,7 @@ type inbox struct {
 	received    event.Millis
 
 	pace      event.Millis
+	enough    event.Millis // where drainSpeed has got to; entries are whole, and the next makes up for an overshoot
 	allowance int
 	own       copies
 }
@@ -100,10 +101,11 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	if event.Millis(p.Closed)-l.tip.twinClosed < hiccup && l.lag <= feed.LagNoticed {
 		l.pace = l.received
 	}
-	enough, atSpeed := l.tip.twinClosed+event.Millis(drainSpeed*1000*elapsed.Seconds()), false
+	stride, atSpeed := event.Millis(drainSpeed*1000*elapsed.Seconds()), false
+	l.enough = min(max(l.enough, l.tip.twinClosed-maxPaceWait), l.tip.twinClosed+stride/2) + stride
 	light := int(lightDrain*elapsed.Seconds()) / l.Cluster.Shards
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
-		atSpeed = event.Millis(p.TwinClosed) >= enough && bytes >= light
+		atSpeed = event.Millis(p.TwinClosed) >= l.enough && bytes >= light
 		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+len(next.Spans)/2 > l.allowance) {
 			break
 		}

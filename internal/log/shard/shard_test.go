@@ -218,7 +218,7 @@ func TestAHeavyBacklogDrainsAtASteadySpeed(t *testing.T) {
 	for range 4 {
 		before := w.leader(west).ledger.twinClosed
 		w.Run(time.Second)
-		if took := w.leader(west).ledger.twinClosed - before; took < 3500 || took > 5500 {
+		if took := w.leader(west).ledger.twinClosed - before; took < 3200 || took > 3600 {
 			t.Errorf("a second merged %d ms of the backlog", took)
 		}
 	}
