@@ -510,9 +510,12 @@ components:
                     type: number
                     description: The share of its machine's time that was not idle lately, whoever used it.
                     format: double
-                strained:
-                    type: boolean
-                    description: Its machine ran short of CPU while most had plenty, so it is given less work.
+                speed_percent:
+                    type: integer
+                    description: |-
+                        Zero, unless its machine was found slow under load. Then this is its speed, where
+                         100 is the region's usual, and it is given that much less work.
+                    format: uint32
         Problem:
             type: object
             properties:

@@ -302,8 +302,9 @@ type NodeStatus struct {
 	SampledMs int64 `protobuf:"varint,14,opt,name=sampled_ms,json=sampledMs,proto3" json:"sampled_ms,omitempty"`
 	// The share of its machine's time that was not idle lately, whoever used it.
 	MachineBusy float64 `protobuf:"fixed64,15,opt,name=machine_busy,json=machineBusy,proto3" json:"machine_busy,omitempty"`
-	// Its machine ran short of CPU while most had plenty, so it is given less work.
-	Strained      bool `protobuf:"varint,16,opt,name=strained,proto3" json:"strained,omitempty"`
+	// Zero, unless its machine was found slow under load. Then this is its speed, where
+	// 100 is the region's usual, and it is given that much less work.
+	SpeedPercent  uint32 `protobuf:"varint,17,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,11 +444,11 @@ func (x *NodeStatus) GetMachineBusy() float64 {
 	return 0
 }
 
-func (x *NodeStatus) GetStrained() bool {
+func (x *NodeStatus) GetSpeedPercent() uint32 {
 	if x != nil {
-		return x.Strained
+		return x.SpeedPercent
 	}
-	return false
+	return 0
 }
 
 // One replica's view of a log shard.
@@ -1514,7 +1515,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xd0\x03\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xdf\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1534,8 +1535,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05cores\x18\r \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
 	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\x12!\n" +
-	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12\x1a\n" +
-	"\bstrained\x18\x10 \x01(\bR\bstrained\"\xbe\x05\n" +
+	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12#\n" +
+	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercentJ\x04\b\x10\x10\x11\"\xbe\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +

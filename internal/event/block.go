@@ -74,16 +74,9 @@ func BlockLen(block []byte) (int, error) {
 // DecodeBlock appends a block's events to dst. It checks the form of the
 // block, not whether its cells and times make sense.
 func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
-	n, err := BlockLen(block)
-	if err != nil {
-		return dst, err
-	}
-	// A copy with room after it lets every value be read as a whole word.
 	loan := bytePool.Get().(*[]byte)
 	defer bytePool.Put(loan)
-	*loan = append(append(slices.Grow((*loan)[:0], len(block)+overread), block...), make([]byte, overread)...)
-	_, size := binary.Uvarint(block)
-	r := columnReader{rest: (*loan)[size:len(block)]}
+	n, r := openBlock(block, loan)
 	times, cells, tags, actors := r.next(n), r.next(n), r.next(n), r.next(n)
 	if r.bad {
 		return dst, ErrBadBlock
@@ -109,6 +102,49 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 		return dst, ErrBadBlock
 	}
 	return dst[:len(dst)+n], nil
+}
+
+// SiftBlock is DecodeBlock for only the events whose ranges are wanted, at a
+// fraction of the cost if those are few. The block must have been checked.
+func SiftBlock(dst []Event, block []byte, wanted []bool) ([]Event, error) {
+	loan := bytePool.Get().(*[]byte)
+	defer bytePool.Put(loan)
+	n, r := openBlock(block, loan)
+	times, cells, tags, actors := r.next(n), r.next(n), r.next(n), r.next(n)
+	if r.bad {
+		return dst, ErrBadBlock
+	}
+	start, withFare := len(dst), uint32(0)
+	for i := range n {
+		cell, tag := Cell(cells.at(i)), tags.at(i)
+		hasFare := uint32(tag / tagHasFare & 1)
+		if withFare += hasFare; wanted[cell.Range(len(wanted))] {
+			// For now FareCents is the fare's place in its column, from 1.
+			dst = append(dst, Event{Millis(times.at(i)), cell, actors.at(i), hasFare * withFare, Kind(tag & tagKind), Origin(tag >> tagOriginShift)})
+		}
+	}
+	fares := r.next(int(withFare))
+	if r.bad {
+		return dst[:start], ErrBadBlock
+	}
+	for i := start; i < len(dst); i++ {
+		if e := &dst[i]; e.FareCents != 0 {
+			e.FareCents = uint32(fares.at(int(e.FareCents - 1)))
+		}
+	}
+	return dst, nil
+}
+
+// openBlock returns a block's length and its columns. It reads them from a copy
+// in buf, with room after it that lets every value be read as a whole word.
+func openBlock(block []byte, buf *[]byte) (int, columnReader) {
+	n, err := BlockLen(block)
+	if err != nil {
+		return 0, columnReader{bad: true}
+	}
+	*buf = append(append(slices.Grow((*buf)[:0], len(block)+overread), block...), make([]byte, overread)...)
+	_, size := binary.Uvarint(block)
+	return n, columnReader{rest: (*buf)[size:len(block)]}
 }
 
 // CheckBlock returns the error that DecodeBlock would.

@@ -66,7 +66,17 @@ func TestBlocksRoundTripAtEveryWidth(t *testing.T) {
 			if err != nil || !slices.Equal(got, events) {
 				t.Fatalf("width %d, %d events: error %v", width, n, err)
 			}
+			checkSift(t, AppendBlock(nil, events), events)
 		}
+	}
+}
+
+func checkSift(t *testing.T, block []byte, all []Event) {
+	t.Helper()
+	wanted, before := []bool{true, false, false, true, false}, []Event{{FareCents: 9}}
+	want := slices.DeleteFunc(slices.Clone(all), func(e Event) bool { return !wanted[e.Cell.Range(len(wanted))] })
+	if got, err := SiftBlock(slices.Clone(before), block, wanted); err != nil || !slices.Equal(got, slices.Concat(before, want)) {
+		t.Fatalf("sifting gave %v, not %v: error %v", got, want, err)
 	}
 }
 
@@ -85,8 +95,10 @@ func FuzzDecodeBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		events, err := DecodeBlock(nil, block)
 		if err != nil {
+			SiftBlock(nil, block, []bool{true})
 			return
 		}
+		checkSift(t, block, events)
 		if again, err := DecodeBlock(nil, AppendBlock(nil, events)); err != nil || !slices.Equal(again, events) {
 			t.Fatal("what was decoded doesn't survive a round trip")
 		}

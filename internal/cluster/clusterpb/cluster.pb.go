@@ -1059,6 +1059,7 @@ type Delta struct {
 	// Plan.Removed is the base's from this index on, and then these.
 	RemovedFrom   uint32   `protobuf:"varint,7,opt,name=removed_from,json=removedFrom,proto3" json:"removed_from,omitempty"`
 	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
+	Thrifty       bool     `protobuf:"varint,9,opt,name=thrifty,proto3" json:"thrifty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1150,13 @@ func (x *Delta) GetRemoved() []string {
 	return nil
 }
 
+func (x *Delta) GetThrifty() bool {
+	if x != nil {
+		return x.Thrifty
+	}
+	return false
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1160,8 +1168,8 @@ type Member struct {
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	Coordinator   bool                   `protobuf:"varint,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	Warming       bool                   `protobuf:"varint,9,opt,name=warming,proto3" json:"warming,omitempty"`
-	Strained      bool                   `protobuf:"varint,10,opt,name=strained,proto3" json:"strained,omitempty"`
 	Gatherer      bool                   `protobuf:"varint,11,opt,name=gatherer,proto3" json:"gatherer,omitempty"`
+	SpeedPercent  uint32                 `protobuf:"varint,12,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,18 +1267,18 @@ func (x *Member) GetWarming() bool {
 	return false
 }
 
-func (x *Member) GetStrained() bool {
-	if x != nil {
-		return x.Strained
-	}
-	return false
-}
-
 func (x *Member) GetGatherer() bool {
 	if x != nil {
 		return x.Gatherer
 	}
 	return false
+}
+
+func (x *Member) GetSpeedPercent() uint32 {
+	if x != nil {
+		return x.SpeedPercent
+	}
+	return 0
 }
 
 type Shard struct {
@@ -1563,7 +1571,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xd9\x02\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xf3\x02\n" +
 	"\x05Delta\x12,\n" +
 	"\x04base\x18\x01 \x01(\v2\x18.twinsurge.cluster.StampR\x04base\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x06result\x123\n" +
@@ -1572,7 +1580,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.twinsurge.cluster.ShardR\x06shards\x120\n" +
 	"\x06ranges\x18\x06 \x03(\v2\x18.twinsurge.cluster.RangeR\x06ranges\x12!\n" +
 	"\fremoved_from\x18\a \x01(\rR\vremovedFrom\x12\x18\n" +
-	"\aremoved\x18\b \x03(\tR\aremoved\"\xa2\x02\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\x12\x18\n" +
+	"\athrifty\x18\t \x01(\bR\athrifty\"\xb1\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1583,9 +1592,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12 \n" +
 	"\vcoordinator\x18\b \x01(\bR\vcoordinator\x12\x18\n" +
 	"\awarming\x18\t \x01(\bR\awarming\x12\x1a\n" +
-	"\bstrained\x18\n" +
-	" \x01(\bR\bstrained\x12\x1a\n" +
-	"\bgatherer\x18\v \x01(\bR\bgatherer\"i\n" +
+	"\bgatherer\x18\v \x01(\bR\bgatherer\x12#\n" +
+	"\rspeed_percent\x18\f \x01(\rR\fspeedPercentJ\x04\b\n" +
+	"\x10\v\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +

@@ -30,7 +30,7 @@ func sameStamp(a, b *pb.Stamp) bool {
 
 // diff returns what patch needs to make p from base, but for the stamps.
 func diff(base, p *plan.Plan) *pb.Delta {
-	d := &pb.Delta{}
+	d := &pb.Delta{Thrifty: p.Thrifty}
 	before := membersByName(base)
 	for _, m := range p.Members {
 		if before[m.Name] != m {
@@ -64,7 +64,7 @@ func patch(base *plan.Plan, d *pb.Delta, cluster *settings.Cluster) (*plan.Plan,
 	}
 	p := base.Successor()
 	p.Lineage, p.Version = d.GetResult().GetLineage(), d.GetResult().GetVersion()
-	p.Members = patchMembers(base, d)
+	p.Members, p.Thrifty = patchMembers(base, d), d.GetThrifty()
 	for _, s := range d.GetShards() {
 		if int(s.Index) >= len(p.Shards) {
 			return nil, errBadDelta
@@ -108,10 +108,10 @@ func membersByName(p *plan.Plan) map[string]plan.Member {
 
 func encodeMember(m plan.Member) *pb.Member {
 	return &pb.Member{Name: m.Name, Url: m.URL, PeerAddr: m.PeerAddr, WanAddr: m.WANAddr, Domain: m.Domain,
-		Down: m.Down, Warming: m.Warming, Strained: m.Strained, Draining: m.Draining, Coordinator: m.Coordinator, Gatherer: m.Gatherer}
+		Down: m.Down, Warming: m.Warming, SpeedPercent: m.SpeedPercent, Draining: m.Draining, Coordinator: m.Coordinator, Gatherer: m.Gatherer}
 }
 
 func decodeMember(m *pb.Member) plan.Member {
 	return plan.Member{Name: m.GetName(), URL: m.GetUrl(), PeerAddr: m.GetPeerAddr(), WANAddr: m.GetWanAddr(), Domain: m.GetDomain(),
-		Down: m.GetDown(), Warming: m.GetWarming(), Strained: m.GetStrained(), Draining: m.GetDraining(), Coordinator: m.GetCoordinator(), Gatherer: m.GetGatherer()}
+		Down: m.GetDown(), Warming: m.GetWarming(), SpeedPercent: m.GetSpeedPercent(), Draining: m.GetDraining(), Coordinator: m.GetCoordinator(), Gatherer: m.GetGatherer()}
 }

@@ -76,7 +76,7 @@ func (a *assessment) listNodes() {
 			n = proto.CloneOf(r.Node)
 		}
 		n.Name, n.Url, n.Domain, n.Roles = m.Name, m.URL, m.Domain, roles[m.Name]
-		n.Up, n.Draining, n.Strained = r != nil, m.Draining, m.Strained
+		n.Up, n.Draining, n.SpeedPercent = r != nil, m.Draining, m.SpeedPercent
 		a.status.Nodes = append(a.status.Nodes, n)
 	}
 }

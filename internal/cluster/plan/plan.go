@@ -13,6 +13,10 @@ import (
 // Copies is the number of disks that hold each log, and each range's checkpoint.
 const Copies = 3
 
+// From RolesApartFrom members, a log's leader feeds no ranges, and nor does a follower
+// that the other outpaces. Either would have to unpack the whole log, even for its own node's.
+const RolesApartFrom = 8
+
 // Plan is one region's placement. It is never changed once shared.
 type Plan struct {
 	Version uint64
@@ -21,6 +25,7 @@ type Plan struct {
 	Ranges  []Range
 	Removed []string // the nodes most lately removed, which may not return on their old disks
 	Lineage uint64   // drawn for the region's first plan, the time first, and inherited by all later ones
+	Thrifty bool     // the machines are busy, so ranges pull less often and move more slowly
 }
 
 // Member is a node of the region.
@@ -32,12 +37,25 @@ type Member struct {
 	Domain   string // its failure domain, if it names one
 	Down     bool   // not heard from lately: ask it last
 	Warming  bool   // busy loading its ranges after a restart: ask it last, and don't let it lead
-	Strained bool   // its machine ran short of CPU, so it is given less
 	Draining bool   // being removed
+
+	SpeedPercent uint32 // of its machine under load, against the region's usual; zero unless it was found slow
 
 	Coordinator bool // one of the few that run etcd, and may be the planner
 	Gatherer    bool // in a large region, one of the few that gather streams of multipliers
 }
+
+// Speed returns how much one of the member's cores does, against the region's usual.
+func (m *Member) Speed() float64 {
+	if m.SpeedPercent == 0 {
+		return 1
+	}
+	return float64(min(m.SpeedPercent, 100)) / 100
+}
+
+// Outpaces reports whether m is so much faster than a log's other follower that it
+// should feed all the ranges. The other then only votes, and nobody waits for it.
+func (m *Member) Outpaces(other *Member) bool { return other.Speed() < 0.7*m.Speed() }
 
 // Shard places one log.
 type Shard struct {

@@ -20,11 +20,14 @@ const (
 // out in proportion to cores. It is held by slots [from, to) of each group.
 type tier struct {
 	groups   []*group
+	fixed    []*group // those of them that an earlier tier has placed
 	from, to int
 	swapTo   int    // a node in slots [to, swapTo) can take the duty by trading places
 	budget   budget // nil if the duty moves only by such trades, which copy nothing
 	// spareFirst makes a move of slot 0 the last of equals.
 	spareFirst bool
+	// light duties cost too little to be moved for the sake of a machine's speed.
+	light bool
 
 	// overhead is a node's load from other duties, given this one's total.
 	overhead func(n *node, total float64) float64
@@ -42,7 +45,7 @@ type balancer struct {
 
 // balance replaces evicted nodes, then separates failure domains, then levels load.
 func (r *round) balance(t tier) {
-	if len(r.open) == 0 {
+	if len(r.open) == 0 || len(t.groups) == 0 {
 		return
 	}
 	b := r.newBalancer(t)
@@ -65,7 +68,7 @@ func (r *round) balance(t tier) {
 func (r *round) newBalancer(t tier) *balancer {
 	b := &balancer{tier: t, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
 		lightest: slices.Clone(r.open), gap: wideGap}
-	if r.current.Version == 0 || moving(r.current) {
+	if r.current.Version == 0 || r.rerated || moving(r.current) {
 		b.gap = narrowGap
 	}
 	var total, others, cores float64
@@ -73,7 +76,7 @@ func (r *round) newBalancer(t tier) *balancer {
 		for _, n := range g.slots[t.from:t.to] {
 			total += g.weight
 			if n != nil {
-				b.load[n.index] += g.weight / n.cores
+				b.load[n.index] += g.weight / b.cores(n)
 				b.held[n.index] = append(b.held[n.index], g)
 			}
 		}
@@ -84,16 +87,24 @@ func (r *round) newBalancer(t tier) *balancer {
 		b.hot[i] = slices.ContainsFunc(groups, func(g *group) bool { return g.weight > limit })
 	}
 	for _, n := range r.open {
-		cores += n.cores
+		cores += b.cores(n)
 		if t.overhead != nil {
 			overhead := t.overhead(n, total)
-			b.load[n.index] += overhead / n.cores
+			b.load[n.index] += overhead / b.cores(n)
 			others += overhead
 		}
 	}
 	b.mean = (total + others) / cores
 	b.sort()
 	return b
+}
+
+// cores returns how many of the usual speed a node's cores are worth.
+func (b *balancer) cores(n *node) float64 {
+	if b.light {
+		return n.cores
+	}
+	return n.cores * n.Speed()
 }
 
 func (b *balancer) sort() {
@@ -182,18 +193,18 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 	var bestGain float64
 	for _, g := range b.held[donor.index] {
 		slot := g.slotOf(donor)
-		if !g.idle || slot < b.from || slot >= b.to {
+		if !g.idle || slot < b.from || slot >= b.to || slices.Contains(b.fixed, g) {
 			continue
 		}
 		n := b.taker(g, slot, b.spread(g.slots))
 		if n == nil {
 			continue
 		}
-		from, onto, shed := b.load[donor.index], b.load[n.index], g.weight/donor.cores
+		from, onto, shed := b.load[donor.index], b.load[n.index], g.weight/b.cores(donor)
 		if from-onto <= b.leastGap(donor) || b.budget != nil && onto >= b.mean {
 			continue
 		}
-		gain := min(shed, from-onto-g.weight/n.cores)
+		gain := min(shed, from-onto-g.weight/b.cores(n))
 		if gain > shed/2 && (gain > bestGain || gain == bestGain && b.spareFirst && best.slots[0] == donor) {
 			best, to, bestGain = g, n, gain
 		}
@@ -232,9 +243,9 @@ func (b *balancer) taker(g *group, slot, spread int) *node {
 
 func (b *balancer) move(g *group, slot int, to *node) {
 	if from := g.slots[slot]; from != nil {
-		b.load[from.index] -= g.weight / from.cores
+		b.load[from.index] -= g.weight / b.cores(from)
 	}
-	b.load[to.index] += g.weight / to.cores
+	b.load[to.index] += g.weight / b.cores(to)
 	b.held[to.index] = append(b.held[to.index], g)
 	b.sort()
 	if b.budget != nil {

@@ -23,6 +23,7 @@ type round struct {
 	nodes         []*node // as next.Members
 	open          []*node // those that may be given more
 	byName        map[string]*node
+	rerated       bool // a machine's speed has changed in this round
 }
 
 // node is a member as one round sees it.

@@ -6,17 +6,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
-const (
-	// At this many members, coordinating is a node's whole share of the work.
-	fullTimeCoordinator = 80
-	// A source can feed this many times the copies that a target can take in.
-	sourceFanOut = 4
-)
-
-// logShare is what a region's logs cost, against all its range replicas: half as
-// much among a few nodes, and as much among many, where nearly every event is
-// packed again and sent on.
-func logShare(nodes int) float64 { return min(max(float64(nodes)/16, 0.5), 1) }
+// A source can feed this many times the copies that a target can take in.
+const sourceFanOut = 4
 
 // place starts the moves that are due, one kind of duty after another, with
 // those that the later ones depend on first.
@@ -26,12 +17,6 @@ func logShare(nodes int) float64 { return min(max(float64(nodes)/16, 0.5), 1) }
 // and ranges sit together; among hundreds it is more than a share, and those
 // nodes get no ranges.
 func (r *round) place() {
-	coordinating := func(n *node, total float64) float64 {
-		if !n.Coordinator {
-			return 0
-		}
-		return 2 * total / float64(max(len(r.nodes), fullTimeCoordinator))
-	}
 	logBudget := make(budget, len(r.nodes))
 	shards := r.shardGroups(logBudget)
 	r.balance(tier{groups: shards, budget: logBudget, to: plan.Copies, swapTo: plan.Copies, spareFirst: true,
@@ -42,25 +27,35 @@ func (r *round) place() {
 			return 0
 		}})
 
-	logs := make([]float64, len(r.nodes))
-	for _, g := range shards {
-		for _, n := range g.slots {
-			logs[n.index] += logShare(len(r.nodes)) / float64(len(shards)*plan.Copies)
-		}
+	// Logs' leaders wait for other moves, since a node that is taking in copies leads
+	// slowly. But one that has just been found slow gives up the lead at once.
+	leaders := tier{groups: shards, to: 1, swapTo: plan.Copies,
+		overhead: func(n *node, _ float64) float64 { return leadsPerReplica * (1 - n.Speed()) }}
+	if r.current.Version == 0 || r.rerated {
+		r.balance(leaders)
 	}
-	duties := func(n *node, total float64) float64 { return logs[n.index]*total + coordinating(n, total) }
-	rangeBudget := make(budget, len(r.nodes))
-	ranges := r.rangeGroups(rangeBudget)
-	r.balance(tier{groups: ranges, budget: rangeBudget, to: replicas, swapTo: plan.Copies, overhead: duties})
-	r.balance(tier{groups: ranges, budget: rangeBudget, from: replicas, to: plan.Copies, swapTo: plan.Copies, overhead: duties})
-	r.balance(tier{groups: ranges, to: 1, swapTo: replicas})
-	// Logs' leaders come last, and wait for the rest: a node that is taking in copies leads slowly.
-	if r.current.Version == 0 || !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
-		r.balance(tier{groups: shards, to: 1, swapTo: plan.Copies})
+	ranges := r.placeRanges(r.duties(shards, leaderCost+leaderSlack))
+	if !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
+		r.balance(leaders)
 	}
 
 	eachChanged(shards, r.assignShard)
 	eachChanged(ranges, r.aim)
+}
+
+// placeRanges shares out the ranges among nodes that have other duties. The bulky
+// go first, as if there were no others, which then make room.
+func (r *round) placeRanges(duties []float64) []*group {
+	budget := make(budget, len(r.nodes))
+	ranges := r.rangeGroups(budget)
+	bulky, all := r.bulky(ranges), totalWeight(ranges)
+	others := func(n *node, total float64) float64 { return duties[n.index] * total }
+	r.balance(tier{groups: bulky, budget: budget, to: replicas, swapTo: plan.Copies,
+		overhead: func(n *node, _ float64) float64 { return others(n, all) }})
+	r.balance(tier{groups: ranges, fixed: bulky, budget: budget, to: replicas, swapTo: plan.Copies, overhead: others})
+	r.balance(tier{groups: ranges, budget: budget, from: replicas, to: plan.Copies, swapTo: plan.Copies, overhead: others, light: true})
+	r.balance(tier{groups: ranges, to: 1, swapTo: replicas, light: true})
+	return ranges
 }
 
 func anyChanged(groups []*group) bool {

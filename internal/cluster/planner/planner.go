@@ -39,12 +39,12 @@ type Report struct {
 
 // Planner holds the latest reports. Times are offsets on any one monotonic clock.
 type Planner struct {
-	cfg      Config
-	since    time.Duration // nobody is blamed for silence before this
-	swept    time.Duration // when old reports were last dropped
-	lastMove time.Duration // when one was last seen under way
-	heard    map[string]*heard
-	loads    []load // by range
+	cfg     Config
+	since   time.Duration // nobody is blamed for silence before this
+	swept   time.Duration // when old reports were last dropped
+	watched time.Duration // since when the machines' effort has been summed
+	heard   map[string]*heard
+	loads   []load // by range
 }
 
 // heard is a report, indexed.
@@ -61,7 +61,7 @@ func New(cfg Config, now time.Duration) *Planner {
 	if cfg.ReplaceAfter == 0 {
 		cfg.ReplaceAfter = DefaultReplaceAfter
 	}
-	return &Planner{cfg: cfg, since: now, swept: now, heard: map[string]*heard{}, loads: make([]load, cfg.Ranges)}
+	return &Planner{cfg: cfg, since: now, swept: now, watched: now, heard: map[string]*heard{}, loads: make([]load, cfg.Ranges)}
 }
 
 // Pace is the least time between one node's reports, and between plans. It
@@ -104,7 +104,8 @@ func (pl *Planner) Next(current *plan.Plan, now time.Duration) (next *plan.Plan,
 		return pl.first(now), false
 	}
 	r := pl.newRound(current, now)
-	r.markStrained()
+	r.rateMachines()
+	r.economize()
 	r.chooseCoordinators()
 	r.advanceShards()
 	r.advanceRanges()
@@ -160,6 +161,6 @@ func (pl *Planner) dead(m plan.Member, now time.Duration) bool {
 }
 
 func samePlacement(a, b *plan.Plan) bool {
-	return slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
+	return a.Thrifty == b.Thrifty && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
 		slices.EqualFunc(a.Shards, b.Shards, plan.Shard.Equal) && slices.EqualFunc(a.Ranges, b.Ranges, plan.Range.Equal)
 }

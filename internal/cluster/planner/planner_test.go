@@ -254,42 +254,6 @@ func TestSharesFollowCores(t *testing.T) {
 	}
 }
 
-func TestAStrainedNodeIsRelievedUntilItHasLongBeenCalm(t *testing.T) {
-	w := newRegion(t, 50, 20, 128, zipf)
-	for _, m := range w.machines {
-		m.busy = 0.5
-	}
-	w.run(time.Minute)
-	slow := w.machines[w.plan.Shards[7].Nodes[0]]
-	share := w.shares()[slow.Name]
-	leads := func() bool {
-		return slices.ContainsFunc(w.plan.Shards, func(s plan.Shard) bool { return s.Nodes[0] == slow.Name })
-	}
-	slow.busy = 0.95
-	if w.run(8 * time.Second); leads() {
-		t.Fatal("it still leads a log")
-	}
-	slow.busy = 0.5
-	if w.run(10 * time.Minute); leads() || w.shares()[slow.Name] > share/2 {
-		t.Fatalf("it leads (%t), or has %d of its %d ranges", leads(), w.shares()[slow.Name], share)
-	}
-	slow.busy = 0.1
-	if w.run(calmFor + time.Minute); w.shares()[slow.Name] == 0 {
-		t.Fatal("it was given no ranges again")
-	}
-}
-
-func TestARegionThatIsBusyAllOverMovesNothing(t *testing.T) {
-	w := newRegion(t, 50, 20, 128)
-	for _, m := range w.machines {
-		m.busy = 0.8 + 0.2*w.rng.Float64()
-	}
-	version := w.plan.Version
-	if w.run(time.Minute); w.plan.Version != version {
-		t.Fatal(Moves(w.plan))
-	}
-}
-
 func TestCopiesSpreadOverDomains(t *testing.T) {
 	w := newRegion(t, 3, 4, 64, racks(1))
 	w.domains = 3

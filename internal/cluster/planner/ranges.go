@@ -21,6 +21,8 @@ const (
 	// A node takes in this many ranges at once, or this many bytes if that is less.
 	maxIncomingRanges = 16
 	maxIncomingBytes  = 256 << 20
+	// In a thrifty region it has less to spare for them.
+	thriftyIncomingRanges = 4
 
 	// A report is overdue once it is this late.
 	reportSlack = 500 * time.Millisecond
@@ -148,6 +150,9 @@ func (r *round) rangeGroups(b budget) []*group {
 		gr := r.newGroup(listed, g.Goal)
 		gr.weight = weights[i]
 		gr.cost = max(1.0/maxIncomingRanges, r.loads[i].checkpoint/maxIncomingBytes)
+		if r.next.Thrifty {
+			gr.cost = max(gr.cost, 1.0/thriftyIncomingRanges)
+		}
 		if slices.ContainsFunc(gr.sources, func(n *node) bool { return n.report != nil }) {
 			gr.repairs = plan.Copies
 		}

@@ -50,14 +50,13 @@ func (r *round) listStrays(s *plan.Shard, needed []string) {
 	}
 }
 
-// relieveLeader takes the lead from a node that is about to stop, or is strained.
+// relieveLeader takes the lead from a node that is about to stop.
 func (r *round) relieveLeader(s *plan.Shard, l *apiv1.ShardStatus) {
-	stopping := r.stopping(s.Nodes[0])
-	if first := r.byName[s.Nodes[0]]; !stopping && (first == nil || !first.Strained) {
+	if !r.stopping(s.Nodes[0]) {
 		return
 	}
 	for _, n := range r.resolve(s.Nodes) {
-		if n.open && (stopping || !n.Strained) && slices.Contains(l.GetVoters(), n.Name) {
+		if n.open && slices.Contains(l.GetVoters(), n.Name) {
 			s.Nodes = union([]string{n.Name}, s.Nodes)
 			return
 		}

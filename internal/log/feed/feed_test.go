@@ -261,12 +261,30 @@ func BenchmarkSplit(b *testing.B) {
 					}
 					batches = append(batches, Batch{Block: event.AppendBlock(nil, events)})
 				}
-				entries[i] = s.split(new(split), batches)
+				entries[i] = s.split(new(split), batches, nil)
 			}
 			for i := 0; b.Loop(); i = (i + 1) % len(entries) {
-				entries[i] = s.split(entries[i], entries[i].batches)
+				entries[i] = s.split(entries[i], entries[i].batches, nil)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*spans), "ns/event")
+		})
+	}
+}
+
+// BenchmarkReplay is what an old entry costs a follower when a node replays it for four ranges.
+func BenchmarkReplay(b *testing.B) {
+	s, events := &Server{cluster: &settings.Cluster{Ranges: 128}}, make([]event.Event, 2000)
+	for i := range events {
+		events[i] = event.Event{Time: rand.N[event.Millis](60_000), Cell: rand.N[event.Cell](1 << 34), Actor: rand.Uint64N(40e6)}
+	}
+	batches, few := slices.Repeat([]Batch{{Block: event.AppendBlock(nil, events)}}, 15), make([]bool, 128)
+	few[1], few[20], few[50], few[100] = true, true, true, true
+	for name, only := range map[string][]bool{"split": nil, "sifted": few} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				s.split(new(split), batches, only)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(batches)*len(events)), "ns/event")
 		})
 	}
 }

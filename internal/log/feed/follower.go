@@ -20,14 +20,10 @@ const (
 	behindBy event.Millis = 1000
 	// A replica whose log ends this long ago is passed over for another.
 	staleAfter event.Millis = 500
-	// A pull that is unanswered this long also goes to the next replica.
-	hedgeAfter = 250 * time.Millisecond
 	// How long before the preferred replica gets another chance.
 	returnAfter = 5 * time.Second
 
-	// A moving range catches up at this many times the speed of the log. A stretch
-	// of more than longestReplay is of a quiet log, and counts as no longer.
-	replaySpeed                = 10
+	// A stretch of more than longestReplay is of a quiet log, and counts as no longer.
 	longestReplay event.Millis = 3000
 )
 
@@ -35,10 +31,9 @@ const (
 // leaders how far they have come. It lives inside the state actor, which
 // passes it every message, the *plan.View included.
 type Follower struct {
-	env     actor.Env
-	cluster *settings.Cluster
-	sink    Sink
-	plan    *plan.Plan
+	env  actor.Env
+	sink Sink
+	plan *plan.Plan
 
 	ranges []*followed // in order of range
 	shards []source
@@ -75,7 +70,7 @@ type lane struct {
 
 // NewFollower returns a Follower of no ranges yet.
 func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink) *Follower {
-	f := &Follower{env: env, cluster: cluster, sink: sink, shards: make([]source, cluster.Shards)}
+	f := &Follower{env: env, sink: sink, shards: make([]source, cluster.Shards)}
 	f.reporter = newReporter(env, cluster)
 	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
 	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart
@@ -145,7 +140,7 @@ func (f *Follower) onBeat() {
 			switch l := &src.lanes[i]; {
 			case l.pull == nil && !l.resting && f.beats%f.pace == 0:
 				f.startPull(shard, i)
-			case l.pull != nil && f.env.Uptime()-l.sent > hedgeAfter*time.Duration(min(l.tries, 4)):
+			case l.pull != nil && f.env.Uptime()-l.sent > f.haste().hedgeAfter*time.Duration(min(l.tries, 4)):
 				f.passOver(src)
 				f.sendPull(shard, l)
 			}
@@ -285,5 +280,5 @@ func (f *Follower) restAfter(asked lane, answer *stretch) time.Duration {
 		from = min(from, positionOf(cursor.At).Closed)
 	}
 	replayed := time.Duration(min(answer.through.Closed-from, longestReplay)) * time.Millisecond
-	return replayed/replaySpeed - (f.env.Uptime() - asked.sent)
+	return replayed/f.haste().replaySpeed - (f.env.Uptime() - asked.sent)
 }

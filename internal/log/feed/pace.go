@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,10 +14,22 @@ import (
 const (
 	// messagesPerBeat is the most that pulls and their answers may cost one node.
 	messagesPerBeat = 70
-	// From this many nodes a leader's ranges read from a follower. It would
-	// otherwise unpack its whole log for the sake of a small share.
-	sparedLeaderFrom = 8
+	// In a thrifty region they may cost only thriftyPerBeat, as far as that keeps the pace within thriftyPace.
+	thriftyPerBeat, thriftyPace = 20, 4
 )
+
+// haste is how much extra work a Follower may cause to save time.
+type haste struct {
+	hedgeAfter  time.Duration // a pull that is unanswered this long also goes to the next replica
+	replaySpeed time.Duration // a moving range catches up at this many times the speed of the log
+}
+
+func (f *Follower) haste() haste {
+	if f.plan.Thrifty {
+		return haste{400 * time.Millisecond, 3}
+	}
+	return haste{250 * time.Millisecond, 10}
+}
 
 // paceOf returns the beats from one round of pulls to the next. Every node with
 // ranges pulls from every shard, so a large region pays for its size in
@@ -33,13 +46,17 @@ func paceOf(p *plan.Plan) int {
 	}
 	logsPerNode := 1 + (plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1)
 	messages := logsPerNode*max(len(readers)-plan.Copies, 0) + 2*min(len(p.Shards), len(readers))
-	return 1 + messages/messagesPerBeat
+	pace := 1 + messages/messagesPerBeat
+	if p.Thrifty {
+		return max(pace, min(1+messages/thriftyPerBeat, thriftyPace))
+	}
+	return pace
 }
 
 // rankReplicas returns the order in which a node asks a shard's replicas: its
-// own, which costs no network, then the followers, spread evenly, then the
-// leader, which has other work. Where pulls are paced, one follower has no room
-// for all the readers of the other, so half of them ask the leader second.
+// own, which costs no network, then the followers, spread evenly unless one is
+// much the faster, then the leader, which has other work. In a crowded region one
+// follower has no room for all the readers, so half of them ask the leader second.
 func rankReplicas(p *plan.Plan, s event.Shard, self string, pace int) []string {
 	wanted := p.Shards[s].Nodes
 	if len(wanted) == 0 {
@@ -47,20 +64,32 @@ func rankReplicas(p *plan.Plan, s event.Shard, self string, pace int) []string {
 	}
 	draw := func(node string) uint64 { return xxhash.Sum64String(self+node) >> 32 }
 	nodes := slices.SortedStableFunc(slices.Values(wanted[1:]), func(a, b string) int { return cmp.Compare(draw(a), draw(b)) })
-	leaderAt := len(nodes)
-	if pace > 1 && draw(wanted[0])%2 == 0 {
-		leaderAt = min(leaderAt, 1)
+	crowded := 2*len(p.Members) > pace*messagesPerBeat
+	if crowded && draw(wanted[0])%2 == 0 {
+		nodes = slices.Insert(nodes, min(len(nodes), 1), wanted[0])
+	} else {
+		nodes = append(nodes, wanted[0])
 	}
-	nodes = slices.Insert(nodes, leaderAt, wanted[0])
 	distance := func(node string) int {
-		switch member, _ := p.Member(node); {
-		case node == self && (self != wanted[0] || len(p.Members) < sparedLeaderFrom):
+		member, _ := p.Member(node)
+		spared := len(p.Members) >= plan.RolesApartFrom && (node == wanted[0] || !crowded && outpaced(p, &member, wanted[1:]))
+		switch {
+		case node == self && !spared:
 			return 0
-		case member.Down:
+		case member.Down && node != self:
+			return 3
+		case spared && !crowded:
 			return 2
 		}
 		return 1
 	}
 	slices.SortStableFunc(nodes, func(a, b string) int { return distance(a) - distance(b) })
 	return append(nodes, p.Shards[s].Leaving...) // one that is leaving won't hear when its log stops growing
+}
+
+func outpaced(p *plan.Plan, m *plan.Member, followers []string) bool {
+	return slices.ContainsFunc(followers, func(name string) bool {
+		other, _ := p.Member(name)
+		return other.Outpaces(m)
+	})
 }

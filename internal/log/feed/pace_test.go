@@ -55,3 +55,29 @@ func TestThePaceAllowsForNodesThatFollowTwoLogs(t *testing.T) {
 		t.Errorf("60 log replicas on 27 nodes are pulled from every %d beats", pace)
 	}
 }
+
+func TestAThriftyRegionPullsLessOftenButNoLessThanItMust(t *testing.T) {
+	for readers, want := range map[int][2]int{7: {1, 1}, 47: {2, 4}, 400: {7, 7}} {
+		p := regionOf(readers, min(readers/3, 15))
+		usual := paceOf(p)
+		if p.Thrifty = true; [2]int{usual, paceOf(p)} != want {
+			t.Errorf("%d readers pull every %d beats, and every %d when thrifty", readers, usual, paceOf(p))
+		}
+	}
+}
+
+func TestAnOutpacedFollowerFeedsNobodyWhileTheOtherIsUp(t *testing.T) {
+	p := regionOf(20, 1)
+	p.Members[1].SpeedPercent = 50
+	for _, want := range []string{"n002", "n001"} {
+		for _, m := range p.Members[plan.Copies:] {
+			if first := rankReplicas(p, 0, m.Name, 1)[0]; first != want {
+				t.Fatalf("%s asks %s first, not %s", m.Name, first, want)
+			}
+		}
+		if first := rankReplicas(p, 0, "n001", 1)[0]; first != want {
+			t.Fatalf("it asks %s for its own ranges, not %s", first, want)
+		}
+		p.Members[2].Down = true
+	}
+}

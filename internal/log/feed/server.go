@@ -16,6 +16,8 @@ const (
 	// entry that was split already, only the events that are asked for count.
 	maxStretchEvents  = 128 << 10
 	maxStretchEntries = 1024
+	// So many events are passed over for the cost of splitting one.
+	siftGain = 4
 	// Recent entries are kept split by range, for other nodes to share.
 	// A reader that has fallen out of the cache costs as much as all the rest
 	// together, and the more there are the likelier that is. So the cache has one
@@ -65,6 +67,7 @@ type split struct {
 	firstTwin event.Millis
 	events    []event.Event
 	starts    []uint32 // of each range, and then the end
+	skipped   int      // events of ranges that were not wanted
 }
 
 // spareSplits holds the splits that no cache has, and that their readers have finished with.
@@ -144,6 +147,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	for i := range readers {
 		readers[i].Events = shares[usualEntries*i:][:0:usualEntries]
 	}
+	few := s.few(readers)
 	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
 	for entries, events := 0, 0; entries < maxStretchEntries && events < maxStretchEvents; entries++ {
 		next, ok := s.log.Next(max(from, answer.through.Closed))
@@ -154,18 +158,22 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 			answer.through, events = next, events+s.deal(s.cache[i], readers)
 			continue
 		}
-		entry, err := s.read(next.Closed, keep)
+		var only []bool
+		if next.Closed < extent.Head.Closed-behindBy {
+			only = few
+		}
+		entry, err := s.read(next.Closed, keep && only == nil, only)
 		if err != nil {
 			s.env.Logger().Debug("cannot read the log for a range", "error", err)
 			break
 		}
-		if keep {
+		if keep && only == nil {
 			s.keep(entry)
 		} else {
 			answer.borrowed = append(answer.borrowed, entry)
 		}
 		s.deal(entry, readers)
-		answer.through, events = next, events+len(entry.events)
+		answer.through, events = next, events+len(entry.events)+entry.skipped/siftGain
 	}
 	answer.parts = make([]Part, 0, len(readers))
 	for _, r := range readers {
@@ -196,6 +204,20 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) []r
 	return readers
 }
 
+// few marks the readers' ranges, if they are few enough to be worth sifting for.
+// A range that has just been loaded replays many seconds of every log, which no
+// other node wants. To unpack all of that for it would fill every follower's machine.
+func (s *Server) few(readers []reader) []bool {
+	if 4*len(readers) > s.cluster.Ranges {
+		return nil
+	}
+	wanted := make([]bool, s.cluster.Ranges)
+	for _, r := range readers {
+		wanted[r.Range] = true
+	}
+	return wanted
+}
+
 // deal gives each reader its share of one entry, and returns how many events that was.
 func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 	for i := range readers {
@@ -208,7 +230,7 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
 			share = s.split(new(split), slices.DeleteFunc(slices.Clone(whole.batches), func(b Batch) bool {
 				return b.TwinClosed != 0 && b.TwinClosed <= r.at.TwinClosed
-			}))
+			}), nil)
 		}
 		if events := share.events[share.starts[r.Range]:share.starts[r.Range+1]]; len(events) > 0 {
 			r.Events, dealt = append(r.Events, events), dealt+len(events)
@@ -233,7 +255,7 @@ func (s *Server) keep(entry *split) {
 
 // read returns an entry of the log, split by range. One to keep gets memory of its
 // own size: a borrowed split may have room for far more than the cache reckons with.
-func (s *Server) read(closed event.Millis, keep bool) (*split, error) {
+func (s *Server) read(closed event.Millis, keep bool, only []bool) (*split, error) {
 	batches, err := s.log.Batches(closed)
 	if err != nil {
 		return nil, err
@@ -242,12 +264,13 @@ func (s *Server) read(closed event.Millis, keep bool) (*split, error) {
 	if !keep {
 		entry = spareSplits.take()
 	}
-	s.split(entry, batches).closed = closed
+	s.split(entry, batches, only).closed = closed
 	return entry, nil
 }
 
 // split unpacks batches and sorts their events by range, by counting. It fills and returns entry.
-func (s *Server) split(entry *split, batches []Batch) *split {
+// Unless only is nil, it leaves out the ranges that are not marked there.
+func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+2)...)}
 	loan := spareUnsorted.take()
 	defer spareUnsorted.give(loan)
@@ -255,7 +278,14 @@ func (s *Server) split(entry *split, batches []Batch) *split {
 	for _, b := range batches {
 		start := len(decoded)
 		var err error
-		if decoded, err = event.DecodeBlock(decoded, b.Block); err != nil {
+		if only == nil {
+			decoded, err = event.DecodeBlock(decoded, b.Block)
+		} else {
+			all, _ := event.BlockLen(b.Block)
+			decoded, err = event.SiftBlock(decoded, b.Block, only)
+			entry.skipped += all - (len(decoded) - start)
+		}
+		if err != nil {
 			panic("feed: a committed block is malformed") // it was checked on the way in, and has been checksummed since
 		}
 		for i := start; i < len(decoded); i++ {

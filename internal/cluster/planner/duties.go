@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+)
+
+// What a node's duties cost, as fitted on one-core machines (journal/placement.md).
+// Where that is wrong for a machine, its rating makes up for it.
+const (
+	// At this many members, a coordinator has twice a node's share of the ranges to do.
+	fullTimeCoordinator = 160
+	// The planner's node has this many times as much.
+	plannerCost = 3
+
+	// A log's replicas, against a follower that feeds half of the ranges.
+	leaderCost, feedingAllCost, feedingNoneCost = 1.1, 1.25, 0.6
+	// A leader is left this much more room, since nobody can stand in for it when it is short.
+	leaderSlack = 0.25
+	// A replica of a log costs about this many times what leading it adds.
+	leadsPerReplica = 4
+
+	// A node with no duties still has this share of the mean node's work.
+	idleWork = 0.25
+	// No range is bulky that has less than this many times the mean weight.
+	bulkyWeight = 3
+)
+
+// logShare is what a region's logs cost, against all its range replicas: half as much
+// among a few nodes, and far more among many, where every event is packed again and sent on.
+func logShare(nodes int) float64 { return min(max(float64(nodes-6)/4, 0.5), 2.5) }
+
+// duties returns, by node, what its logs and its coordinating cost, against all range replicas.
+func (r *round) duties(shards []*group, leaderCost float64) []float64 {
+	duties := make([]float64, len(r.nodes))
+	for _, g := range shards {
+		for slot, cost := range r.replicaCosts(g, leaderCost) {
+			duties[g.slots[slot].index] += cost * logShare(len(r.nodes)) / float64(len(shards)*plan.Copies)
+		}
+	}
+	coordinating := 2 / float64(max(len(r.nodes), fullTimeCoordinator))
+	for _, n := range r.nodes {
+		if n.Name == r.cfg.Self {
+			duties[n.index] += plannerCost * coordinating
+		} else if n.Coordinator {
+			duties[n.index] += coordinating
+		}
+	}
+	return duties
+}
+
+func (r *round) replicaCosts(shard *group, leaderCost float64) [plan.Copies]float64 {
+	switch a, b := shard.slots[1].Member, shard.slots[2].Member; {
+	case len(r.nodes) < plan.RolesApartFrom:
+		return [...]float64{1, 1, 1}
+	case a.Outpaces(b):
+		return [...]float64{leaderCost, feedingAllCost, feedingNoneCost}
+	case b.Outpaces(a):
+		return [...]float64{leaderCost, feedingNoneCost, feedingAllCost}
+	}
+	return [...]float64{leaderCost, 1, 1}
+}
+
+// work returns what each node has to do, against all range replicas.
+func (r *round) work() []float64 {
+	ranges := r.rangeGroups(make(budget, len(r.nodes)))
+	work, all := r.duties(r.shardGroups(make(budget, len(r.nodes))), leaderCost), totalWeight(ranges)
+	for _, g := range ranges {
+		for _, n := range g.slots[:replicas] {
+			work[n.index] += g.weight / all
+		}
+	}
+	for i := range work {
+		work[i] += idleWork * (1 + logShare(len(r.nodes))) / float64(len(r.nodes))
+	}
+	return work
+}
+
+// bulky returns the ranges that are much of a node's share by themselves.
+func (r *round) bulky(ranges []*group) []*group {
+	all := totalWeight(ranges)
+	least := max(all/float64(2*len(r.nodes)), bulkyWeight*all/float64(replicas*len(ranges)))
+	return slices.DeleteFunc(slices.Clone(ranges), func(g *group) bool { return g.weight < least })
+}
+
+// totalWeight is that of all the ranges' replicas.
+func totalWeight(ranges []*group) (all float64) {
+	for _, g := range ranges {
+		all += replicas * g.weight
+	}
+	return all
+}
