@@ -174,6 +174,8 @@ and a bare loop of syncs kept a p99 under 9 ms while a gigabyte was deleted besi
 
 The threads cost nothing that could be measured: 280,000 events per CPU-second twice with the first three changes and them, against 285,000 and 274,000, at scale 0.1 on three cores. A process with a CPU quota, or `GOMAXPROCS`, gets none.
 
+The peak that was left after these was [reads standing in line on a busy machine](read-tail.md), as far as a later drain shows. The speed is now 3.3.
+
 ## A backlog that doesn't fit
 
 If one region's disks are smaller, the other can take more in a cut than they hold. The merge then stops, and nothing can be trimmed: our own entries of the cut are needed until the whole backlog

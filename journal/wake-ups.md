@@ -104,7 +104,7 @@ So a lane that has 3,000 leaves on the half beat too (`6d052c2`), and `--commit-
 
 That is about 0.2 of a core, or 4% of the full load. Each client judges by its own lanes, so a heavy load from many light clients still waits for whole beats.
 
-The 5 ms for which reads gather stays. At the full load a shared request holds only about ten reads, so none fills early; halving the wait would nearly double the requests, to gain 2.5 ms at best. That is arithmetic, not a measurement.
+The 5 ms for which reads gathered stayed at that time, on arithmetic alone. [Measured later](read-tail.md), 2 ms was better.
 
 ## A step between one thread and all
 
