@@ -63,9 +63,13 @@ func TestHedgesStopAtTheirShareAndComeBackWithReads(t *testing.T) {
 		t.Fatal("a fifth thousand cells were hedged")
 	}
 	slow.frozen.Store(false)
-	for range 16 {
+	for quick := 0; quick < 16; {
+		start := time.Now()
 		if err := read(ctx); err != nil {
 			t.Fatal(err)
+		}
+		if quick++; time.Since(start) > 300*time.Millisecond { // it may have been hedged, and spent what the others earned
+			quick = 0
 		}
 	}
 	slow.frozen.Store(true)
