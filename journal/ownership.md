@@ -39,6 +39,9 @@ Now both changes of owner go by what the holders say in their renewals.
   in both regions are. The old owner publishes meanwhile, so the wait costs no price. The cost is that zones can't be moved out of a region that lags.
   A bid counts for half a lease, and not at all if it was read from the disk. A dead holder's used to count until its lease expired, so a region could be handed a zone just after a crash.
 
+The floor is a place in the log, so it says nothing while the log stands still, though prices go on towards their targets. With one node frozen and another deaf, the third climbed from 3.2 to 5.0 and published that;
+the frozen one then woke, won the lease and published 3.7 (chaos seed 2839648188). So a replica that has slept through steps, and held no lease lately, now starts at the targets before it bids, even if it has nothing to catch up with.
+
 `internal/state/replica/succession.go` holds a replica's side of both.
 
 Not built: the grant's commit time as the floor, which needs no reports, but would refuse prices for as long as a shard stalls or a region lags, though the last owner knew no more.

@@ -152,6 +152,25 @@ func TestAStandbyThatCatchesUpWithAStalledLogStartsAfresh(t *testing.T) {
 	}
 }
 
+// The publisher has gone on climbing meanwhile, and no floor says so.
+func TestAStandbyThatSleptWhileTheLogStoodStillStartsAfresh(t *testing.T) {
+	g, id := newRig(t).quiet(), stadium.Range(cluster.Ranges)
+	g.leases.term.Store(0)
+	g.start().ready(2 * time.Second).Run(5 * time.Second)
+	g.perEntry = 100
+	g.Run(time.Second)
+	g.stalled = [shards]bool{true, true}
+	load, stepped := g.candidacy[id].Load, &g.host.slots[id].Load().pricing.steppedAt
+	*stepped += time.Hour // no step is due
+	g.Run(7 * time.Second)
+	*stepped -= time.Hour
+	g.Run(200 * time.Millisecond)
+	g.leases.term.Store(1)
+	if p, err := g.host.Multiplier(stadium); err != nil || p.Value != 50 || g.candidacy[id].Load == load || g.candidacy[id].Load == 0 {
+		t.Fatalf("got %+v, %v, under %v; want 5.0, under a new load", p, err, g.candidacy)
+	}
+}
+
 func TestPricesAreSteadyOnlyAfterTenStepsWithTheTwinsEvents(t *testing.T) {
 	g := newRig(t)
 	g.twinAt = g.Now()

@@ -22,6 +22,10 @@ const stepApart event.Millis = 1200
 //   - The lease's floor, which says how far the last holder had priced (owed).
 //     Heads are hearsay and clocks may be wrong, so this may be its only warning.
 //
+// While the log stands still nobody catches up and no floor rises, but prices go on
+// towards their targets. So an outdated replica that slept through some of those
+// steps restarts at once, and again when it has caught up.
+//
 // These hold:
 //
 //   - Nothing is published under a floor above reach.
@@ -36,6 +40,7 @@ type succession struct {
 	steady int // the last of them that had the twin's events too
 
 	missed, outdated bool
+	slept            bool          // it has skipped seconds since its prices were last started or confirmed
 	heldAt           time.Duration // the last step under the lease
 	levelAt          event.Millis  // how far the region's logs had been read at the last step that was level
 
@@ -65,7 +70,8 @@ func (s *succession) noteTurn(f footing, gap time.Duration) {
 	if s.steady++; s.inStep == 0 || f.withoutTwin {
 		s.steady = 0
 	}
-	s.missed = s.missed || gap >= 3*time.Second || f.behind
+	s.slept = s.slept || gap >= 3*time.Second
+	s.missed = s.missed || s.slept || f.behind
 }
 
 // noteLease records whether the step is under the lease. A publisher whose lease
@@ -88,10 +94,13 @@ func (s *succession) settle(f footing, holds bool) (restart bool) {
 		restart = true
 	case s.owed == 0 && s.missed && caughtUp:
 		restart = s.outdated || !holds
+	case s.owed == 0 && s.slept && s.outdated && f.level:
+		s.slept = false
+		return true
 	default:
 		return false
 	}
-	s.missed, s.outdated, s.owed = false, false, 0
+	s.missed, s.outdated, s.slept, s.owed = false, false, false, 0
 	return restart
 }
 
