@@ -61,6 +61,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | d65e7aa |
 | state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | a58c78b |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
+| state/replica | A standby that was frozen while the log stood still woke with old prices that no floor ruled out, so 5.0 fell to 3.7. | chaos seed 2839648188, `price_reset` | 0824cb4 |
 | state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
 | pricing/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
 | log/feed, state/checkpoint | **Totals lost.** A keeper came back on a disk from before a rebuild. For a moment its log replica told both replicas of a range that their positions were of another log, and each replaced its checkpoint by the keeper's old one. Now a log that ends before a position can't strand it, and a checkpoint isn't given up for an earlier one that nobody runs. Either is enough. | simulator seed 303573, at cae0c41 | `TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns` |
@@ -123,4 +124,6 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | harness/bench | Two seconds without an answer ended a drain, so one of 200 s was reported as 107. | a full-size long cut | 8961142 |
 | harness/chaos | `price_reset` let an old watermark excuse an old price, and saw neither of those. | an outside check | a8d71cc |
 | harness/sim | In one script the simulated operator could wipe the region while the script waited for its leader. | a shifted seed | a8d71cc |
+| gateway's tests | The fake state ended a request's turn from another goroutine, which is a data race. Many tests took a busy machine for a cut or an overload. | CI, and eight copies at once under `-race` | ef5984d, 01f2d17, e73bac9 |
+| client's tests | A fake node of another test could take a killed one's port, and answer for it. | twelve copies at once | 45512b1 |
 | state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
