@@ -15,7 +15,7 @@ const (
 	plannerCost = 3
 
 	// A log's replicas, against a follower that feeds half of the ranges.
-	leaderCost, feedingAllCost, feedingNoneCost = 1.1, 1.25, 0.6
+	leaderCost, feedingAllCost, feedingNoneCost = 1.3, 1.25, 0.6
 	// A replica of a log costs about this many times what leading it adds.
 	leadsPerReplica = 4
 
