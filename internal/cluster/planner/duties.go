@@ -15,7 +15,9 @@ const (
 	plannerCost = 3
 
 	// A log's replicas, against a follower that feeds half of the ranges.
-	leaderCost, feedingAllCost, feedingNoneCost = 1.3, 1.25, 0.6
+	leaderCost, feedingAllCost, feedingNoneCost = 1.1, 1.25, 0.6
+	// A leader is left this much more room, since nobody can stand in for it when it is short.
+	leaderSlack = 0.25
 	// A replica of a log costs about this many times what leading it adds.
 	leadsPerReplica = 4
 
@@ -26,14 +28,14 @@ const (
 )
 
 // logShare is what a region's logs cost, against all its range replicas: half as much
-// among a few nodes, and twice as much among many, where every event is packed again and sent on.
-func logShare(nodes int) float64 { return min(max(float64(nodes-6)/4, 0.5), 2) }
+// among a few nodes, and far more among many, where every event is packed again and sent on.
+func logShare(nodes int) float64 { return min(max(float64(nodes-6)/4, 0.5), 2.5) }
 
 // duties returns, by node, what its logs and its coordinating cost, against all range replicas.
-func (r *round) duties(shards []*group) []float64 {
+func (r *round) duties(shards []*group, leaderCost float64) []float64 {
 	duties := make([]float64, len(r.nodes))
 	for _, g := range shards {
-		for slot, cost := range r.replicaCosts(g) {
+		for slot, cost := range r.replicaCosts(g, leaderCost) {
 			duties[g.slots[slot].index] += cost * logShare(len(r.nodes)) / float64(len(shards)*plan.Copies)
 		}
 	}
@@ -48,7 +50,7 @@ func (r *round) duties(shards []*group) []float64 {
 	return duties
 }
 
-func (r *round) replicaCosts(shard *group) [plan.Copies]float64 {
+func (r *round) replicaCosts(shard *group, leaderCost float64) [plan.Copies]float64 {
 	switch a, b := shard.slots[1].Member, shard.slots[2].Member; {
 	case len(r.nodes) < plan.RolesApartFrom:
 		return [...]float64{1, 1, 1}
@@ -63,7 +65,7 @@ func (r *round) replicaCosts(shard *group) [plan.Copies]float64 {
 // work returns what each node has to do, against all range replicas.
 func (r *round) work() []float64 {
 	ranges := r.rangeGroups(make(budget, len(r.nodes)))
-	work, all := r.duties(r.shardGroups(make(budget, len(r.nodes)))), totalWeight(ranges)
+	work, all := r.duties(r.shardGroups(make(budget, len(r.nodes))), leaderCost), totalWeight(ranges)
 	for _, g := range ranges {
 		for _, n := range g.slots[:replicas] {
 			work[n.index] += g.weight / all
