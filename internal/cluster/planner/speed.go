@@ -25,6 +25,8 @@ const (
 	ratingMargin = 1.25
 	// It falls by at least leastFall, to slowest at the most, and rises by at least ratingMargin.
 	leastFall, slowest = 1.15, 0.4
+	// One that falls again after a rise has neighbours that come and go. It then can't rise for this long.
+	relapseHold = 15 * time.Minute
 	// A slow machine gets another chance once it has been less busy than calmBelow for calmFor.
 	calmBelow, calmFor = 0.25, 5 * time.Minute
 
@@ -38,6 +40,8 @@ type effort struct {
 	restless        time.Duration // when it was last not calm
 	speed           float64       // against the region's median, averaged over some spans
 	spans           int
+	raised          bool          // its rating has risen before
+	heldUntil       time.Duration // and may not again before this
 }
 
 // next takes in a report that came some time after the last.
@@ -126,7 +130,13 @@ func (r *round) rate(nodes []*node) {
 	}
 	for _, n := range nodes {
 		speed, idle := max(n.report.speed, slowest), n.report.busy()*ratingMargin <= usualBusy
-		if pressed(n) && speed*leastFall <= n.Speed() || idle && speed >= n.Speed()*ratingMargin {
+		switch e := &n.report.effort; {
+		case pressed(n) && speed*leastFall <= n.Speed():
+			if r.setSpeed(n, speed); e.raised {
+				e.heldUntil = r.now + relapseHold
+			}
+		case idle && speed >= n.Speed()*ratingMargin && r.now >= e.heldUntil:
+			e.raised = e.raised || n.Speed() < 1
 			r.setSpeed(n, speed)
 		}
 	}

@@ -89,7 +89,7 @@ func TestASlowMachineIsRelievedUntilItHasLongBeenCalm(t *testing.T) {
 	slow := w.plan.Shards[7].Nodes[0]
 	w.speeds[slow] = 0.5
 	before := w.costs()[slow]
-	if w.work(30 * time.Second); w.leads(slow) {
+	if w.work(2 * ratingSpan); w.leads(slow) {
 		t.Fatal("it still leads a log")
 	}
 	if w.work(5 * time.Minute); w.leads(slow) || w.costs()[slow] > 0.75*before {
@@ -118,6 +118,23 @@ func TestUnevenMachinesAreLevelledWithoutAStorm(t *testing.T) {
 		if max(after, w.busiest()) > 0.9*before || w.copied > w.cfg.Ranges*plan.Copies {
 			t.Error("that gains too little, or copies more than all there is")
 		}
+	}
+}
+
+func TestMachinesThatAreSlowByTurnsComeToRest(t *testing.T) {
+	w := newWorkshop(t, 10, 4)
+	a, b := w.plan.Members[4].Name, w.plan.Members[7].Name
+	w.speeds[a] = 0.55
+	copiesIn := func(minutes int) int {
+		before := w.copied
+		for range minutes {
+			w.work(time.Minute)
+			w.speeds[a], w.speeds[b] = w.speeds[b], w.speeds[a]
+		}
+		return w.copied - before
+	}
+	if first, later := copiesIn(6), copiesIn(6); first == 0 || later > 0 {
+		t.Fatalf("%d copies in six minutes, and %d in the next six", first, later)
 	}
 }
 
