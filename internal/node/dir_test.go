@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -72,6 +73,20 @@ func TestADirectoryThatCannotBeSyncedIsRefused(t *testing.T) {
 	}))
 	if _, err := claimDir(failing, coreAt("/data", "a")); !errors.Is(err, errorfs.ErrInjected) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestTheLogMayHaveADiskOfItsOwn(t *testing.T) {
+	disk := vfs.NewMem()
+	plainCopy(t, disk, "/data", append([]string{"log/lost+found/1"}, copiedFiles...))
+	rootsOnly := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpStat && strings.Contains(op.Path, "lost+found") {
+			return os.ErrPermission
+		}
+		return nil
+	}))
+	if _, err := claimDir(rootsOnly, coreAt("/data", "a")); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -45,6 +45,9 @@ func SyncTrees(fs vfs.FS, paths ...string) error {
 		paths = paths[1:]
 		if info, err := fs.Stat(path); err == nil && info.IsDir() {
 			names, err := fs.List(path)
+			if errors.Is(err, os.ErrPermission) { // such as lost+found
+				continue
+			}
 			for _, name := range names {
 				paths = append(paths, fs.PathJoin(path, name))
 			}
