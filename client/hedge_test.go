@@ -20,6 +20,13 @@ func cellsOfOneRange(n int) (cells []client.Cell) {
 	return cells
 }
 
+// soon ends before a race does, which would give up on a frozen node without any hedge.
+func soon(ctx context.Context, t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(ctx, 9*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
 // With an hour's patience, only a hedge can get past the frozen node.
 func TestASlowReplicaIsHedgedByTheOther(t *testing.T) {
 	ctx, f, c := dial(t, client.Config{Patience: time.Hour})
@@ -29,11 +36,11 @@ func TestASlowReplicaIsHedgedByTheOther(t *testing.T) {
 		cells = append(cells, client.Cell(cell))
 	}
 	for _, cell := range cells {
-		if got, err := c.Cell(ctx, cell, client.ReadOptions{}); err != nil || got.Cell != cell.String() {
+		if got, err := c.Cell(soon(ctx, t), cell, client.ReadOptions{}); err != nil || got.Cell != cell.String() {
 			t.Fatalf("%v: got %v, %v", cell, got, err)
 		}
 	}
-	answers, err := c.Cells(ctx, cells, client.ReadOptions{})
+	answers, err := c.Cells(soon(ctx, t), cells, client.ReadOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +60,7 @@ func TestHedgesStopAtTheirShareAndComeBackWithReads(t *testing.T) {
 	}
 	slow.frozen.Store(true)
 	for range 4 {
-		if err := read(ctx); err != nil {
+		if err := read(soon(ctx, t)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -73,7 +80,7 @@ func TestHedgesStopAtTheirShareAndComeBackWithReads(t *testing.T) {
 		}
 	}
 	slow.frozen.Store(true)
-	if err := read(ctx); err != nil {
+	if err := read(soon(ctx, t)); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -77,6 +77,39 @@ func TestAStaleReplicaYieldsToTheFresher(t *testing.T) {
 	})
 }
 
+// patchyState is 5 s behind on one cell, and has no replica of another.
+type patchyState struct {
+	State
+	stale, absent event.Cell
+}
+
+func (s patchyState) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
+	if cell == s.absent {
+		return errElsewhere
+	}
+	err := s.State.Read(cell, end, into)
+	if cell == s.stale {
+		into.Watermarks = replica.Watermarks{testNow - 5000, testNow - 5000}
+	}
+	return err
+}
+
+func TestASmallReadIsAnsweredAtOnceOnlyIfEveryCellIsFresh(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, func(c *Config) {
+			if c.Node == "east-1" {
+				c.State = patchyState{c.State, someCells[1], someCells[2]}
+			}
+		})
+		for _, other := range someCells[1:3] {
+			res, err := w.nodes[0][1].client.ReadCells(t.Context(), connect.NewRequest(&apiv1.ReadCellsRequest{Cells: hexes([]event.Cell{someCells[0], other})}))
+			if err != nil || res.Msg.Cells[1].WatermarkMs != int64(testNow-100) {
+				t.Errorf("got %v, %v", res, err)
+			}
+		}
+	})
+}
+
 func TestAReplicaFarBehindWaitsForASlowOne(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
