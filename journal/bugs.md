@@ -45,6 +45,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/dedupe, log/shard | Identities took nearly three times the memory that was counted for them, and the untrimmed log grew with them, for an hour. | an 80-minute `bench` | 8dd4626 |
 | state, log | A move loaded, copied and caught up at full speed, and on few cores other cells missed the steady gate. | `bench --scenario concert` | 05dd527 to a8faf65 |
 | node | It did not sync the files that it found. After a plain copy it told others that it held logs and checkpoints, which its next power cut could take. | an outside check, on 8 machines | 34140be |
+| node | That sync refused to start if a folder could not be listed, as `lost+found` can't where the log has a disk of its own. | review of 34140be | `TestTheLogMayHaveADiskOfItsOwn` |
 
 ## Prices
 
@@ -112,6 +113,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/registry | On a full disk etcd's start never returned, and kept its port. The other nodes deferred to that one, so the region had no planner even once there was room. | chaos seed 540975247, `full_etcd` | 044e3ba |
 | cluster/coordinator | A node that founds a generation takes the plan with the highest version, even one from a disk of the region's life before a rebuild. A removed node is then a member again, and down for good. | chaos seed 540975247, at 044e3ba (`stuck`) | 35573ca |
 | cluster/coordinator | A founder on a disk from before a rebuild still took its old plan if only nodes that it had never known were up: their calls made its majority, and it never asked them. | review of 35573ca | 036744c |
+| cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | review of c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
 
 ## Harnesses
 
@@ -126,4 +128,5 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | harness/sim | In one script the simulated operator could wipe the region while the script waited for its leader. | a shifted seed | a8d71cc |
 | gateway's tests | The fake state ended a request's turn from another goroutine, which is a data race. Many tests took a busy machine for a cut or an overload. | CI, and eight copies at once under `-race` | ef5984d, 01f2d17, e73bac9 |
 | client's tests | A fake node of another test could take a killed one's port, and answer for it. | twelve copies at once | 45512b1 |
+| client's tests | The hedges' tests passed with no hedging, or with no hedges earned back: after 10 s a race gives up on a frozen node anyway. | planting both | each read now has 9 s |
 | state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |

@@ -69,3 +69,10 @@ Each was read by someone who had not written it, with two questions: was the old
 | a8d71cc, the wait of 12 s in `TestZoneMoveSurvivesCutsAndCrashes` | Not wrong today. Without the wait the handover also began inside the cut, in both of two runs, but only through [a gap in the rule](ownership.md#a-new-owner-must-have-seen-what-the-last-one-had) for steady prices. | It asserts the same, and a probe showed the new owner pricing inside the cut. It is gentler in one way: that cut no longer comes 1.5 s after a region's restart. Neither version asserts that the handover began inside it. |
 | 79ceafc, status and `abandon` | Kept. | It only adds tests. |
 | 3e98e82, `TestConsoleOfTheDemo` clicks until a cell is picked | It failed once, under `-race` on busy cores. That the browser missed the click is a guess. | Looser: a console that lost some clicks would now pass, though not one that lost all. It checks no promise about data. |
+| 01f2d17 and e73bac9, the gateway's tests in made-up time | Wrong: a busy machine passed for a cut or an overload. | As strict in what they assert, which is unchanged. Ten planted bugs (in hedging, rebuffs, shared calls, staleness, the memory budget and cut detection) each failed the same tests before and after. They now run on one thread and without sockets, so the race detector and the end-to-end tests must find what needs either. |
+| 852d76a, `TestAHeavyBacklogDrainsAtASteadySpeed` wants 3.2 to 3.6 s a second, not 3.5 to 5.5 | Too lenient: it passed with the limit on speed taken out. | Stricter: it fails that, and a speed a tenth too low. The floor fell because the speed was lowered on purpose. |
+| f0327b8, the hedges' budget is earned only by quick reads | Wrong: a slow read could spend what the others had earned. | As strict, but both versions passed with nothing earned, and the test beside it with no hedging. With a limit of 9 s on each read they fail. |
+| c92d382, a slow machine's test replaces the strained node's | It tested a rule that is gone. | It allowed 30 s to give up a lead, not 8; now 16, which is two of the spans that a rating needs. It asks for a quarter less load, not half the ranges. It fails if the rating doesn't move work, doesn't move the lead, never ends or ends early. `TestARegionThatIsBusyAllOverMovesNothing` allows only the change to thrifty, and fails without the margin. |
+| 45512b1 and 680b85c, other addresses for fake nodes, Kafka and etcd | Wrong: another process could take the port. | As strict: no assertion or timing changed. Read, not run. |
+| 25c6391, `TestTheFirstFormatIsStillRead` is gone | Not wrong. | It went with the code that it tested. |
+| 5e95168, the README's commands must show three acks, not two | Not wrong. | The same, with the ack that the README now prints. Read, not run. |
