@@ -67,7 +67,16 @@ func (e effort) busy() float64 { return max(e.worked/max(e.elapsed, 1), 0.01) }
 
 // rateMachines compares the machines after each ratingSpan. Copying makes a node
 // busy, and one rating would lead to the next, so only time without it counts.
+//
+// A small region is not rated. Its median says little, nearly every node must hold logs, and what presses
+// it is a passing thing such as a backlog, to which moving ranges would only add.
 func (r *round) rateMachines() {
+	if len(r.nodes) < plan.RolesApartFrom {
+		for _, n := range r.nodes {
+			r.setSpeed(n, 1)
+		}
+		return
+	}
 	copying := movers(r.current)
 	for _, n := range r.open {
 		if copying[n.Name] || n.report.arriving() {

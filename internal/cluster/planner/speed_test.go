@@ -102,6 +102,16 @@ func TestASlowMachineIsRelievedUntilItHasLongBeenCalm(t *testing.T) {
 	}
 }
 
+func TestASmallRegionMovesNothingForABusySpell(t *testing.T) {
+	w := newWorkshop(t, 4, 4)
+	w.work(time.Minute)
+	before := w.copied
+	w.speeds[w.plan.Members[1].Name], w.traffic = 0.6, 1.5
+	if w.work(5 * time.Minute); w.copied != before {
+		t.Errorf("%d copies were made", w.copied-before)
+	}
+}
+
 func TestUnevenMachinesAreLevelledWithoutAStorm(t *testing.T) {
 	for _, size := range [][2]int{{10, 3}, {10, 4}, {50, 15}, {50, 16}} {
 		w := newWorkshop(t, size[0], size[1])
