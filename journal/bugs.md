@@ -113,6 +113,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/registry | On a full disk etcd's start never returned, and kept its port. The other nodes deferred to that one, so the region had no planner even once there was room. | chaos seed 540975247, `full_etcd` | 044e3ba |
 | cluster/coordinator | A node that founds a generation takes the plan with the highest version, even one from a disk of the region's life before a rebuild. A removed node is then a member again, and down for good. | chaos seed 540975247, at 044e3ba (`stuck`) | 35573ca |
 | cluster/coordinator | A founder on a disk from before a rebuild still took its old plan if only nodes that it had never known were up: their calls made its majority, and it never asked them. | review of 35573ca | 036744c |
+| log/feed | Each node that took ranges in had every log's follower unpack many seconds of its whole log, so moves under a heavy load aged the watermark to 5 s. | 100 machines at 12M events a second | c92d382 |
 | cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | review of c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
 
 ## Harnesses

@@ -24,7 +24,7 @@ A reader's own 2S messages a round are a floor under all but the relay, so at th
 
 - **The pace comes from a budget** of 700 messages a second for a node that both serves and reads (`feed/pace.go`). With the advised shards it is 100 ms up to 25 nodes a region, 200 ms at 50, and 600 ms at 480.
   All pulls together are then bounded by the number of shards, and not by the nodes.
-- **A dead follower's readers are split** between the other follower and the leader.
+- **A dead follower's readers are split** between the other follower and the leader, unless the follower has room for them all.
 - **A leader's ranges read from a follower**, from 8 nodes up. Unpacking its own log was 17% of a leader's profile.
 - **The limits follow the size.** An answer ended after 131,072 events *of the log*, whoever they were for, so a busy shard multiplied the pulls; now only the reader's count.
   The cache of unpacked entries held half a second of a busy shard, less than one round; it now grows with the region.
@@ -53,7 +53,7 @@ On separate one-core machines a shard gave out between 750,000 and a million eve
 It is none of them. **One shard held 3M a second** on three nodes a region, each pinned to one faster core and holding ranges too, with 80 ms between them. It gave out only as the cores filled.
 So what is left is the machine: its speed, and the tunnel that shares its core. That was not measured apart. The remedy either way is shards in proportion to nodes ([sizing](../docs/sizing.md)).
 
-With roles apart, at 700,000 events a second, the three log nodes used 0.37 of a core together and the five range nodes 0.45. The planner had guessed half as much for logs, and now counts them as equal from 16 nodes up.
+With roles apart, at 700,000 events a second, the three log nodes used 0.37 of a core together and the five range nodes 0.45. The planner had guessed half as much for logs, and now counts them as [more still](placement.md#rating-the-machines).
 
 **One thread on one core was slow to answer.** Go runs a goroutine that computes for 10 ms before the next has a turn, and a commit is a chain of many. A busy node on one core now runs up to four threads, and the kernel puts those that wake first.
 One shard, pinned as above but with no delay between the regions; two runs each, in turn:
@@ -65,6 +65,29 @@ One shard, pinned as above but with no delay between the regions; two runs each,
 | 3.5M | shed, 397 ms | 1,754, 166 ms | 0.85, 0.82 | 0.92, 0.97 |
 
 It costs about 8% more CPU, and `GOMAXPROCS=1` turns it off. A larger node now has [three spare threads too](backlog.md#the-drains-two-ends).
+
+## A busy region
+
+**Moves filled every follower.** A range that has just been loaded replays up to 15 s of every log. Those entries have left the cache, so each follower unpacked and sorted all their events, once for each node that was taking ranges in.
+On 100 machines at 12M events a second, 45 moves took the mean machine from 53% busy to 82%, and the watermark to 5 s.
+
+A follower now *sifts* an old entry for a pull of few ranges: it reads the column of cells, and the rest only for events that are wanted. That takes 6.2 ns an event against 16.9 (`BenchmarkReplay`).
+With that and the slower moves below, 34 moves at 9M a second took the mean from 38% to 49%, and the status showed no lag over 0.7 s.
+
+**A message costs about 0.13 ms** of these machines, tunnel included: of two idle regions, one pulling every 100 ms and one every 200, the first was 4.5 points busier. So from 8 nodes up, the planner calls a region *thrifty*
+from when its median machine is 40% busy until that is under 25%. Then:
+
+| | usually | thrifty |
+|---|---|---|
+| Pulls at 50 nodes | every 100 or 200 ms | 400 ms |
+| A pull also goes to the next replica after | 250 ms | 400 ms |
+| A moving range catches up at | 10 times the log's speed | 3 times |
+| A node takes in at once | 16 ranges | 4 |
+
+The busiest node went from 1,091 messages a second at 14M events to 522. It costs about 0.2 s of freshness, which is why it isn't the rule: the same machines at 2M a second had a fresh p99 of 0.46 s, and 0.64 s when thrifty.
+There they were about 30% busy, so a region that a rescale had made thrifty stayed so.
+
+Not built: combining a hot cell's events before the fan-out. Its range was not what gave out, once it had a node with no log.
 
 ## Limits
 

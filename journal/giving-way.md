@@ -10,7 +10,7 @@ We logged every slow request, and laid that over a profile in quarters of a seco
 | Loading a checkpoint, on a core for each node that takes ranges in | It gives way every 200 µs (`cores.Courtesy`) |
 | A log's new replica, sent 16 MB at a time on the link and the disk that carry live entries | 10 MB/s, and twice the log's own rate (`quorum/trickle.go`) |
 | Fetching, hashing and writing checkpoints at 64 MB/s | A third of that, giving way between pieces |
-| Unpacking the log's tail for ranges that have just loaded | Ten times the speed of the log |
+| Unpacking the log's tail for ranges that have just loaded | Ten times the speed of the log, or three in [a busy region](fan-out.md#a-busy-region) |
 
 The first three go at full speed once they are needed: when no other node serves the range, the log is short of three level voters, or a holder of the range is down.
 A restarted node's loads give way too, from its first fresh plan. A region that lost power has nobody else serving, so there they don't.

@@ -11,13 +11,13 @@ sees is noisy. It may die between any two steps, and so may any node that it is 
 to the lists; when all are ready the publisher is put first; when the lease has followed, the rest are dropped. Nothing is dropped
 before that, so a new goal can replace a stuck one at any time, and a new planner needs no memory. A log moves its own replicas; the plan names them.
 
-**One balancer, five duties.** Log replicas, log leaders, range replicas, keepers and publishers are levelled in that order, per core.
+**One balancer, six duties.** Log replicas, log leaders, bulky ranges, the other range replicas, keepers and publishers are levelled in that order, per core.
 Each duty depends only on those before it, so they can't chase each other. A node that already has the data is preferred to a copy.
 
 **No rule for roles.** We first meant to switch to dedicated log nodes at some size. Counting a log replica and a coordinator as load
-gives the same result with no threshold to flap around: among 3 nodes all do everything, and among 100 the 12 log nodes and 5 coordinators
-get no ranges. All logs together count as half of all range replicas up to 8 nodes, which is a guess, and as equal to them
-from 16, which is close to [what was measured](fan-out.md).
+gives the same result with no threshold to flap around: among 3 nodes all do everything, and among 100 the 12 log nodes get no ranges, and the 5 coordinators
+one at most. All logs together count as half of all range replicas up to 8 nodes, which is a guess, and as 2.5 times them
+from 16, which is close to [what was measured](#rating-the-machines).
 
 ## What keeps it still
 
@@ -42,11 +42,11 @@ In the model, copying a range and catching it up take up to a second each.
 
 | | settles in | copies |
 |---|---|---|
-| 3 → 4 nodes, 128 ranges | 8.6 s | 94; the new node's share is 96 |
-| 3 → 100 nodes, 128 ranges | 11 s | 407, for 384 places |
-| 3 → 500 nodes, 1,024 ranges, 32 shards | 138 s | 3,268, for 3,072 places |
+| 3 → 4 nodes, 128 ranges | 8.4 s | 90; the new node's share is 96 |
+| 3 → 100 nodes, 128 ranges | 10 s | 402, for 384 places |
+| 3 → 500 nodes, 1,024 ranges, 32 shards | 150 s | 3,334, for 3,072 places |
 
-A round at 500 nodes, 64 shards and 1,024 ranges takes 3.4 ms. The last row is slow because every copy starts from one of three nodes,
+A round at 500 nodes, 64 shards and 1,024 ranges takes 6 ms. The last row is slow because every copy starts from one of three nodes,
 and each step waits for a report. Starting with `--expect 500` needs no moves.
 
 On real processes, on a busy shared machine:
@@ -88,18 +88,54 @@ Six real nodes a region in three failure domains (`--domain`), under 100,000 eve
 On 100 one-core virtual machines, the first run missed the watermark's 2 s at 4M events a second, which 20 machines had nearly held. The median machine was 38% busy, and two were at 86 and 91%.
 Those two lost a fifth of their time to other tenants, and one used three times the usual CPU when idle. Each had two logs and led one. The plan counted cores, and one slow log ages every watermark.
 
-A node now reports how busy its whole machine is, since the kernel and the neighbours matter as much as the process. One that is far busier than the median is *strained*: it counts as half its cores and leads no log (`planner/strain.go`).
+A node now reports how busy its whole machine is, since the kernel and the neighbours matter as much as the process. At first, one far busier than the median was *strained*: it counted as half its cores and led no log.
 Nodes that share a machine report the same figure, so a local cluster marks nobody.
 
 | 100 machines, one run each | shards | held with the watermark under 2 s | |
 |---|---|---|---|
 | Cores alone (1e146db) | 20 | none of the steps, from 4M/s | took 12.7M/s of 14 offered |
 | Strained from 75% and 1.3 times the median, counting 0.3 (179b49d) | 20 | 7M/s | |
-| **From 65% and 1.4 times, counting 0.5, never during a move** (fae987a) | 15 | **14M/s** | twice |
+| From 65% and 1.4 times, counting 0.5, never during a move (fae987a) | 15 | 14M/s | twice |
 
 The second row fed itself. It began to move work when the node was already full, the copies made other nodes busy, and those were marked in turn. Within 20 s the limit of a fifth of the region was used up, and a node that was slow later could not be marked.
 
 The last row changed two things, and **their shares of the gain were not measured apart**. We had advised a shard for every two or three nodes, which gives some nodes two logs, and those were most of the busiest machines.
-Fitting the machines' load gave a log replica the cost of about 20 ranges, where the planner assumes 4. So on one-core nodes the advice is now one log each.
+Fitting the machines' load gave a log replica the cost of about 20 ranges, where the planner assumed 4. So on one-core nodes the advice is now one log each.
 
 We thought of timing a fixed piece of work on each node instead, which would need no load to show a slow machine. It was not built: these machines were slow mostly in the kernel and by neighbours, and which ones were slow changed from run to run.
+
+## Rating the machines
+
+At 15.5M a second the busiest machine was 98% busy and the median 54%. The five coordinators, which have no log, were at 16 to 38%, while the hottest range sat beside a log's leader. The planner had relieved all the nodes that it might.
+
+- **Weights.** Fitted to the machines' load at 18M a second, all logs cost about twice as much as all range replicas, and a coordinator next to nothing unless it plans or gathers (`planner/duties.go`).
+- **A rating instead of a mark** (`planner/speed.go`). Every 8 s a machine's speed is the work that the plan gives it, over how busy it was, against the median's. A node that is well over the median and 55% busy has its cores counted at that speed.
+  There is no limit to how many, since the figure is relative. Time in which a node was part of a move is left out.
+- **A slow node sheds what is cheap to move.** The lead goes by the same balancer as everything else. A follower under 0.7 of the other's speed feeds no ranges, so nobody waits for it. Its ranges leave.
+- **Bulky ranges go first**, as if there were no others. The hottest then lands on a node with no log.
+- **A leader is left slack** of a quarter of a replica's cost.
+
+These are all the runs, in order, over an hour on one set of 100 machines ([reports](../docs/results/scaling/trials)). "Held" is the last step before the watermark or acks passed 2 s.
+
+| | | logs : ranges | leader : follower | held | then failed at |
+|---|---|---|---|---|---|
+| 1 | Ratings from 0.5 to 1.5, made only while nothing moves | 2 | 1 | none | 12M/s, during moves; later steps of 15M and 17M passed |
+| 2 | Up to 1.25; [moves made cheap](fan-out.md#a-busy-region); slow followers spared | 3 | 1.15 | 13M/s | 16M |
+| 3 | Ratings during others' moves; only their own tier moves bulky ranges | 2.5 | 1.15 | not recounted | 22M, going by the status |
+| 4 | No rating over 1, a wider margin, and slack | 2.5 | 1.35 | 20M/s | 22M |
+| 5 | The same, as committed (c92d382) | 2.5 | 1.35 | 18M/s | 20M |
+| 6 | No slack (5986434) | 2 | 1.1 | 18M/s | 19M |
+| 7 | In between | 2.25 | 1.3 | 19M/s | 20M |
+| 8 | In between (70f9e1a's planner) | 2 | 1.3 | 14M/s | 18M |
+| **9, 10** | **As in 5** (0e13c38) | **2.5** | **1.35** | **16M/s, 17M/s** | 18M |
+
+**Rows 4 to 10 differ by no more than one planner's own runs do**, so they don't show which weights are best. We kept the slack because a short leader has no stand-in, and its backlog outlasts the shortage.
+The changes' shares of the gain were not measured apart.
+
+What went wrong on the way:
+
+- **Credit for fast machines.** Few stayed fast. In row 3 nodes rated 1.25 were soon among the busiest, and moves never stopped.
+- **Two tiers that disagreed.** In row 2 one region moved ranges for the whole run, which also kept it from rating the machine that was full. We infer that a bulky range went to and fro; it stopped once only one tier could move it.
+- **Acting on one span.** In the model, with speeds that wander by a tenth, that made about 100 copies a minute for ever. Averaging four spans, and leaving keepers and publishers out of it, brought that under 10.
+
+Left: a log seldom leaves a slow machine, since that takes a node with no log that is not a coordinator. The two slowest were 90% busy with nothing but a vote.
