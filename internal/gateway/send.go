@@ -19,6 +19,9 @@ const (
 	appendHedge     = 200 * time.Millisecond
 	appendRestraint = 500 * time.Millisecond
 	appendPatience  = 5 * time.Second
+	// A replica whose disk is full stops and says so, whether or not it led.
+	// That is passed on only if the others have had this long to elect a leader.
+	fullDiskPatience = 2 * time.Second
 
 	// What a request is charged beyond its body, which may be packed very small.
 	bytesPerEvent, bytesPerBatch = 16, 512
@@ -101,6 +104,7 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 		receipts[i].refused = errNoLeader
 	}
 	var tried attempts
+	start := time.Now()
 	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience, restraint: appendRestraint,
 		ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
 		nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
@@ -111,7 +115,11 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 				return false
 			}
 			receipts[i] = *r
-			return r.refused == nil || r.refused.Reason != refusal.Unavailable
+			return r.refused == nil || r.refused.Reason != refusal.Unavailable && r.refused.Reason != refusal.DiskFull
+		},
+		enough: func(i int) bool {
+			refused := receipts[i].refused
+			return refused != nil && refused.Reason == refusal.DiskFull && time.Since(start) >= fullDiskPatience
 		}}
 	s.run(ctx)
 	endTurn(ctx)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,6 +109,32 @@ func TestSendOutlastsTheLossOfALeader(t *testing.T) {
 			time.AfterFunc(500*time.Millisecond, func() { w.set(func() { w.leader[0] = 2 }) })
 			if ack, err := w.nodes[0][0].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
 				t.Errorf("%s: got %v, %v", fault, ack, err)
+			}
+		}
+	})
+}
+
+// fullLog is a replica that has stopped for want of room.
+type fullLog struct{ Log }
+
+func (fullLog) Append(_ event.Shard, _ []event.Span, done func(shard.Ack, error)) {
+	done(shard.Ack{}, refusal.New(refusal.DiskFull, "no room"))
+}
+
+func TestOneFullDiskRefusesNothingThatTheOthersCanTake(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		for full := range 3 {
+			w := newWorld(t)
+			w.nodes[0][full].Log = fullLog{}
+			w.set(func() { w.leader[0] = -1 })
+			if _, err := w.nodes[0][full].send(packed("a", 0, someEvents(10))); !strings.Contains(fmt.Sprint(err), "no room") {
+				t.Errorf("with no leader: got %v", err)
+			}
+			time.AfterFunc(700*time.Millisecond, func() { w.set(func() { w.leader[0] = (full + 2) % 3 }) })
+			for _, n := range w.nodes[0] {
+				if _, err := n.send(packed("a", 0, someEvents(10))); err != nil {
+					t.Errorf("node %d is full, and %s answered %v", full, n.Node, err)
+				}
 			}
 		}
 	})
