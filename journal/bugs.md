@@ -131,3 +131,5 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | client's tests | A fake node of another test could take a killed one's port, and answer for it. | twelve copies at once | 45512b1 |
 | client's tests | The hedges' tests passed with no hedging, or with no hedges earned back: after 10 s a race gives up on a frozen node anyway. | planting both | each read now has 9 s |
 | state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
+| planner | A drain made the machines of a four-node region look slow, and ranges moved in the middle of it. | `bench --scenario long-cut` on separate machines | 43e9c38 |
+| gateway | A replica that had stopped for a full disk answered `disk_full`, and the send went no further, though the other two had a leader. `chaos` didn't see it, as it judges no pause during such a fault. | the second check, by a pause in its record | 8ed78ae |
