@@ -594,6 +594,11 @@ components:
                         Refuses the cells that aren't had by then, so that one whose owner is
                          changing doesn't hold up the rest. Left out: about 3 s.
                     format: uint32
+                unforwarded:
+                    type: boolean
+                    description: |-
+                        Refuses the cells that this node can't answer by itself. It is for a second
+                         try, at the standby, while the publisher is slow.
         ReadMultipliersResponse:
             type: object
             properties:

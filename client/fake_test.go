@@ -248,7 +248,7 @@ func (n *fakeNode) GetMultiplier(_ context.Context, req *connect.Request[apiv1.G
 	if price == nil {
 		return nil, refuse(client.NotOwner)
 	}
-	return connect.NewResponse(&apiv1.Multiplier{Cell: req.Msg.Cell, Epoch: price.Epoch, Version: price.Version}), nil
+	return connect.NewResponse(&apiv1.Multiplier{Cell: req.Msg.Cell, Epoch: price.Epoch, Version: price.Version, OwnerRegion: price.OwnerRegion}), nil
 }
 
 func (n *fakeNode) ReadMultipliers(_ context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {

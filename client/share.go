@@ -30,6 +30,7 @@ type sharedReads struct {
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
 	ownPrices, foreignPrices gather.Queue[string, portion[apiv1.Multiplier]]
+	repeatedPrices           gather.Queue[string, portion[apiv1.Multiplier]] // asked of a standby
 	stragglers               chan struct{}
 }
 
@@ -42,15 +43,20 @@ type portion[T any] struct {
 func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
 	s.stragglers = make(chan struct{}, maxStragglers)
-	s.cells.Gap, s.ownPrices.Gap, s.foreignPrices.Gap = c.cfg.GatherReads, c.cfg.GatherReads, foreignGathers*c.cfg.GatherReads
-	s.cells.LongestGap, s.ownPrices.LongestGap = slowGathers*c.cfg.GatherReads, slowGathers*c.cfg.GatherReads
-	s.cells.Max, s.ownPrices.Max, s.foreignPrices.Max = maxRequestCells, maxRequestCells, maxRequestCells
+	gap := c.cfg.GatherReads
+	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
+	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
+	s.repeatedPrices.Gap, s.repeatedPrices.LongestGap, s.repeatedPrices.Max = gap, slowGathers*gap, maxRequestCells
+	s.foreignPrices.Gap, s.foreignPrices.Max = foreignGathers*gap, maxRequestCells
 	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
 	s.ownPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
-		return c.readSharedPrices(n, cells, ownPatienceMs)
+		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: ownPatienceMs})
 	}
 	s.foreignPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
-		return c.readSharedPrices(n, cells, foreignPatienceMs)
+		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: foreignPatienceMs})
+	}
+	s.repeatedPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
+		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, Unforwarded: true})
 	}
 }
 
@@ -67,12 +73,12 @@ func (c *Client) readSharedCells(n *node, cells []string) ([]portion[apiv1.Cell]
 	return portions, err
 }
 
-func (c *Client) readSharedPrices(n *node, cells []string, patienceMs uint32) ([]portion[apiv1.Multiplier], error) {
+func (c *Client) readSharedPrices(n *node, req *apiv1.ReadMultipliersRequest) ([]portion[apiv1.Multiplier], error) {
 	ctx, cancel := context.WithTimeout(c.life, raceLimit)
 	defer cancel()
-	resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: patienceMs})))
-	portions, given, refused := make([]portion[apiv1.Multiplier], len(cells)), resp.GetMultipliers(), resp.GetRefused()
-	for i, cell := range cells {
+	resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
+	portions, given, refused := make([]portion[apiv1.Multiplier], len(req.Cells)), resp.GetMultipliers(), resp.GetRefused()
+	for i, cell := range req.Cells {
 		switch {
 		case len(given) > 0 && given[0].Cell == cell:
 			portions[i].value, given = given[0], given[1:]
@@ -94,6 +100,18 @@ func share[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[
 		defer q.Back()
 		return alone()
 	}
+	p, err := inCompany(ctx, n, q, cell)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.value == nil && p.err == nil:
+		return straggle(ctx, n, alone)
+	}
+	return p.value, p.err
+}
+
+// inCompany waits for a cell's portion of the next shared request, or for ctx to end.
+func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[T]], cell string) (portion[T], error) {
 	shared := make(chan portion[T], 1)
 	q.Ask([]string{cell}, func(portions []portion[T], err error) {
 		switch {
@@ -107,12 +125,9 @@ func share[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[
 	})
 	select {
 	case p := <-shared:
-		if p.value == nil && p.err == nil {
-			return straggle(ctx, n, alone)
-		}
-		return p.value, p.err
+		return p, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return portion[T]{}, ctx.Err()
 	}
 }
 

@@ -920,7 +920,10 @@ type ReadMultipliersRequest struct {
 	Cells []string               `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
 	// Refuses the cells that aren't had by then, so that one whose owner is
 	// changing doesn't hold up the rest. Left out: about 3 s.
-	PatienceMs    uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	PatienceMs uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// Refuses the cells that this node can't answer by itself. It is for a second
+	// try, at the standby, while the publisher is slow.
+	Unforwarded   bool `protobuf:"varint,3,opt,name=unforwarded,proto3" json:"unforwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +970,13 @@ func (x *ReadMultipliersRequest) GetPatienceMs() uint32 {
 		return x.PatienceMs
 	}
 	return 0
+}
+
+func (x *ReadMultipliersRequest) GetUnforwarded() bool {
+	if x != nil {
+		return x.Unforwarded
+	}
+	return false
 }
 
 type ReadMultipliersResponse struct {
@@ -1594,11 +1604,12 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06totals\x18\a \x01(\v2\x14.twinsurge.v1.CountsR\x06totals\x12,\n" +
 	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\"*\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"O\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"q\n" +
 	"\x16ReadMultipliersRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
-	"patienceMs\"\x86\x01\n" +
+	"patienceMs\x12 \n" +
+	"\vunforwarded\x18\x03 \x01(\bR\vunforwarded\"\x86\x01\n" +
 	"\x17ReadMultipliersResponse\x12:\n" +
 	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\x12/\n" +
 	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"X\n" +

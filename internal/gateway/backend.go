@@ -30,6 +30,9 @@ type State interface {
 	// Multiplier returns the cell's multiplier, fenced by the lease. It
 	// refuses with NotOwner if the other region prices the cell.
 	Multiplier(cell event.Cell) (replica.Publication, error)
+	// Repeat returns the multiplier that another node of this region publishes,
+	// if that has vouched that it is still the latest.
+	Repeat(cell event.Cell) (p replica.Publication, publisher string, ok bool)
 	// Subscribe passes fn what this node publishes, fenced likewise, until
 	// cancel is called. fn must not block or keep the slice.
 	Subscribe(fn func([]replica.Publication)) (cancel func())

@@ -55,6 +55,7 @@ type world struct {
 	mu         sync.Mutex
 	leader     [2]int // negative for none
 	publisher  [2]int
+	vouching   bool // node 2 of the east may repeat what node 1 publishes
 	owns       [2]func(event.Cell) bool
 	stored     map[identity]event.Event
 	blocks     [][]byte
@@ -255,6 +256,13 @@ func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 	var r replica.Reading
 	for n.Read(testCell, 0, &r) == nil && r.Watermarks.Least() < min && sleep(ctx, time.Millisecond) {
 	}
+}
+
+func (n *node) Repeat(cell event.Cell) (p replica.Publication, publisher string, ok bool) {
+	w := n.world
+	w.set(func() { ok = w.vouching && n == w.nodes[event.East][2] })
+	p, err := w.nodes[event.East][1].Multiplier(cell)
+	return p, w.nodes[event.East][1].Node, ok && err == nil
 }
 
 func (n *node) Multiplier(cell event.Cell) (replica.Publication, error) {

@@ -46,7 +46,7 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 	if refused != nil {
 		return nil, refused
 	}
-	q := g.quoteHere(cell)
+	q := g.quoteAtOnce(cell)
 	if q.refused != nil {
 		if err := g.placed(); err != nil {
 			return nil, err
@@ -70,13 +70,21 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	if err := g.placed(); err != nil {
 		return nil, err
 	}
-	if req.PatienceMs > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(req.PatienceMs)*time.Millisecond)
-		defer cancel()
+	quotes, open := make([]quote, len(cells)), []int(nil)
+	for i, cell := range cells {
+		if quotes[i] = g.quoteAtOnce(cell); quotes[i].refused != nil {
+			quotes[i].refused, open = errNoPublisher, append(open, i)
+		}
 	}
-	quotes := g.quote(ctx, cells)
-	visitOf(ctx).resume(len(cells))
+	if len(open) > 0 && !req.Unforwarded {
+		if req.PatienceMs > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(req.PatienceMs)*time.Millisecond)
+			defer cancel()
+		}
+		g.askOwners(ctx, quotes, open)
+		visitOf(ctx).resume(len(cells))
+	}
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
 	for i := range quotes {
 		if q := &quotes[i]; q.refused == nil {
@@ -88,23 +96,29 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	return res, nil
 }
 
-// quote gets each cell's multiplier from its owner. It asks this region, then
-// the twin about the cells that this region disowned, and so on by turns while
-// a handover leaves both disowning some. No value is ever kept: a read is in
-// order with all others because the owner answered it after it began.
+// quote gets each cell's multiplier from its owner.
 func (g *Gateway) quote(ctx context.Context, cells []event.Cell) []quote {
 	quotes, open := make([]quote, len(cells)), make([]int, len(cells))
 	for i, cell := range cells {
 		quotes[i].Cell, open[i] = cell, i
 	}
+	g.askOwners(ctx, quotes, open)
+	return quotes
+}
+
+// askOwners fills in the open quotes. It asks this region, then the twin about
+// the cells that this region disowned, and so on by turns while a handover leaves
+// both disowning some. No value is ever kept: a read is in order with all others
+// because the owner answered it after it began.
+func (g *Gateway) askOwners(ctx context.Context, quotes []quote, open []int) {
 	for start, again := time.Now(), false; ; again = true {
 		open = g.askRegion(ctx, g.Region, quotes, open, again)
 		open = g.askRegion(ctx, g.Region.Twin(), quotes, open, again)
 		if len(open) == 0 || time.Since(start) >= ownerPatience {
-			return quotes
+			return
 		}
 		if endTurn(ctx); !sleep(ctx, handoverPause) {
-			return quotes
+			return
 		}
 	}
 }
@@ -209,6 +223,18 @@ func (g *Gateway) quoteHere(cell event.Cell) quote {
 	p, err := g.State.Multiplier(cell)
 	p.Cell = cell
 	return quote{p, g.Region, g.Node, refusalOf(err)}
+}
+
+// quoteAtOnce answers as the publisher or as its deputy. Only a client gets the
+// latter: a peer would take this node for the publisher.
+func (g *Gateway) quoteAtOnce(cell event.Cell) quote {
+	q := g.quoteHere(cell)
+	if q.refused != nil && q.refused.Reason == refusal.Elsewhere {
+		if p, publisher, ok := g.State.Repeat(cell); ok {
+			return quote{Publication: p, region: g.Region, node: publisher}
+		}
+	}
+	return q
 }
 
 func (q *quote) message(now event.Millis) *apiv1.Multiplier {

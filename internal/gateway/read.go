@@ -229,6 +229,8 @@ func (g *Gateway) turnToRead(ctx context.Context, queries []query, admitted bool
 	switch {
 	case slices.ContainsFunc(queries, func(q query) bool { return q.end < recent }):
 		return g.recounts.join(ctx)
+	case admitted && len(queries) <= fewCells:
+		return g.glances.rejoin(), true
 	case admitted:
 		return g.reads.rejoin(), true
 	}

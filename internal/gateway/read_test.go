@@ -183,6 +183,33 @@ func TestAMultiplierReadWaitsWhileItsLeaseMoves(t *testing.T) {
 	})
 }
 
+func TestAStandbyRepeatsAMultiplierOnlyUnderAVoucher(t *testing.T) {
+	w := newWorld(t)
+	publisher, standby := w.nodes[0][1], w.nodes[0][2]
+	read := func(unforwarded bool) *apiv1.ReadMultipliersResponse {
+		res, err := standby.client.ReadMultipliers(t.Context(),
+			connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: []string{testCell.String()}, Unforwarded: unforwarded}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return res.Msg
+	}
+	if got := read(true); len(got.Refused) != 1 || got.Refused[0].Reason != "unavailable" {
+		t.Errorf("without a voucher: got %v", got)
+	}
+	if got := read(false); len(got.Multipliers) != 1 {
+		t.Errorf("forwarded: got %v", got)
+	}
+	w.set(func() { w.vouching = true })
+	publisher.frozen.Store(true)
+	if got := read(true); len(got.Multipliers) != 1 || got.Multipliers[0].OwnerNode != publisher.Node {
+		t.Errorf("with a voucher: got %v", got)
+	}
+	if m, err := standby.multiplier(testCell); err != nil || m.OwnerNode != publisher.Node {
+		t.Errorf("alone: got %v, %v", m, err)
+	}
+}
+
 // fadingState refuses every multiplier for a while, and then answers no more.
 type fadingState struct {
 	State

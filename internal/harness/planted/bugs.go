@@ -42,4 +42,12 @@ var Bugs = []Bug{
 		"return s.ZonesSeen != t.digest })", "return false })", "went back:"},
 	{"a region that was down publishes at once", "log/shard/leader.go",
 		"p.Closed, !p.Pricing", "p.Closed, false", "went back:"},
+	{"a voucher outlasts the next step", "state/replica/briefing.go",
+		"r.pricing.nextStep())", "r.pricing.nextStep()+2*slot)", "went back:"},
+	{"a range is released under a voucher", "pricing/lease/holder.go",
+		"h.keepVouched(t, wanted)", "", "went back:"},
+	{"an epoch rises under a voucher", "pricing/lease/holder.go",
+		"&next) && h.bound(t)", "&next) && false", "went back:"},
+	{"a deputy goes on past a lost bulletin", "state/replica/deputy.go",
+		"case b.Seq > d.seq:", "case false:", "went back:"},
 }

@@ -82,3 +82,21 @@ func TestZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbyRepeatsPricesForMostOfEachSecond(t *testing.T) {
+	scenario(t, 1, func(s *shape) { s.wildClocks, s.cluster.Lease = false, 2*time.Second }, func(r *run, _, _ *region) {
+		r.pass(20 * time.Second)
+		tries, repeated := 0, 0
+		for ; tries < 1000; tries++ {
+			r.pass(7 * ms)
+			for _, n := range r.nodes() {
+				if r.repeatPrice(n, r.clients.cells[tries%len(r.clients.cells)]) {
+					repeated++
+				}
+			}
+		}
+		if repeated < tries*8/10 {
+			r.fail(fmt.Errorf("a standby answered %d of %d reads", repeated, tries))
+		}
+	})
+}

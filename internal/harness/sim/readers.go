@@ -17,7 +17,11 @@ import (
 func (r *run) readSomething() {
 	cell, nodes := world.Pick(r.World, r.clients.cells...), r.nodes()
 	for _, n := range nodes {
-		n.do(func() { r.readPrice(n, cell) })
+		n.do(func() {
+			if !r.readPrice(n, cell) {
+				r.repeatPrice(n, cell)
+			}
+		})
 	}
 	end := r.Now().Second() + 1
 	if r.Chance(0.3) {
@@ -37,6 +41,15 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 		}
 	}
 	return err == nil
+}
+
+func (r *run) repeatPrice(n *server, cell event.Cell) bool {
+	got, publisher, ok := n.State.Repeat(cell)
+	if ok {
+		r.Reached["multiplier repeated"]++
+		r.fail(r.prices.Repeated(n.id, publisher, got))
+	}
+	return ok
 }
 
 func (r *run) readCell(n *server, cell event.Cell, end event.Second) (audit.Read, bool) {

@@ -8,6 +8,7 @@ package lease
 import (
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -89,6 +90,10 @@ type Holder struct {
 type tenancy struct {
 	standing atomic.Pointer[standing]
 
+	mu           sync.Mutex    // held to replace the standing, or to vouch for it
+	vouchedUntil time.Duration // when the last Voucher runs out
+	vouchAgain   time.Duration
+
 	leader   string
 	seq      uint64
 	asked    [checksPerLease]time.Duration // when each recent seq was sent
@@ -101,7 +106,7 @@ type tenancy struct {
 }
 
 type bid struct {
-	load  uint64
+	Candidate
 	since uint64 // every renewal from this seq on has made the bid
 }
 
@@ -157,7 +162,7 @@ func (h *Holder) check() {
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease]
 		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
-			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].load != h.candidacy[r].Load })
+			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].Load != h.candidacy[r].Load })
 		if overdue || t.seq-t.answered > 1 { // renewals that keep changing never grow old
 			t.leader = ""
 		}
@@ -169,25 +174,32 @@ func (h *Holder) check() {
 
 func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	t, self := &h.shards[s], h.env.Self()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.seq++
 	t.asked[t.seq%checksPerLease] = h.env.Uptime()
 	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: t.standing.Load().digest}
-	bids := make(map[event.Range]bid, len(ranges))
+	wanted := make(Candidacy, len(ranges))
 	for _, r := range ranges {
-		if slices.Contains(t.yield, uint32(r)) {
-			continue
+		if !slices.Contains(t.yield, uint32(r)) {
+			wanted[r] = h.candidacy[r]
 		}
-		b, ok := t.bids[r]
-		if !ok || b.load != h.candidacy[r].Load {
-			b = bid{h.candidacy[r].Load, t.seq}
+	}
+	h.keepVouched(t, wanted)
+	bids := make(map[event.Range]bid, len(wanted))
+	for _, r := range slices.Sorted(maps.Keys(wanted)) {
+		b := bid{wanted[r], t.seq}
+		if last, ok := t.bids[r]; ok && last.Load == b.Load {
+			b.since = last.since
 		}
 		bids[r] = b
-		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.load, Rank: h.rank(r),
-			Priced: int64(h.candidacy[r].Priced), Steady: h.candidacy[r].Steady})
+		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.Load, Rank: h.rank(r, b.Fitness),
+			Priced: int64(b.Priced), Steady: b.Steady})
 	}
 	t.bids = bids
 	held := *t.standing.Load()
-	h.install(t, held, slices.Collect(maps.Values(held.holdings)), t.answered)
+	held.holdings = t.stillBidFor(slices.Collect(maps.Values(held.holdings)), t.answered)
+	h.install(t, &held)
 
 	nodes := []string{t.leader}
 	if t.leader == "" {
@@ -198,9 +210,9 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	}
 }
 
-func (h *Holder) rank(r event.Range) uint32 {
+func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	const unplanned = plan.Copies + 1
-	fitness, place := h.candidacy[r].Fitness, slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
+	place := slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
 	if h.env.Uptime()-h.candidacyAt > h.cluster.Lease*3/4 { // we may have just woken from a freeze
 		fitness = Lagging
 	}
@@ -216,6 +228,8 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		g.Seq == t.answered && g.Stamp <= t.stamp {
 		return
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	next := *t.standing.Load()
 	if g.Zones != nil {
 		next.zones, next.leaving, next.digest = decodeZones(g.Zones), decodeZones(g.Leaving), g.ZonesDigest
@@ -223,24 +237,30 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		return
 	}
 	next.until = t.asked[g.Seq%checksPerLease] + h.cluster.Lease - h.cluster.Lease/checksPerLease
-	t.leader, t.answered, t.stamp, t.yield = from.Node, g.Seq, g.Stamp, g.Yield
-	holdings := g.Holdings
-	if g.Muted {
-		holdings = nil
+	if next.holdings = t.stillBidFor(g.Holdings, g.Seq); g.Muted {
+		next.holdings = nil
 	}
-	h.install(t, next, holdings, g.Seq)
+	if h.upsets(t.standing.Load(), &next) && h.bound(t) {
+		return
+	}
+	t.leader, t.answered, t.stamp, t.yield = from.Node, g.Seq, g.Stamp, g.Yield
+	h.install(t, &next)
 }
 
-// install puts a standing in force, with those of the holdings granted for a
-// renewal that this node has not let go of since.
-func (h *Holder) install(t *tenancy, next standing, holdings []*leasepb.Holding, seq uint64) {
-	next.holdings = make(map[event.Range]*leasepb.Holding, len(holdings))
+// stillBidFor returns those of the holdings granted for a renewal that this node has not let go of since.
+func (t *tenancy) stillBidFor(holdings []*leasepb.Holding, seq uint64) map[event.Range]*leasepb.Holding {
+	kept := make(map[event.Range]*leasepb.Holding, len(holdings))
 	for _, holding := range holdings {
-		if b, ok := t.bids[event.Range(holding.Range)]; ok && b.load == holding.Load && b.since <= seq {
-			next.holdings[event.Range(holding.Range)] = holding
+		if b, ok := t.bids[event.Range(holding.Range)]; ok && b.Load == holding.Load && b.since <= seq {
+			kept[event.Range(holding.Range)] = holding
 		}
 	}
-	last := t.standing.Swap(&next)
+	return kept
+}
+
+// install puts a standing in force.
+func (h *Holder) install(t *tenancy, next *standing) {
+	last := t.standing.Swap(next)
 	lapsed := last.until != next.until && last.until <= h.env.Uptime()
 	if lapsed || last.digest != next.digest ||
 		!maps.EqualFunc(last.holdings, next.holdings, func(a, b *leasepb.Holding) bool { return a.Term == b.Term }) {
@@ -252,9 +272,16 @@ func (h *Holder) install(t *tenancy, next standing, holdings []*leasepb.Holding,
 // reading a price and again after, and send the price only if both calls gave
 // the same non-zero Epoch.
 func (h *Holder) Right(r event.Range, load uint64, z event.Cell) Right {
-	s, home := h.standing(r), h.cluster.Home(z)
-	regionTerm, publisherTerm := s.zones.Term(z, home), h.term(s, r, load)
-	right := Right{Owner: regionTerm.Owner(), Floor: event.Millis(s.holdings[r].GetFloor())}
+	s := h.standing(r)
+	right := h.right(s, h.term(s, r, load), z)
+	right.Floor = event.Millis(s.holdings[r].GetFloor())
+	return right
+}
+
+func (h *Holder) right(s *standing, publisherTerm uint64, z event.Cell) Right {
+	home := h.cluster.Home(z)
+	regionTerm := s.zones.Term(z, home)
+	right := Right{Owner: regionTerm.Owner()}
 	if right.Owner == h.env.Self().Region && publisherTerm != 0 && s.leaving.Term(z, home) <= regionTerm {
 		right.Epoch = Epoch(regionTerm)<<publisherTermBits | Epoch(publisherTerm)
 	}

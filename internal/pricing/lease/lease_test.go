@@ -161,3 +161,51 @@ func TestAnOverrideRevivesNoOldTerm(t *testing.T) {
 		t.Fatalf("term %d came after %d", after.Holdings[0].Term, before.Holdings[0].Term)
 	}
 }
+
+// The publisher stops at once, so only the deputy's own lease holds the zone back.
+func TestAZoneLeavesOnlyOnceItsDeputyHasStopped(t *testing.T) {
+	for _, cutOff := range []string{"", "b"} {
+		s := newStage(t, 1)
+		s.await(2*time.Second, "a")
+		s.cutOff = cutOff
+		s.Run(1500 * time.Millisecond)
+		v := s.holders["a"].Vouch(0, 1, s.Uptime()+time.Hour)
+		if s.holders["b"].Redeem(0, v, someZone) != s.highest || v.Until > s.Uptime()+2*time.Second {
+			t.Fatalf("with %q cut off, the voucher is %+v", cutOff, v)
+		}
+		s.commit(&leasepb.Change{HandOver: []uint64{uint64(someZone)}})
+		if !s.RunUntil(time.Second, func() bool { return s.table.Owner(someZone) == event.West }) || s.Uptime() >= v.Until {
+			t.Fatalf("with %q cut off, the zone waited for the voucher", cutOff)
+		}
+		if s.holders["b"].Redeem(0, v, someZone) != 0 {
+			t.Fatalf("with %q cut off, the voucher outlived the zone", cutOff)
+		}
+	}
+}
+
+func TestNoEpochRisesUnderAVoucher(t *testing.T) {
+	for name, change := range map[string]func(*stage){
+		"takeover": func(s *stage) { s.commit(&leasepb.Change{TakeOver: true}) },
+		"rebuild":  func(s *stage) { s.commit(&leasepb.Change{TwinRebuilt: true}) },
+		"override": func(s *stage) { s.commit(&leasepb.Change{Overrides: 1}) },
+		"handover": func(s *stage) { s.holders["a"].view.Local.Ranges[0].Replicas = []string{"b", "a"} },
+	} {
+		s := newStage(t, 1)
+		s.await(2*time.Second, "a")
+		first, last := s.highest, s.holders["a"].Vouch(0, 1, s.Uptime()+time.Second)
+		change(s)
+		risen := s.RunUntil(2*time.Second, func() bool {
+			if v := s.holders["a"].Vouch(0, 1, (s.Uptime()/time.Second+1)*time.Second); v.Term != 0 && len(s.publishers()) > 0 && s.highest == first {
+				last.Until = max(last.Until, v.Until)
+			}
+			nobody := len(s.publishers()) == 0
+			if nobody && s.Uptime() < last.Until {
+				t.Fatalf("%s: publishing paused for the voucher", name)
+			}
+			return s.highest != first
+		})
+		if !risen || s.Uptime() < last.Until {
+			t.Errorf("%s: the epoch is %x at %v; it was %x, and vouched for until %v", name, s.highest, s.Uptime(), first, last.Until)
+		}
+	}
+}

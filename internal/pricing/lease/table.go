@@ -102,11 +102,13 @@ func (t *Table) ZonesDigest() uint64 { return t.zonesDigest }
 // Owner returns the region that owns a zone, or zone.AllOf a home.
 func (t *Table) Owner(z event.Cell) event.Region { return t.zones.Term(z, t.home(z)).Owner() }
 
-func (t *Table) home(z event.Cell) event.Region {
+func (t *Table) home(z event.Cell) event.Region { return homeOf(t.cluster, z) }
+
+func homeOf(cluster *settings.Cluster, z event.Cell) event.Region {
 	if z <= zone.AllOf(event.West) {
 		return event.Region(z)
 	}
-	return t.cluster.Home(z)
+	return cluster.Home(z)
 }
 
 // Apply makes a committed change, and returns the sessions that should hear of it.

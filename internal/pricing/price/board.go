@@ -1,6 +1,8 @@
 package price
 
 import (
+	"maps"
+	"slices"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -24,6 +26,17 @@ type Quote struct {
 	Published       event.Millis
 }
 
+// Copy holds quotes away from their cells' slots.
+type Copy map[event.Cell]Quote
+
+// Quote returns a cell's quote, or that of a cell that never surged.
+func (c Copy) Quote(cell event.Cell) Quote {
+	if q, ok := c[cell]; ok {
+		return q
+	}
+	return Quote{Cell: cell, Value: par, Previous: par}
+}
+
 // Board holds the current quotes of one range. It is locked with the range. A
 // range has one Board at a time: a new one ends the use of the old.
 type Board struct {
@@ -36,7 +49,7 @@ type Board struct {
 	quotes []Quote // version 0 where the cell has none
 	// idle holds the last quote of each cell that surged and has since left
 	// memory. Within an epoch its version may neither fall nor rise unpublished.
-	idle map[event.Cell]Quote
+	idle Copy
 
 	moves     []move // scratch
 	addresses []unsafe.Pointer
@@ -52,7 +65,7 @@ type move struct {
 // NewBoard prices a range that has just caught up. Each cell starts at its
 // target, where the previous publisher would have brought it. The policy is valid.
 func NewBoard(policy Policy, r *window.Range, now event.Millis) *Board {
-	b := &Board{policy: policy, cells: r, idle: map[event.Cell]Quote{}}
+	b := &Board{policy: policy, cells: r, idle: Copy{}}
 	r.Watch(b.release)
 	b.policy.MaxStep = policy.Max
 	b.Step(now, func(Quote) {})
@@ -110,19 +123,23 @@ func (b *Board) Quote(cell event.Cell) Quote {
 	if slot := int(b.cells.Slot(cell)); slot < len(b.quotes) && b.quotes[slot].Version != 0 {
 		return b.quotes[slot]
 	}
-	if q, ok := b.idle[cell]; ok {
-		return q
-	}
-	return Quote{Cell: cell, Value: par, Previous: par}
+	return b.idle.Quote(cell)
 }
 
-// AtRest reports whether a Step now would leave a cell's price as it is.
-func (b *Board) AtRest(cell event.Cell) bool {
-	d, slot := b.cells.Distinct(cell)
-	value := par
-	if slot != 0 && int(slot) < len(b.values) {
-		value = b.values[slot]
+// All returns the quote of every cell that has ever surged, in no order.
+func (b *Board) All() []Quote {
+	all := slices.AppendSeq(make([]Quote, 0, len(b.idle)+len(b.quotes)), maps.Values(b.idle))
+	for i := range b.quotes {
+		if b.quotes[i].Version != 0 {
+			all = append(all, b.quotes[i])
+		}
 	}
+	return all
+}
+
+// Keeps reports whether a Step now would leave a cell's price at value, if that is where it is.
+func (b *Board) Keeps(cell event.Cell, value Tenths) bool {
+	d, _ := b.cells.Distinct(cell)
 	next, _ := b.policy.Next(value, b.policy.Weigh(&d.Riders), b.policy.Weigh(&d.Drivers))
 	return next == value
 }
@@ -148,7 +165,7 @@ func (b *Board) ForgetIdle() bool {
 	if len(b.idle) <= spareIdle+len(b.quotes) {
 		return false
 	}
-	b.idle = map[event.Cell]Quote{}
+	b.idle = Copy{}
 	return true
 }
 

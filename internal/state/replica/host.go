@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/replica/deputypb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -39,6 +40,8 @@ type Leases interface {
 	Term(r event.Range, load uint64) uint64
 	Floor(r event.Range) event.Millis
 	Changes() uint64
+	Vouch(r event.Range, load uint64, until time.Duration) lease.Voucher
+	Redeem(r event.Range, v lease.Voucher, zone event.Cell) lease.Epoch
 }
 
 // Config sets up a Host.
@@ -91,6 +94,9 @@ type Host struct {
 	candidacy candidacy
 	audience  audience
 
+	session     uint64 // tells its requests for briefings from those of an earlier process
+	requestedAt time.Duration
+
 	mu      sync.Mutex // guards what Status and Ready read
 	plan    *plan.Plan
 	reports map[event.Range]checkpoint.Report
@@ -99,7 +105,7 @@ type Host struct {
 // New returns a Host of no ranges yet.
 func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
-	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
+	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, session: env.Rand().Uint64(),
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
@@ -127,6 +133,10 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.retire(m.Range)
 	case []checkpoint.Report:
 		h.record(m)
+	case *deputypb.Request:
+		h.takeRequest(from.Node, m)
+	case *deputypb.Briefing:
+		h.takeBriefing(from.Node, m)
 	case *plan.View:
 		h.mu.Lock()
 		h.plan = m.Local

@@ -35,9 +35,13 @@ type pricing struct {
 	turn      event.Millis // the time given to the last step
 	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
 	steppedAt time.Duration
-	fresh     []price.Quote // from that step, until subscribers have been told
+	fresh     []price.Quote // from that step, until subscribers and the deputy have been told
 	announced announced
+	briefing  briefing
 }
+
+// nextStep returns the earliest Uptime at which the range may be stepped again.
+func (p *pricing) nextStep() time.Duration { return p.steppedAt/slot*slot + time.Second }
 
 type candidacy struct {
 	sent   lease.Candidacy
@@ -71,7 +75,9 @@ func (h *Host) tick() {
 	}
 	h.each(len(due), int(work), func(i int) { due[i].step(h.cfg.Policy, now, uptime, listening) })
 	h.stand(now, uptime)
+	h.brief(due)
 	h.publish()
+	h.requestBriefings(uptime)
 	h.boundUnsaved()
 	h.warnIfBehind(now, uptime)
 }
@@ -81,16 +87,16 @@ func (h *Host) tick() {
 // that is out of its slot can't jump back: it slips one slot a step until it is there.
 func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	p, current := &r.pricing, int64(uptime/slot)
-	passed, due := current-int64(p.steppedAt/slot), slots+1
-	if current%slots == int64(r.id)%slots {
-		due = slots
+	passed, due := current-int64(p.steppedAt/slot), p.nextStep()
+	if current%slots != int64(r.id)%slots {
+		due += slot
 	}
 	early := p.turn + 1000 - now
 	switch {
 	case r.board == nil:
 		p.turn = now
 		return r.mayStart(now, uptime)
-	case passed < due || early > event.Millis(slot.Milliseconds()) && early < clockJump:
+	case uptime < due || early > event.Millis(slot.Milliseconds()) && early < clockJump:
 		return false
 	case passed < 2*slots-2 && r.awaitsInputs(now):
 		return false
@@ -152,7 +158,7 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 		r.board = price.NewBoard(policy, r.windows, p.turn)
 	} else {
 		r.board.Step(p.turn, func(q price.Quote) {
-			if listening {
+			if listening || p.briefing.request != nil {
 				p.fresh = append(p.fresh, q)
 			}
 		})

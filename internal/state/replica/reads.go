@@ -130,7 +130,7 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	zone, load, reach := cell.Zone(), r.load, r.succession.reach
 	before := h.cfg.Leases.Right(r.id, load, zone)
 	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt, Stepped: r.pricedAt}
-	if before.Epoch != 0 && r.board.AtRest(cell) { // which spares most answers the age of the last step
+	if before.Epoch != 0 && r.board.Keeps(cell, p.Value) { // which spares most answers the age of the last step
 		p.Watermark = r.leastMark()
 	}
 	r.mu.Unlock()

@@ -192,6 +192,9 @@ func (l *fakeLeases) Term(event.Range, uint64) uint64 { return l.term.Load() }
 func (l *fakeLeases) Floor(event.Range) event.Millis  { return event.Millis(l.floor.Load()) }
 func (l *fakeLeases) Changes() uint64                 { return l.zoneTerm.Load() }
 
+func (l *fakeLeases) Vouch(event.Range, uint64, time.Duration) (none lease.Voucher) { return }
+func (l *fakeLeases) Redeem(event.Range, lease.Voucher, event.Cell) lease.Epoch     { return 0 }
+
 func (l *fakeLeases) Right(event.Range, uint64, event.Cell) lease.Right {
 	if l.onRight != nil {
 		defer l.onRight()

@@ -50,6 +50,7 @@ type running struct {
 
 	// Guarded by mu.
 	windows *window.Range
+	deputy  deputy
 	waiters []waiter
 	stopped bool // the windows are closed
 }

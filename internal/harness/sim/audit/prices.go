@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -55,10 +56,28 @@ func NewPrices() *Prices {
 
 // Saw judges what one life of a node gave out.
 func (p *Prices) Saw(owner string, got replica.Publication) error {
-	epoch, last := cellEpoch{got.Cell, got.Epoch}, p.last[got.Cell]
+	epoch := cellEpoch{got.Cell, got.Epoch}
 	if known, ok := p.owners[epoch]; ok && known != owner {
 		return fmt.Errorf("two owners: %s and %s published %v under epoch %#x", known, owner, got.Cell, got.Epoch)
 	}
+	p.owners[epoch] = owner
+	return p.inOrder(owner, got)
+}
+
+// Repeated judges what a deputy gave out in the name of a node, whose lives' names begin with its own.
+func (p *Prices) Repeated(deputy, publisher string, got replica.Publication) error {
+	epoch := cellEpoch{got.Cell, got.Epoch}
+	if known, ok := p.owners[epoch]; ok && !strings.HasPrefix(known, publisher+" ") {
+		return fmt.Errorf("two owners: %s published %v under epoch %#x, but %s names %s", known, got.Cell, got.Epoch, deputy, publisher)
+	}
+	if known, ok := p.quotes[cellVersion{epoch, got.Version}]; ok && known != got.Quote {
+		return fmt.Errorf("two values: %s repeated %+v as %+v under epoch %#x", deputy, known, got.Quote, got.Epoch)
+	}
+	return p.inOrder(deputy, got)
+}
+
+func (p *Prices) inOrder(owner string, got replica.Publication) error {
+	epoch, last := cellEpoch{got.Cell, got.Epoch}, p.last[got.Cell]
 	if known, ok := p.quotes[cellVersion{epoch, got.Version}]; ok && known.Value != got.Value {
 		return fmt.Errorf("two values: %s published %+v and %+v under epoch %#x", owner, known, got.Quote, got.Epoch)
 	}
@@ -69,7 +88,7 @@ func (p *Prices) Saw(owner string, got replica.Publication) error {
 	if last.Epoch != 0 && got.Epoch != last.Epoch {
 		p.EpochChanges++
 	}
-	p.last[got.Cell], p.owners[epoch], p.quotes[cellVersion{epoch, got.Version}] = sighted{got, owner}, owner, got.Quote
+	p.last[got.Cell], p.quotes[cellVersion{epoch, got.Version}] = sighted{got, owner}, got.Quote
 	return nil
 }
 
