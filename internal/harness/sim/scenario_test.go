@@ -384,9 +384,12 @@ func TestOverrideOfEntriesThatNoDiskHoldsAnyMore(t *testing.T) {
 		sole, others := east.nodes[0], east.nodes[1:]
 		old := diskCopy{sole.Disk.Copy(), sole.view}
 		r.pass(2 * time.Second)
-		for _, n := range east.nodes { // it goes first, so that theirs are the longer logs
+		sole.Kill()
+		r.await(east.leaderless) // so that theirs are the longer logs
+		r.pass(time.Second)
+		for _, n := range others {
 			n.Kill()
-			n.givenUp = n != sole
+			n.givenUp = true
 			r.pass(time.Second)
 		}
 		sole.start()
