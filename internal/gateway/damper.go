@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,9 +42,8 @@ func (d *damper) delay(bodyBytes int, start, now time.Time) time.Duration {
 // paceAccepting runs in the server's accept loop. Holding refusals doesn't slow a
 // client that opens another connection instead of waiting, but this does: its
 // connections wait in the kernel, where they cost the node nothing.
-func (d *damper) paceAccepting(ctx context.Context, _ net.Conn) context.Context {
+func (d *damper) paceAccepting() {
 	if d.inFlight.Load() > int64(crowdPerCore*d.cores) {
 		time.Sleep(acceptGap)
 	}
-	return ctx
 }

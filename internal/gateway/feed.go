@@ -35,19 +35,13 @@ type feed struct {
 	connected <-chan struct{}              // closed once the first publishers have answered, or failed to
 	upstreams map[*peer]context.CancelFunc // guarded by the hub's lock
 
-	mu    sync.Mutex
-	last  map[event.Cell]lastWord
-	boxes []*mailbox
-}
-
-type lastWord struct {
-	stamp
-	surging bool
-	region  event.Region
+	mu          sync.Mutex
+	latest      *latest
+	subscribers []*subscriber
 }
 
 func newFeed(g *Gateway, zone event.Cell) *feed {
-	f := &feed{gateway: g, zone: zone, upstreams: map[*peer]context.CancelFunc{}, last: map[event.Cell]lastWord{}}
+	f := &feed{gateway: g, zone: zone, upstreams: map[*peer]context.CancelFunc{}, latest: newLatest()}
 	f.life, f.stop = context.WithCancel(g.life)
 	return f
 }
@@ -121,9 +115,9 @@ func (f *feed) listen(ctx context.Context, p *peer, greet func()) {
 func (f *feed) refresh(ctx context.Context, region event.Region) {
 	var cells []event.Cell
 	f.mu.Lock()
-	for cell, word := range f.last {
-		if word.surging && word.region == region {
-			cells = append(cells, cell)
+	for slot := range len(f.latest.slots) {
+		if q := f.latest.at(slot); q.Value != neutralTenths && q.region == region {
+			cells = append(cells, q.Cell)
 		}
 	}
 	f.mu.Unlock()
@@ -136,24 +130,37 @@ func (f *feed) refresh(ctx context.Context, region event.Region) {
 	}
 }
 
-// deliver may overwrite quotes.
 func (f *feed) deliver(quotes []quote) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	news := quotes[:0]
-	for _, q := range quotes {
-		if last, known := f.last[q.Cell]; !known || q.stamp().after(last.stamp) {
-			f.last[q.Cell] = lastWord{q.stamp(), q.Value != neutralTenths, q.region}
-			news = append(news, q)
+	for i := range quotes {
+		if slot, newer := f.latest.keep(&quotes[i]); newer {
+			for _, s := range f.subscribers {
+				s.mark(quotes[i].Cell, slot)
+			}
 		}
 	}
-	for _, box := range f.boxes {
-		box.put(news)
+	if len(f.latest.slots) > maxFeedCells {
+		f.latest = newLatest()
+		f.dismissLocked(errFeedFull)
 	}
-	if len(f.last) > maxFeedCells {
-		clear(f.last)
-		for _, box := range f.boxes {
-			box.close(errFeedFull)
-		}
+}
+
+func (f *feed) take(s *subscriber) ([]quote, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return s.take(f.latest)
+}
+
+// dismiss ends every subscriber's stream with err.
+func (f *feed) dismiss(err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.dismissLocked(err)
+}
+
+func (f *feed) dismissLocked(err error) {
+	for _, s := range f.subscribers {
+		s.close(err)
 	}
 }

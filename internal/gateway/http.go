@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -38,7 +39,7 @@ func (g *Gateway) Server() *http.Server {
 		Handler:           g.Handler(),
 		TLSConfig:         g.Credentials.ForClients(),
 		Protocols:         protocols,
-		ConnContext:       g.damper.paceAccepting,
+		ConnContext:       g.accepted,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       slowClientLimit,
 		WriteTimeout:      2 * slowClientLimit,
@@ -47,6 +48,14 @@ func (g *Gateway) Server() *http.Server {
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, WriteByteTimeout: slowClientLimit},
 		ErrorLog:          slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug),
 	}
+}
+
+type connKey struct{}
+
+// accepted runs in the server's accept loop, and lets a connection's requests find it.
+func (g *Gateway) accepted(ctx context.Context, conn net.Conn) context.Context {
+	g.damper.paceAccepting()
+	return context.WithValue(ctx, connKey{}, conn)
 }
 
 // Handler serves the client port.

@@ -11,10 +11,10 @@ import (
 
 const bytesPerLetter = 256
 
-var errFellBehind = refusal.New(refusal.Overloaded, "this stream fell too far behind: read faster, or watch a single zone")
+var errFellBehind = refusal.New(refusal.Overloaded, "too many of this node's streams are far behind: read faster, or watch at another node")
 
-// mailbox stands between publications and someone who may be slow to take
-// them. It keeps only each cell's newest, and putting never waits.
+// mailbox stands between this node's publications and a feed, which may be slow
+// to take them. It keeps only each cell's newest, and putting never waits.
 type mailbox struct {
 	zone   event.Cell // zero for every zone
 	budget *budget
@@ -29,14 +29,6 @@ type mailbox struct {
 
 func newMailbox(zone event.Cell, b *budget) *mailbox {
 	return &mailbox{zone: zone, budget: b, wake: make(chan struct{}, 1)}
-}
-
-func (m *mailbox) put(quotes []quote) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for i := range quotes {
-		m.putLocked(&quotes[i])
-	}
 }
 
 func (m *mailbox) putLocked(q *quote) {
@@ -60,19 +52,19 @@ func (m *mailbox) putLocked(q *quote) {
 	m.index[q.Cell], m.letters, m.held = len(m.letters), append(m.letters, *q), m.held+bytesPerLetter
 }
 
-// drain passes on what arrives, until an error. After each beat of
-// silence it passes on nothing, so that the receiver can tell quiet from dead.
-func (m *mailbox) drain(ctx context.Context, beat time.Duration, deliver func([]quote) error) error {
+// drain passes on what it can take at each wake, until an error. After each beat
+// of silence it passes on nothing, so that the receiver can tell quiet from dead.
+func drain(ctx context.Context, wake <-chan struct{}, take func() ([]quote, error), beat time.Duration, deliver func([]quote) error) error {
 	quiet := time.NewTimer(0)
 	defer quiet.Stop()
 	for {
 		select {
-		case <-m.wake:
+		case <-wake:
 		case <-quiet.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		letters, err := m.take()
+		letters, err := take()
 		if err != nil {
 			return err
 		}

@@ -132,14 +132,14 @@ func (r relay) WatchAll(ctx context.Context, req *connect.Request[relaypb.WatchR
 	if err := r.g.placed(); err != nil {
 		return err
 	}
-	return r.g.gather(ctx, event.Cell(req.Msg.Zone), inBatches(func(multipliers []*apiv1.Multiplier) error {
+	return r.g.gather(ctx, event.Cell(req.Msg.Zone), func(multipliers []*apiv1.Multiplier) error {
 		return stream.Send(&relaypb.Gathered{Multipliers: multipliers})
-	}))
+	})
 }
 
 // inBatches keeps each message to maxBatch, and still sends an empty one.
-func inBatches[T any](send func([]T) error) func([]T) error {
-	return func(all []T) error {
+func inBatches(send func([]quote) error) func([]quote) error {
+	return func(all []quote) error {
 		for {
 			n := min(len(all), maxBatch)
 			if err := send(all[:n]); err != nil || n == len(all) {

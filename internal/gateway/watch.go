@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
@@ -18,6 +20,11 @@ const (
 	// maxZoneFeeds bounds the streams to each publisher. Subscribers to further
 	// zones share the feed of every zone.
 	maxZoneFeeds = 8
+
+	// maxUnsentBytes is how much of a stream may wait in the kernel. Left alone, Linux takes
+	// 4 MiB, which go stale there, and lets the writer on only once a third has been read.
+	// A subscriber that takes longer than slowClientLimit over that would seem to have stopped.
+	maxUnsentBytes = 32 << 10
 )
 
 var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: watch at another")
@@ -30,6 +37,9 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	}
 	if err := g.placed(); err != nil {
 		return err
+	}
+	if conn, ok := ctx.Value(connKey{}).(net.Conn); ok {
+		socket.LimitUnsent(conn, maxUnsentBytes)
 	}
 	guarded := func(messages []*apiv1.Multiplier) error {
 		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
@@ -45,17 +55,16 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 
 // gather is watch from this node's own feeds.
 func (g *Gateway) gather(ctx context.Context, zone event.Cell, send func([]*apiv1.Multiplier) error) error {
-	box := newMailbox(zone, g.watches.budget)
-	defer box.close(errStopping)
-	defer context.AfterFunc(g.life, func() { box.close(errStopping) })()
-	f := g.watches.join(box)
-	defer g.watches.leave(f, box)
+	s := newSubscriber(zone, g.watches.budget)
+	f := g.watches.join(s)
+	defer g.watches.leave(f, s)
+	defer context.AfterFunc(g.life, func() { f.dismiss(errStopping) })()
 	// Hold the headers back, so that a client that has them misses nothing.
 	select {
 	case <-f.connected:
 	case <-ctx.Done():
 	}
-	return box.drain(ctx, heartbeat, func(quotes []quote) error {
+	return drain(ctx, s.wake, func() ([]quote, error) { return f.take(s) }, heartbeat, func(quotes []quote) error {
 		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(quotes))
 		for i := range quotes {
 			messages[i] = quotes[i].message(now)
@@ -90,7 +99,7 @@ func (g *Gateway) publicationsHere(ctx context.Context, zone event.Cell, beat ti
 			box.putLocked(&quote{Publication: p, region: g.Region, node: g.Node})
 		}
 	})()
-	return box.drain(ctx, beat, deliver)
+	return drain(ctx, box.wake, box.take, beat, deliver)
 }
 
 // hub shares feeds among this node's subscribers. Without any, it costs nothing.
@@ -106,10 +115,10 @@ func newHub(g *Gateway) *hub {
 	return &hub{gateway: g, budget: newBudget(g.MaxBytesInFlight), feeds: map[event.Cell]*feed{}}
 }
 
-func (h *hub) join(box *mailbox) *feed {
+func (h *hub) join(s *subscriber) *feed {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	zone := box.zone
+	zone := s.zone
 	if h.feeds[zone] == nil && (h.feeds[0] != nil || len(h.feeds) >= maxZoneFeeds) {
 		zone = 0
 	}
@@ -119,7 +128,7 @@ func (h *hub) join(box *mailbox) *feed {
 		h.feeds[zone] = f
 	}
 	f.mu.Lock()
-	f.boxes = append(f.boxes, box)
+	f.subscribers = append(f.subscribers, s)
 	f.mu.Unlock()
 	if !running {
 		f.start()
@@ -127,13 +136,14 @@ func (h *hub) join(box *mailbox) *feed {
 	return f
 }
 
-func (h *hub) leave(f *feed, box *mailbox) {
+func (h *hub) leave(f *feed, s *subscriber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.boxes = slices.DeleteFunc(f.boxes, func(b *mailbox) bool { return b == box })
-	if len(f.boxes) == 0 {
+	s.close(errStopping)
+	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == s })
+	if len(f.subscribers) == 0 {
 		f.stop()
 		delete(h.feeds, f.zone)
 	}
@@ -143,7 +153,7 @@ func (h *hub) subscribers() (n int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, f := range h.feeds {
-		n += int64(len(f.boxes)) // which changes only under both locks
+		n += int64(len(f.subscribers)) // which changes only under both locks
 	}
 	return n
 }

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -140,19 +144,108 @@ func TestInALargeRegionOnlyGatherersListenToEveryPublisher(t *testing.T) {
 	})
 }
 
-func TestASlowSubscriberGetsEachCellsNewestOrIsDropped(t *testing.T) {
+func publications(cells []event.Cell, version uint64) (all []replica.Publication) {
+	for _, cell := range cells {
+		all = append(all, publication(cell, 1, version, 20))
+	}
+	return all
+}
+
+// Its budget is 26 bytes a cell, and each cell publishes several times while it is sent once.
+func TestASubscriberStaysForAsLongAsItReads(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 256 << 10 })
+		n, publisher, cells := w.nodes[0][0], w.nodes[0][1], cellsAround(10_000)
+		res, err := w.browser.Get(n.url + "/v1/multipliers:watch")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer res.Body.Close()
+		const rounds = 8
+		go func() {
+			for version := range uint64(rounds) {
+				for some := range slices.Chunk(cells, 500) {
+					publisher.publish(publications(some, 1+version)...)
+					time.Sleep(time.Second)
+				}
+			}
+		}()
+		lines, seen := bufio.NewScanner(res.Body), map[string]uint64{}
+		for upToDate := 0; upToDate < len(cells); time.Sleep(10 * time.Millisecond) {
+			var m apiv1.Multiplier
+			if !lines.Scan() || protojson.Unmarshal(lines.Bytes(), &m) != nil {
+				t.Fatalf("the stream ended with %d cells up to date: %v", upToDate, lines.Err())
+			}
+			if m.Version <= seen[m.Cell] {
+				t.Fatalf("got %v after version %d", &m, seen[m.Cell])
+			}
+			if seen[m.Cell] = m.Version; m.Version == rounds {
+				upToDate++
+			}
+		}
+
+		publisher.publish(publications(cells[:900], rounds+1)...)
+		time.Sleep(slowClientLimit + time.Second)
+		if n.watches.subscribers() != 0 || n.watches.budget.used.Load() != 0 {
+			t.Errorf("one that stopped reading is still there, with %d bytes", n.watches.budget.used.Load())
+		}
+	})
+}
+
+func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is told")
+	}
+	n := newWorld(t).nodes[0][1]
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := n.Server()
+	defer server.Close()
+	go server.Serve(socket.Listener{Listener: listener})
+	res, err := http.Get("http://" + listener.Addr().String() + "/v1/multipliers:watch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer res.Body.Close()
+	eventually(t, "the feed listens", func() bool { return n.subscriptions() > 0 })
+
+	cells := cellsAround(20_000)
+	n.publish(publications(cells, 1)...)
+	time.Sleep(time.Second) // for the buffers to fill
+	n.publish(publications(cells, 2)...)
+	n.watches.mu.Lock()
+	f := n.watches.feeds[0]
+	n.watches.mu.Unlock()
+	eventually(t, "the feed has them", func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return len(f.latest.slots) == len(cells) && f.latest.at(len(cells)-1).Version == 2
+	})
+	staleBytes, lines := 0, bufio.NewScanner(res.Body)
+	for lines.Scan() && bytes.Contains(lines.Bytes(), []byte(`"version":"1"`)) {
+		staleBytes += len(lines.Bytes())
+	}
+	if staleBytes > 1<<20 || lines.Err() != nil {
+		t.Errorf("%d bytes of old values came first: %v", staleBytes, lines.Err())
+	}
+}
+
+func TestStreamsThatAreBehindShareABudget(t *testing.T) {
 	t.Parallel()
-	shared := newBudget(10 * bytesPerLetter)
+	shared, q := newBudget(10*bytesPerPage), quote{Publication: publication(testCell, 1, 1, 20)}
+	s := newSubscriber(0, shared)
+	for slot := range 10 * cellsPerPage {
+		s.mark(testCell, slot)
+	}
 	box := newMailbox(0, shared)
-	for version := range uint64(1000) {
-		box.put([]quote{{Publication: publication(someCells[version%10], 1, version, 20)}})
+	box.putLocked(&q)
+	if _, err := box.take(); s.err != nil || !errors.Is(err, errFellBehind) {
+		t.Errorf("got %v and %v", s.err, err)
 	}
-	letters, err := box.take()
-	if err != nil || len(letters) != 10 || letters[9].Version != 999 {
-		t.Fatalf("got %v, %v", letters, err)
-	}
-	box.put(letters) // those taken are still being written
-	if _, err := box.take(); !errors.Is(err, errFellBehind) || shared.used.Load() != 0 {
+	s.mark(testCell, 10*cellsPerPage)
+	if _, err := s.take(nil); !errors.Is(err, errFellBehind) || shared.used.Load() != 0 {
 		t.Errorf("got %v, with %d bytes held", err, shared.used.Load())
 	}
 }
