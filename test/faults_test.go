@@ -1,7 +1,9 @@
 package test
 
 import (
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,5 +88,44 @@ func TestOperatorCanGiveUpEntriesThatNoDiskHolds(t *testing.T) {
 		return execute("", "status", "--wait", "--timeout", "10s", "--dir", c.dir).err
 	})
 	c.send(l, east, everyday())
+	c.verify(l)
+}
+
+func TestAFullDiskRefusesEventsOnlyIfMostAre(t *testing.T) {
+	c, l := newFaultyCluster(t), new(ledger)
+	c.send(l, east, everyday())
+	// sendAround sends to every node of east, and enough to meet every log.
+	sendAround := func(check func(batch, error)) {
+		var longest time.Duration
+		for _, url := range slices.Repeat(c.URLs(east), 10) {
+			b, began := everyday(), time.Now()
+			_, err := postEvents(url, b)
+			longest = max(longest, time.Since(began))
+			check(b, err)
+		}
+		t.Logf("the longest took %v", longest.Round(time.Millisecond))
+	}
+	c.afflict(nodeA, faults.Faults{DiskFull: true})
+	sendAround(func(b batch, err error) {
+		if refusalIn(err).Reason == "disk_full" {
+			t.Errorf("with one disk full: %v", err)
+		}
+		c.send(l, east, b)
+	})
+
+	c.afflict(nodeB, faults.Faults{DiskFull: true})
+	c.afflict(nodeC, faults.Faults{DiskFull: true})
+	var refused []batch
+	sendAround(func(b batch, err error) {
+		if r := refusalIn(err); r.Status != http.StatusTooManyRequests || r.Reason != "disk_full" {
+			t.Errorf("with all disks full: %v", err)
+		}
+		refused = append(refused, b)
+	})
+
+	for _, name := range c.names(east) {
+		c.afflict(name, faults.Faults{})
+	}
+	c.send(l, east, refused...)
 	c.verify(l)
 }

@@ -59,7 +59,7 @@ func (r *rebuffs) overloaded(s event.Shard, now time.Time) *refusal.Error {
 func (r *rebuffs) note(s event.Shard, refused *refusal.Error, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if refused == nil || !slices.Contains([]refusal.Reason{refusal.Elsewhere, refusal.Unavailable, refusal.Overloaded, refusal.DiskFull}, refused.Reason) {
+	if refused == nil || !slices.Contains([]refusal.Reason{refusal.Elsewhere, refusal.Unavailable, refusal.Overloaded}, refused.Reason) {
 		if r.byShard[s].refused == nil || r.byShard[s].refused.Reason != refusal.Overloaded { // which acks of earlier requests don't disprove
 			delete(r.byShard, s)
 		}
@@ -69,7 +69,7 @@ func (r *rebuffs) note(s event.Shard, refused *refusal.Error, now time.Time) {
 		r.byShard = map[event.Shard]rebuff{}
 	}
 	// Its hint of who leads would be stale by the time that it was repeated.
-	r.byShard[s] = rebuff{&refusal.Error{Reason: refused.Reason, Message: refused.Message}, now.Add(rebuffSpan)}
+	r.byShard[s] = rebuff{&refusal.Error{Reason: refused.Reason, Message: refused.Message, NoRoom: refused.NoRoom}, now.Add(rebuffSpan)}
 }
 
 // askAppend takes parts to a node, less those that it has just refused the like of.

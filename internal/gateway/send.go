@@ -19,9 +19,6 @@ const (
 	appendHedge     = 200 * time.Millisecond
 	appendRestraint = 500 * time.Millisecond
 	appendPatience  = 5 * time.Second
-	// A replica whose disk is full stops and says so, whether or not it led.
-	// That is passed on only if the others have had this long to elect a leader.
-	fullDiskPatience = 2 * time.Second
 
 	// What a request is charged beyond its body, which may be packed very small.
 	bytesPerEvent, bytesPerBatch = 16, 512
@@ -95,7 +92,21 @@ func (g *Gateway) partsOf(spans []event.Span) []part {
 	return parts
 }
 
-var errNoLeader = refusal.New(refusal.Unavailable, "no leader of the log answered in time, so the events may or may not be stored: send them again")
+var (
+	errNoLeader = refusal.New(refusal.Unavailable, "no leader of the log answered in time, so the events may or may not be stored: send them again")
+	errNoRoom   = refusal.New(refusal.DiskFull, "most of the log's disks are full; resend later, or to the other region")
+)
+
+// fullDisks lists the replicas that have told one request that they stopped for want of room.
+type fullDisks map[event.Shard][]*peer
+
+// leaveNoQuorum adds one, and reports whether too few are left for the log to have a leader.
+func (f fullDisks) leaveNoQuorum(s event.Shard, replica *peer, planned []*peer) bool {
+	if slices.Contains(planned, replica) && !slices.Contains(f[s], replica) {
+		f[s] = append(f[s], replica)
+	}
+	return len(f[s]) > len(planned)/2
+}
 
 // store takes each part to its shard's leader.
 func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse, error) {
@@ -104,22 +115,22 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 		receipts[i].refused = errNoLeader
 	}
 	var tried attempts
-	start := time.Now()
+	full := fullDisks{}
 	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience, restraint: appendRestraint,
 		ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
 		nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
 		settle: func(i int, from *peer, r *receipt) bool {
 			here := g.placement(g.Region)
-			here.learn(&here.shards[parts[i].shard], from, r.refused)
+			replicas := &here.shards[parts[i].shard]
+			here.learn(replicas, from, r.refused)
+			if r.refused != nil && r.refused.NoRoom && full.leaveNoQuorum(parts[i].shard, from, replicas.planned) {
+				r.refused = errNoRoom
+			}
 			if r.refused != nil && r.refused.Reason == refusal.Elsewhere {
 				return false
 			}
 			receipts[i] = *r
-			return r.refused == nil || r.refused.Reason != refusal.Unavailable && r.refused.Reason != refusal.DiskFull
-		},
-		enough: func(i int) bool {
-			refused := receipts[i].refused
-			return refused != nil && refused.Reason == refusal.DiskFull && time.Since(start) >= fullDiskPatience
+			return r.refused == nil || r.refused.Reason != refusal.Unavailable
 		}}
 	s.run(ctx)
 	endTurn(ctx)

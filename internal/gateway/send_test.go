@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,7 +118,7 @@ func TestSendOutlastsTheLossOfALeader(t *testing.T) {
 type fullLog struct{ Log }
 
 func (fullLog) Append(_ event.Shard, _ []event.Span, done func(shard.Ack, error)) {
-	done(shard.Ack{}, refusal.New(refusal.DiskFull, "no room"))
+	done(shard.Ack{}, &refusal.Error{Reason: refusal.Elsewhere, NoRoom: true})
 }
 
 func TestOneFullDiskRefusesNothingThatTheOthersCanTake(t *testing.T) {
@@ -127,9 +127,6 @@ func TestOneFullDiskRefusesNothingThatTheOthersCanTake(t *testing.T) {
 			w := newWorld(t)
 			w.nodes[0][full].Log = fullLog{}
 			w.set(func() { w.leader[0] = -1 })
-			if _, err := w.nodes[0][full].send(packed("a", 0, someEvents(10))); !strings.Contains(fmt.Sprint(err), "no room") {
-				t.Errorf("with no leader: got %v", err)
-			}
 			time.AfterFunc(700*time.Millisecond, func() { w.set(func() { w.leader[0] = (full + 2) % 3 }) })
 			for _, n := range w.nodes[0] {
 				if _, err := n.send(packed("a", 0, someEvents(10))); err != nil {
@@ -138,6 +135,26 @@ func TestOneFullDiskRefusesNothingThatTheOthersCanTake(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALogWithoutRoomRefusesAtOnce(t *testing.T) {
+	for name, fill := range map[string]func(*world){
+		"by its leader's word": func(w *world) {
+			w.refusing[event.ShardOf("a", 0, w.cluster.Shards)] = refusal.New(refusal.DiskFull, "no room")
+		},
+		"with most replicas stopped": func(w *world) { w.nodes[0][1].Log, w.nodes[0][2].Log = fullLog{}, fullLog{} },
+	} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.set(func() { fill(w) })
+			for _, n := range slices.Repeat(w.nodes[0][:], 2) {
+				start := time.Now()
+				if _, err := n.send(packed("a", 0, someEvents(10))); reasonOf(err) != refusal.DiskFull || time.Since(start) > appendHedge {
+					t.Errorf("%s: after %v, %s answered %v", name, time.Since(start), n.Node, err)
+				}
+			}
+		})
+	}
 }
 
 // slowLog holds up the leader's answers.

@@ -176,12 +176,12 @@ func encodeRefusal(r *refusal.Error) *relaypb.Refusal {
 	if r == nil {
 		return nil
 	}
-	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode}
+	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom}
 }
 
 func decodeRefusal(r *relaypb.Refusal) *refusal.Error {
 	if r == nil {
 		return nil
 	}
-	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode}
+	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode, NoRoom: r.NoRoom}
 }

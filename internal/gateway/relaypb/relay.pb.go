@@ -27,6 +27,7 @@ type Refusal struct {
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	TryNode       string                 `protobuf:"bytes,3,opt,name=try_node,json=tryNode,proto3" json:"try_node,omitempty"`
+	NoRoom        bool                   `protobuf:"varint,4,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +81,13 @@ func (x *Refusal) GetTryNode() string {
 		return x.TryNode
 	}
 	return ""
+}
+
+func (x *Refusal) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 type PingRequest struct {
@@ -856,11 +864,12 @@ var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"V\n" +
+	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"o\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
-	"\btry_node\x18\x03 \x01(\tR\atryNode\"\r\n" +
+	"\btry_node\x18\x03 \x01(\tR\atryNode\x12\x17\n" +
+	"\ano_room\x18\x04 \x01(\bR\x06noRoom\"\r\n" +
 	"\vPingRequest\"\x0e\n" +
 	"\fPingResponse\"\xe0\x01\n" +
 	"\rAppendRequest\x129\n" +

@@ -149,11 +149,11 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 	}
 }
 
+// notLeading never says DiskFull, which is a leader's word for the whole log. A
+// replica that has stopped can't know whether the others carry on.
 func (s *Shard) notLeading() error {
-	if errors.Is(s.failure, syscall.ENOSPC) {
-		return refusal.New(refusal.DiskFull, "the disk of node %s is full; resend later", s.env.Self().Node)
-	}
 	err := refusal.New(refusal.Elsewhere, "node %s doesn't lead log shard %d", s.env.Self().Node, s.env.Self().Shard)
+	err.NoRoom = errors.Is(s.failure, syscall.ENOSPC)
 	if s.replica != nil {
 		err.TryNode = s.group.Leader()
 	}
