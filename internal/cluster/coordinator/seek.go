@@ -251,6 +251,7 @@ func (c *Coordinator) recentCallers() (names map[string]bool, anyHasPlan bool) {
 
 // unaskedCallers returns the addresses of those with a plan that answers leave out. They
 // count toward this node's majority, so they must have a say in which plan it starts from.
+// Those that are long gone were forgotten when obstacle counted that majority.
 func (c *Coordinator) unaskedCallers(answers []answer) (addrs []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -32,10 +32,11 @@ const (
 func logShare(nodes int) float64 { return min(max(float64(nodes-6)/4, 0.5), 2.5) }
 
 // duties returns, by node, what its logs and its coordinating cost, against all range replicas.
-func (r *round) duties(shards []*group, leaderCost float64) []float64 {
+// A log's leader counts for slack more than it costs.
+func (r *round) duties(shards []*group, slack float64) []float64 {
 	duties := make([]float64, len(r.nodes))
 	for _, g := range shards {
-		for slot, cost := range r.replicaCosts(g, leaderCost) {
+		for slot, cost := range r.replicaCosts(g, leaderCost+slack) {
 			duties[g.slots[slot].index] += cost * logShare(len(r.nodes)) / float64(len(shards)*plan.Copies)
 		}
 	}
@@ -50,22 +51,22 @@ func (r *round) duties(shards []*group, leaderCost float64) []float64 {
 	return duties
 }
 
-func (r *round) replicaCosts(shard *group, leaderCost float64) [plan.Copies]float64 {
+func (r *round) replicaCosts(shard *group, leader float64) [plan.Copies]float64 {
 	switch a, b := shard.slots[1].Member, shard.slots[2].Member; {
 	case len(r.nodes) < plan.RolesApartFrom:
 		return [...]float64{1, 1, 1}
 	case a.Outpaces(b):
-		return [...]float64{leaderCost, feedingAllCost, feedingNoneCost}
+		return [...]float64{leader, feedingAllCost, feedingNoneCost}
 	case b.Outpaces(a):
-		return [...]float64{leaderCost, feedingNoneCost, feedingAllCost}
+		return [...]float64{leader, feedingNoneCost, feedingAllCost}
 	}
-	return [...]float64{leaderCost, 1, 1}
+	return [...]float64{leader, 1, 1}
 }
 
 // work returns what each node has to do, against all range replicas.
 func (r *round) work() []float64 {
 	ranges := r.rangeGroups(make(budget, len(r.nodes)))
-	work, all := r.duties(r.shardGroups(make(budget, len(r.nodes))), leaderCost), totalWeight(ranges)
+	work, all := r.duties(r.shardGroups(make(budget, len(r.nodes))), 0), totalWeight(ranges)
 	for _, g := range ranges {
 		for _, n := range g.slots[:replicas] {
 			work[n.index] += g.weight / all

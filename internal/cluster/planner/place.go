@@ -34,7 +34,7 @@ func (r *round) place() {
 	if r.current.Version == 0 || r.rerated {
 		r.balance(leaders)
 	}
-	ranges := r.placeRanges(r.duties(shards, leaderCost+leaderSlack))
+	ranges := r.placeRanges(r.duties(shards, leaderSlack))
 	if !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
 		r.balance(leaders)
 	}

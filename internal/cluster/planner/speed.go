@@ -12,6 +12,8 @@ import (
 // watermark. So under load a machine is rated by the work that it has for the
 // time that it is busy, and a slow one's cores count for that much less.
 const (
+	// A region of fewer nodes is not rated.
+	fewestRated = 8
 	// Machines are compared over spans of time in which one was as busy as tellingFrom.
 	// Their speed changes by a tenth from one to the next, so it is averaged.
 	ratingSpan, spansAveraged, tellingFrom = 8 * time.Second, 4, 0.4
@@ -30,8 +32,8 @@ const (
 	// A slow machine gets another chance once it has been less busy than calmBelow for calmFor.
 	calmBelow, calmFor = 0.25, 5 * time.Minute
 
-	// All but a small region are thrifty from when the median machine is this busy, until it is calm.
-	thriftyFrom = 0.4
+	// A region of fewestThrifty nodes or more is thrifty from when the median machine is this busy, until it is calm.
+	thriftyFrom, fewestThrifty = 0.4, 8
 )
 
 // effort is how hard a node's machine has been working.
@@ -71,7 +73,7 @@ func (e effort) busy() float64 { return max(e.worked/max(e.elapsed, 1), 0.01) }
 // A small region is not rated. Its median says little, nearly every node must hold logs, and what presses
 // it is a passing thing such as a backlog, to which moving ranges would only add.
 func (r *round) rateMachines() {
-	if len(r.nodes) < plan.RolesApartFrom {
+	if len(r.nodes) < fewestRated {
 		for _, n := range r.nodes {
 			r.setSpeed(n, 1)
 		}
@@ -162,7 +164,7 @@ func (r *round) setSpeed(n *node, speed float64) {
 
 // economize goes by the median machine, which is steady enough without averaging.
 func (r *round) economize() {
-	if len(r.nodes) < plan.RolesApartFrom {
+	if len(r.nodes) < fewestThrifty {
 		r.next.Thrifty = false
 	} else if 2*len(r.open) > len(r.nodes) {
 		busy := median(r.open, func(n *node) float64 { return n.report.Busy })

@@ -55,36 +55,44 @@ func paceOf(p *plan.Plan) int {
 
 // rankReplicas returns the order in which a node asks a shard's replicas: its
 // own, which costs no network, then the followers, spread evenly unless one is
-// much the faster, then the leader, which has other work. In a crowded region one
-// follower has no room for all the readers, so half of them ask the leader second.
+// much the faster, then the leader, which has other work.
 func rankReplicas(p *plan.Plan, s event.Shard, self string, pace int) []string {
 	wanted := p.Shards[s].Nodes
 	if len(wanted) == 0 {
 		return p.LogNodes(s)
 	}
-	draw := func(node string) uint64 { return xxhash.Sum64String(self+node) >> 32 }
-	nodes := slices.SortedStableFunc(slices.Values(wanted[1:]), func(a, b string) int { return cmp.Compare(draw(a), draw(b)) })
+	leader, followers := wanted[0], wanted[1:]
 	crowded := 2*len(p.Members) > pace*messagesPerBeat
-	if crowded && draw(wanted[0])%2 == 0 {
-		nodes = slices.Insert(nodes, min(len(nodes), 1), wanted[0])
-	} else {
-		nodes = append(nodes, wanted[0])
+	// spared replicas should feed nobody, not even their own node.
+	spared := func(node string, m *plan.Member) bool {
+		return len(p.Members) >= plan.RolesApartFrom && (node == leader || !crowded && outpaced(p, m, followers))
 	}
-	distance := func(node string) int {
-		member, _ := p.Member(node)
-		spared := len(p.Members) >= plan.RolesApartFrom && (node == wanted[0] || !crowded && outpaced(p, &member, wanted[1:]))
-		switch {
-		case node == self && !spared:
-			return 0
-		case member.Down && node != self:
-			return 3
-		case spared && !crowded:
-			return 2
+	const own, usual, lastResort, down = 0, 1, 2, 3
+	rank := func(node string) int {
+		switch member, _ := p.Member(node); {
+		case node == self && !spared(node, &member):
+			return own
+		case node != self && member.Down:
+			return down
+		case !crowded && spared(node, &member):
+			return lastResort
 		}
-		return 1
+		return usual
 	}
-	slices.SortStableFunc(nodes, func(a, b string) int { return distance(a) - distance(b) })
+	nodes := spread(self, leader, followers, crowded)
+	slices.SortStableFunc(nodes, func(a, b string) int { return rank(a) - rank(b) })
 	return append(nodes, p.Shards[s].Leaving...) // one that is leaving won't hear when its log stops growing
+}
+
+// spread puts the followers in an order that is the reader's own, and then the leader. In a
+// crowded region one follower has no room for all the readers, so half of them ask the leader second.
+func spread(reader, leader string, followers []string, crowded bool) []string {
+	draw := func(node string) uint64 { return xxhash.Sum64String(reader+node) >> 32 }
+	nodes := slices.SortedStableFunc(slices.Values(followers), func(a, b string) int { return cmp.Compare(draw(a), draw(b)) })
+	if crowded && draw(leader)%2 == 0 {
+		return slices.Insert(nodes, min(len(nodes), 1), leader)
+	}
+	return append(nodes, leader)
 }
 
 func outpaced(p *plan.Plan, m *plan.Member, followers []string) bool {
