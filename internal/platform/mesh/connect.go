@@ -131,7 +131,9 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer m.noteCaller(route{region: region, node: peer}, r.Header.Get(headerReplyTo))()
 	for in := newFrameReader(conn); ; {
 		f, size, err := in.next()
-		if err != nil {
+		if err == errUnknownMessage {
+			continue // as if it had been lost, which its sender must allow for
+		} else if err != nil {
 			return
 		}
 		f.from.Region, f.from.Node, f.to.Region, f.to.Node = region, peer, m.Region, m.Node

@@ -32,6 +32,9 @@ var (
 	le          = binary.LittleEndian
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	errBadFrame = errors.New("malformed frame")
+
+	// errUnknownMessage is a sound frame from a newer program. The next one can still be read.
+	errUnknownMessage = errors.New("a message of an unknown type")
 )
 
 type frame struct {
@@ -89,7 +92,7 @@ func (r *frameReader) next() (f frame, size int, err error) {
 	name, data := body[headBytes:][:body[12]], body[headBytes+int(body[12]):]
 	kind, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName(name))
 	if err != nil {
-		return f, 0, err
+		return f, 0, errUnknownMessage
 	}
 	f.msg = kind.New().Interface()
 	return f, len(body), proto.Unmarshal(data, f.msg)

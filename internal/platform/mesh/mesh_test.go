@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/types/descriptorpb"
+	"google.golang.org/protobuf/types/dynamicpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -48,6 +52,29 @@ func TestMessagesArriveInOrder(t *testing.T) {
 		if v := <-got; v != i {
 			t.Fatalf("got %d in place of %d", v, i)
 		}
+	}
+}
+
+func TestWhatANewerNodeAddsIsPassedOver(t *testing.T) {
+	got := make(chan any, 2)
+	server := httptest.NewServer(newMesh(t, "b", func(_, _ actor.Addr, msg any, _ int) { got <- msg }))
+	defer server.Close()
+	a := newMesh(t, "a", nil)
+	a.SetView(viewOf(server.Listener.Addr().String()))
+
+	file, err := protodesc.NewFile(&descriptorpb.FileDescriptorProto{Name: new("newer.proto"),
+		MessageType: []*descriptorpb.DescriptorProto{{Name: new("Newer")}}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	withNewField := wrapperspb.Int64(7)
+	withNewField.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	a.Send(sender, receiver, dynamicpb.NewMessage(file.Messages().Get(0)))
+	a.Send(sender, receiver, withNewField)
+	select {
+	case <-got:
+	case <-time.After(20 * time.Second):
+		t.Error("a message was lost behind one of an unknown type, or for an unknown field")
 	}
 }
 
