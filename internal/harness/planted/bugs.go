@@ -47,7 +47,7 @@ var Bugs = []Bug{
 	{"a range is released under a voucher", "pricing/lease/holder.go",
 		"h.keepVouched(t, wanted)", "", "went back:"},
 	{"an epoch rises under a voucher", "pricing/lease/holder.go",
-		"&next) && h.bound(t)", "&next) && false", "went back:"},
+		"&next) && h.bound(t, t.lastVouched)", "&next) && false", "went back:"},
 	{"a deputy goes on past a lost bulletin", "state/replica/deputy.go",
 		"case b.Seq > d.seq:", "case false:", "went back:"},
 }

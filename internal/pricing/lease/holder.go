@@ -90,9 +90,10 @@ type Holder struct {
 type tenancy struct {
 	standing atomic.Pointer[standing]
 
-	mu           sync.Mutex    // held to replace the standing, or to vouch for it
-	vouchedUntil time.Duration // when the last Voucher runs out
-	vouchAgain   time.Duration
+	mu          sync.Mutex                    // held to replace the standing, or to vouch for it
+	vouched     map[event.Range]time.Duration // when each range's Voucher runs out
+	lastVouched time.Duration                 // the latest of those
+	vouchAgain  time.Duration
 
 	leader   string
 	seq      uint64
@@ -123,6 +124,7 @@ func NewHolder(env actor.Env, cluster *settings.Cluster) *Holder {
 	h := &Holder{env: env, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
 		h.shards[s].standing.Store(new(standing))
+		h.shards[s].vouched = map[event.Range]time.Duration{}
 	}
 	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
 	return h
@@ -240,7 +242,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	if next.holdings = t.stillBidFor(g.Holdings, g.Seq); g.Muted {
 		next.holdings = nil
 	}
-	if h.upsets(t.standing.Load(), &next) && h.bound(t) {
+	if h.upsets(t.standing.Load(), &next) && h.bound(t, t.lastVouched) {
 		return
 	}
 	t.leader, t.answered, t.stamp, t.yield = from.Node, g.Seq, g.Stamp, g.Yield

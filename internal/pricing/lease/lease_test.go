@@ -43,6 +43,7 @@ type stage struct {
 	*registrar
 	t       *testing.T
 	holders map[string]*Holder
+	wants   Candidacy
 	cutOff  string
 	highest Epoch
 }
@@ -50,19 +51,20 @@ type stage struct {
 func newStage(t *testing.T, seed uint64) *stage {
 	cluster := settings.Default()
 	cluster.Shards, cluster.ZoneHomes = 1, map[event.Cell]event.Region{someZone: event.East}
-	s := &stage{World: actortest.NewWorld(seed), t: t, holders: map[string]*Holder{}}
+	s := &stage{World: actortest.NewWorld(seed), t: t, holders: map[string]*Holder{}, wants: Candidacy{0: {Load: 1}}}
 	s.Lose = func(from, to actor.Addr, _ proto.Message) bool { return from.Node == s.cutOff || to.Node == s.cutOff }
 	s.Start(actor.Addr{Node: "log", Service: actor.Log}, func(env actor.Env) actor.Actor {
 		s.registrar = &registrar{env, NewTable(event.East, &cluster, nil)}
 		actor.OnBeat(env, 50*time.Millisecond, func() { s.commit(new(leasepb.Change)) })
 		return s.registrar
 	})
-	view := &plan.View{Local: &plan.Plan{Shards: []plan.Shard{{Nodes: []string{"log"}}}, Ranges: []plan.Range{{Replicas: []string{"a", "b"}}}}}
+	view := &plan.View{Local: &plan.Plan{Shards: []plan.Shard{{Nodes: []string{"log"}}},
+		Ranges: slices.Repeat([]plan.Range{{Replicas: []string{"a", "b"}}}, 2)}}
 	for _, node := range []string{"a", "b"} {
 		s.Start(actor.Addr{Node: node, Service: actor.Lease}, func(env actor.Env) actor.Actor {
 			s.holders[node] = NewHolder(env, &cluster)
 			env.Send(env.Self(), view)
-			actor.OnBeat(env, 100*time.Millisecond, func() { env.Send(env.Self(), Candidacy{0: {Load: 1}}) })
+			actor.OnBeat(env, 100*time.Millisecond, func() { env.Send(env.Self(), s.wants) })
 			return s.holders[node]
 		})
 	}
@@ -207,5 +209,21 @@ func TestNoEpochRisesUnderAVoucher(t *testing.T) {
 		if !risen || s.Uptime() < last.Until {
 			t.Errorf("%s: the epoch is %x at %v; it was %x, and vouched for until %v", name, s.highest, s.Uptime(), first, last.Until)
 		}
+	}
+}
+
+// Nobody publishes a range from the step that gives it a new load until the old one is released.
+func TestANewLoadWaitsForNoOtherRangesVoucher(t *testing.T) {
+	s := newStage(t, 1)
+	s.wants = Candidacy{0: {Load: 1}, 1: {Load: 1}}
+	a := s.holders["a"]
+	s.await(2*time.Second, "a")
+	s.Run(time.Second)
+	v := a.Vouch(0, 1, s.Uptime()+time.Second)
+	s.wants = Candidacy{0: {Load: 2}, 1: {Load: 2}}
+	start := s.Uptime()
+	s.RunUntil(2*time.Second, func() bool { return a.Term(1, 2)+s.holders["b"].Term(1, 2) != 0 })
+	if pause := s.Uptime() - start; pause > 400*time.Millisecond || v.Term == 0 || a.Term(0, 1) != v.Term {
+		t.Fatalf("range 1 paused for %v, and range 0 has term %d under %+v", pause, a.Term(0, 1), v)
 	}
 }

@@ -12,8 +12,8 @@ import (
 // that another node may repeat its prices. Nothing can end it early:
 //
 //   - It runs out no later than the lease.
-//   - Until then its holder releases no range of that shard, and ignores any grant
-//     that would change an epoch. To the shard both look like a slow network.
+//   - Until then its holder doesn't release the range, and ignores any grant of
+//     that shard that would change an epoch. To the shard both look like a slow network.
 //   - A zone leaves only once every session has heard, and the other node is one too.
 type Voucher struct {
 	Term  uint64        // zero if nothing is promised
@@ -33,7 +33,7 @@ func (h *Holder) Vouch(r event.Range, load uint64, until time.Duration) Voucher 
 		return Voucher{}
 	}
 	v := Voucher{term, s.digest, min(until, s.until)}
-	t.vouchedUntil = max(t.vouchedUntil, v.Until)
+	t.vouched[r], t.lastVouched = max(t.vouched[r], v.Until), max(t.lastVouched, v.Until)
 	return v
 }
 
@@ -48,20 +48,21 @@ func (h *Holder) Redeem(r event.Range, v Voucher, z event.Cell) Epoch {
 	return h.right(s, v.Term, z).Epoch
 }
 
-// bound reports whether a change must wait for vouchers to run out. If so no
-// more are given until it has had time to be made.
-func (h *Holder) bound(t *tenancy) bool {
-	if h.env.Uptime() >= t.vouchedUntil {
+// bound reports whether a change must wait for vouchers that run until then.
+// If so no more are given until it has had time to be made.
+func (h *Holder) bound(t *tenancy, until time.Duration) bool {
+	if h.env.Uptime() >= until {
 		return false
 	}
-	t.vouchAgain = t.vouchedUntil + h.cluster.Lease/renewalsPerLease
+	t.vouchAgain = max(t.vouchAgain, until+h.cluster.Lease/renewalsPerLease)
 	return true
 }
 
 // keepVouched puts back into wanted the ranges that it is too early to release.
+// Each waits for its own voucher only: one with a new load is not being published meanwhile.
 func (h *Holder) keepVouched(t *tenancy, wanted Candidacy) {
 	for r, held := range t.standing.Load().holdings {
-		if wanted[r].Load == held.Load || !h.bound(t) {
+		if wanted[r].Load == held.Load || !h.bound(t, t.vouched[r]) {
 			continue
 		}
 		if wanted[r] = h.candidacy[r]; wanted[r].Load != held.Load {

@@ -80,6 +80,9 @@ func (r *running) allQuotes() []price.Quote {
 
 // vouch promises that r's quotes will stand until its next step, if the lease allows.
 func (h *Host) vouch(r *running) *deputypb.Voucher {
+	if r.succession.owed != 0 { // it is about to be released, and a promise would put that off
+		return nil
+	}
 	v := h.cfg.Leases.Vouch(r.id, r.load, r.pricing.nextStep())
 	if v.Term == 0 || !r.succession.reaches(h.cfg.Leases.Floor(r.id)) {
 		return nil

@@ -68,6 +68,7 @@ func newRig(t *testing.T) *rig {
 		return nil
 	})
 	g.leases.term.Store(1)
+	g.leases.vouched = map[event.Range]time.Duration{}
 	g.commit()
 	t.Cleanup(func() { g.host.Close() })
 	return g
@@ -186,14 +187,21 @@ type fakeLeases struct {
 	floor          atomic.Int64
 	twinOwns       atomic.Bool
 	onRight        func()
+	vouched        map[event.Range]time.Duration
 }
 
 func (l *fakeLeases) Term(event.Range, uint64) uint64 { return l.term.Load() }
 func (l *fakeLeases) Floor(event.Range) event.Millis  { return event.Millis(l.floor.Load()) }
 func (l *fakeLeases) Changes() uint64                 { return l.zoneTerm.Load() }
 
-func (l *fakeLeases) Vouch(event.Range, uint64, time.Duration) (none lease.Voucher) { return }
-func (l *fakeLeases) Redeem(event.Range, lease.Voucher, event.Cell) lease.Epoch     { return 0 }
+func (l *fakeLeases) Vouch(r event.Range, _ uint64, until time.Duration) lease.Voucher {
+	l.vouched[r] = until
+	return lease.Voucher{Term: l.term.Load(), Until: until}
+}
+
+func (l *fakeLeases) Redeem(_ event.Range, v lease.Voucher, _ event.Cell) lease.Epoch {
+	return lease.Epoch(v.Term)
+}
 
 func (l *fakeLeases) Right(event.Range, uint64, event.Cell) lease.Right {
 	if l.onRight != nil {
