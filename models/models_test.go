@@ -32,6 +32,7 @@ var sound = []check{
 	{"ownership", "GRANTS=1 MOVES=2 OUTAGES=2"},
 	{"ownership", "GRANTS=2 MOVES=2 OUTAGES=1"},
 	{"ownership", "FALSE_DEATH MOVES=2 OUTAGES=0"},
+	{"voucher", "TICKS=4 RISES=1"},
 }
 
 var soundAtDepth = []check{
@@ -44,6 +45,7 @@ var soundAtDepth = []check{
 	{"restart", "D_ADDED ENTRIES=3 RESTARTS=1 BALLOTS=2"},
 	{"restart", "D_ADDED ENTRIES=4 RESTARTS=1 BALLOTS=1"},
 	{"ownership", "GRANTS=2 MOVES=3 OUTAGES=2"},
+	{"voucher", "TICKS=4 RISES=2"},
 }
 
 // Each of these takes one safeguard out: the first macro.
@@ -67,6 +69,14 @@ var broken = []check{
 	{"ownership", "STALE_TABLE GRANTS=2 MOVES=2 OUTAGES=1"},
 	{"ownership", "NO_CLOCK GRANTS=1 MOVES=2 OUTAGES=2"},
 	{"ownership", "NO_PARITY FALSE_DEATH MOVES=2 OUTAGES=0"},
+	{"voucher", "PAST_STEP TICKS=4 RISES=1"},
+	{"voucher", "PAST_LEASE TICKS=4 RISES=1"},
+	{"voucher", "EARLY_RELEASE TICKS=4 RISES=1"},
+	{"voucher", "ANY_GRANT TICKS=4 RISES=1"},
+	{"voucher", "FROM_BULLETIN TICKS=4 RISES=1"},
+	{"voucher", "SKIP_GAP TICKS=4 RISES=1"},
+	{"voucher", "ANY_ZONES TICKS=4 RISES=1"},
+	{"voucher", "NO_OWN_LEASE TICKS=4 RISES=1"},
 }
 
 func TestDesignsHold(t *testing.T) {
