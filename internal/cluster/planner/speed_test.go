@@ -89,7 +89,7 @@ func TestASlowMachineIsRelievedUntilItHasLongBeenCalm(t *testing.T) {
 	slow := w.plan.Shards[7].Nodes[0]
 	w.speeds[slow] = 0.5
 	before := w.costs()[slow]
-	if w.work(2 * ratingSpan); w.leads(slow) {
+	if w.work(16 * time.Second); w.leads(slow) {
 		t.Fatal("it still leads a log")
 	}
 	if w.work(5 * time.Minute); w.leads(slow) || w.costs()[slow] > 0.75*before {
