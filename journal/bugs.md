@@ -72,6 +72,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
 | state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
 | state/replica | A step late in a pause of a log left a moving price with that old watermark for a whole second: 2.08 s during an add. That cause is inferred; a test shows the same figure. | an outside check | 04a4bb1 |
+| pricing/lease | A range with a new load was released only once every voucher of its shard had run out, and nobody published it meanwhile: 1.09 s in the package's test. | review of 7cdb16b | `TestANewLoadWaitsForNoOtherRangesVoucher` |
+| state/replica | A range that came with a floor beyond its prices was vouched for all the same. The voucher was never sent, but put off the release by up to a second. | review of 7cdb16b | `TestARangeThatOwesAFloorIsNotVouchedFor` |
 
 ## Gateway and client
 

@@ -76,3 +76,6 @@ Each was read by someone who had not written it, with two questions: was the old
 | 45512b1 and 680b85c, other addresses for fake nodes, Kafka and etcd | Wrong: another process could take the port. | As strict: no assertion or timing changed. Read, not run. |
 | 25c6391, `TestTheFirstFormatIsStillRead` is gone | Not wrong. | It went with the code that it tested. |
 | 5e95168, the README's commands must show three acks, not two | Not wrong. | The same, with the ack that the README now prints. Read, not run. |
+| a167367, `TestOverrideOfEntriesThatNoDiskHoldsAnyMore` waits for the others to elect a leader | Wrong. In seed 1 all three logs ended at entry 74, where the override forked. So nobody deleted a log, no entry was lost, and a replica that held them all was rightly elected. | As strict, and its assertion is the same. In all three seeds the others' logs now pass the fork and are deleted. Each seed fails if status doesn't tell of the loss, if the log doesn't wait, if the operator's word is ignored, or if a deleted log leaves no floor. Of 30 seeds the old script fails one, and the new none. |
+| 9c929d8, each hedged read has 9 s | Too lenient. | Stricter: it only adds limits. The tests fail with no hedging, with no hedges earned back, and with no budget. |
+| ed7c50a, a slow machine gives up its lead in two spans of a rating, not 30 s | Too lenient. | Stricter for spans of 8 s, but its limit followed the code's constant: with spans of 20 s it passed, and the old one failed. Now it says 16 s. The test of machines that are slow by turns fails without the hold. |
