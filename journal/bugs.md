@@ -95,6 +95,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
 | client | After a failover, the writes that tried the way home filled the window, and little else left. | a full-size power cut | 84ec7d6 |
 | console | A click that took over 250 ms picked no cell, and without a GPU the press alone could take that. | `TestConsoleOfTheDemo`, on busy cores | 7b7876a |
+| gateway | A subscriber that read under about 50 KB a second was dropped as if it had stopped: the kernel held 4 MiB of its stream, and no write returned within the deadline. Slow subscribers were also dropped once a million cells waited for them. | the second check; then `ss -tm`, and review | 34ee435 |
+| platform/mesh | A message of a type that only a newer node knows closed the connection, and lost those behind it. | review | abaf525 |
 
 ## Control plane
 

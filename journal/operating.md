@@ -15,6 +15,12 @@ The first run's worst acks and reads came in its last 25 s, after the restarts, 
 600 to 770 ms for one 5 s interval, which is over the steady gate. A region's first node stopped in about 4 s, and the next two in 12 s, as each waits for the node before it to have the same prices.
 Each was ready 1 to 3 s after its start.
 
+## A rolling upgrade
+
+The status lost a field and gained one in c92d382, and we guessed that this would break a mixed cluster. It doesn't: nodes and commands speak binary protobuf to each other, and only a client's JSON is read strictly.
+Six nodes went one by one from that commit's parent to the changes of abaf525 (without 7cdb16b), under `twinsurge bench --scale 0.02`. After each, `status` of both versions said healthy; of 3,357,787 events none was miscounted, and every gate held.
+An unknown *type* of message did close its connection, and is now passed over.
+
 ## The console
 
 **Both regions in a cut.** A node can't relay to a region that it is cut off from, so the browser must ask both, and that needs CORS. Looking at it showed a hole that was there
