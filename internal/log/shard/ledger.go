@@ -97,6 +97,9 @@ func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp
 func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
 	l.advance(e)
 	l.pricing = e.Pricing
+	if e.Seed != nil {
+		l.clashes, l.lastClash = e.Seed.Clashes, e.Seed.LastClash
+	}
 	if e.Clashes > 0 {
 		l.clashes, l.lastClash = l.clashes+e.Clashes, e.LastClash
 	}

@@ -141,7 +141,8 @@ func (l *leader) sendSeed(node string, after event.Millis) {
 	through, _ = l.ledger.dedupe.View().Encode(&records, after, through, maxSeedBytes)
 	l.seedSent, l.seededAt = after, l.env.Uptime()
 	l.env.Send(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(),
-		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes()}})
+		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes(),
+			Clashes: l.ledger.clashes, LastClash: l.ledger.lastClash}})
 }
 
 func (l *leader) commitSeed() {

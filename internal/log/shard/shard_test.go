@@ -50,8 +50,8 @@ func TestMergesInAnyOrderAndWithRepeatsGiveOneResult(t *testing.T) {
 	}
 }
 
-func TestAClashCountsBothVersionsInBothRegions(t *testing.T) {
-	w := newTwins(t, 1)
+// clash has each region accept its own version of one event in three.
+func (w *twins) clash() {
 	other, _ := event.DecodeBlock(nil, span("s", 0, 3).Block)
 	other[1].Actor = 3
 	w.cut = true
@@ -59,9 +59,33 @@ func TestAClashCountsBothVersionsInBothRegions(t *testing.T) {
 	w.send(west, []event.Span{event.NewSpan("s", 0, other)})
 	w.cut = false
 	w.settle()
+}
+
+func TestAClashCountsBothVersionsInBothRegions(t *testing.T) {
+	w := newTwins(t, 1)
+	w.clash()
 	w.wantEachOnce(4)
 	if e, w := w.leader(east).ledger.clashes, w.leader(west).ledger.clashes; e != 1 || w != 1 {
 		t.Fatalf("east reports %d clashes and west %d", e, w)
+	}
+}
+
+func TestARebuiltRegionReportsTheClashesOfItsTwin(t *testing.T) {
+	w := newTwins(t, 1)
+	w.clash()
+	for _, n := range w.nodes[west] {
+		w.kill(n)
+		n.disk = vfs.NewMem()
+		w.start(n)
+	}
+	survivor := w.leader(east)
+	w.await("the east to miss its twin", time.Minute, func() bool { return survivor.discord == twinLost })
+	w.Tell(survivor.env.Self(), &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
+	for _, n := range w.nodes[west] {
+		w.await("the identities", time.Minute, func() bool { return n.ledger.pairing.GetPhase() == shardpb.Phase_PHASE_SHADOWING })
+		if n.ledger.clashes != 1 || n.ledger.lastClash != survivor.ledger.lastClash {
+			t.Fatalf("%s reports %d clashes, the last %q", n.addr.Node, n.ledger.clashes, n.ledger.lastClash)
+		}
 	}
 }
 

@@ -619,10 +619,13 @@ func (x *Shipped) GetSpans() []byte {
 
 // The sender's dedupe records with commit times in (after, through].
 type Seed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	Records       []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Records []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	// All the clashes that the sender has found. It finds no more until the receiver takes events.
+	Clashes       uint64 `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	LastClash     string `protobuf:"bytes,5,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +679,20 @@ func (x *Seed) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Seed) GetClashes() uint64 {
+	if x != nil {
+		return x.Clashes
+	}
+	return 0
+}
+
+func (x *Seed) GetLastClash() string {
+	if x != nil {
+		return x.LastClash
+	}
+	return ""
 }
 
 type Receipt struct {
@@ -1234,11 +1251,14 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
-	"\x05spans\x18\x03 \x01(\fR\x05spans\"P\n" +
+	"\x05spans\x18\x03 \x01(\fR\x05spans\"\x89\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecords\"\xa6\x01\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
+	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
+	"\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xa6\x01\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
