@@ -40,6 +40,9 @@ type fakeCluster struct {
 	requests atomic.Int64
 	onlyHTTP atomic.Bool
 
+	loading      atomic.Bool // reads of cells are refused at once
+	refusedAlone atomic.Int64
+
 	mu     sync.Mutex
 	events map[identity]event.Event
 }
@@ -220,6 +223,10 @@ func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequ
 }
 
 func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCellRequest]) (*connect.Response[apiv1.Cell], error) {
+	if n.loading.Load() {
+		n.refusedAlone.Add(1)
+		return nil, refuse(client.Unavailable)
+	}
 	totals := &apiv1.Counts{}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -233,6 +240,9 @@ func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCell
 }
 
 func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	if n.loading.Load() {
+		return nil, refuse(client.Unavailable)
+	}
 	if len(req.Msg.Cells) > 1000 {
 		return nil, refuse(client.TooLarge)
 	}

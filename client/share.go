@@ -21,6 +21,9 @@ const (
 	ownPatienceMs, foreignPatienceMs = 100, 1000
 
 	maxStragglers = 16
+	// One that is refused keeps its place for this long. A region that is loading
+	// refuses at once, and would otherwise spend its cores on that.
+	stragglerRest = 250 * time.Millisecond
 )
 
 // sharedReads turns single reads that overlap, and go to the same node, into
@@ -137,8 +140,13 @@ func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[string, port
 func straggle[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T, error) {
 	select {
 	case n.shared.stragglers <- struct{}{}:
-		defer func() { <-n.shared.stragglers }()
-		return alone()
+		value, err := alone()
+		if err != nil && ctx.Err() == nil && errorFrom(n, err).Reason == Unavailable {
+			time.AfterFunc(stragglerRest, func() { <-n.shared.stragglers })
+		} else {
+			<-n.shared.stragglers
+		}
+		return value, err
 	case <-time.After(ownPatienceMs * time.Millisecond):
 		return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the node is not keeping up with reads"}
 	case <-ctx.Done():

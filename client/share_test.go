@@ -34,3 +34,25 @@ func TestOverlappingSingleReadsShareRequests(t *testing.T) {
 		t.Errorf("%d reads took %d requests", 2*len(cells), requests)
 	}
 }
+
+func TestReadsThatAreRefusedAtOnceDoNotAllAskAlone(t *testing.T) {
+	const nodes, stragglers, rest, gap = 6, 16, 250 * time.Millisecond, 50 * time.Millisecond
+	ctx, f, c := dial(t, client.Config{GatherReads: gap, Patience: 5 * time.Second})
+	f.loading.Store(true)
+	var readers sync.WaitGroup
+	start := time.Now()
+	for _, cell := range h3.Cell(0x862a100d7ffffff).Children(10) {
+		readers.Go(func() {
+			if _, err := c.Cell(ctx, client.Cell(cell), client.ReadOptions{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	f.loading.Store(false)
+	elapsed := time.Since(start)
+	readers.Wait()
+	if got, most := f.refusedAlone.Load(), int64(nodes*(stragglers*(1+elapsed/rest)+1+elapsed/gap)); got > most {
+		t.Errorf("%d cells were asked for alone in %v; want at most %d", got, elapsed, most)
+	}
+}

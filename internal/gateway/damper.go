@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Requests that are refused as overloaded may use about one part in refusalShare of the CPU.
+	// Requests that are refused as overloaded, or while their ranges load, may use about one part in refusalShare of the CPU.
 	refusalShare = 10
 	// What a body costs to read and parse, roughly, by the byte.
 	refusalCostPerByte = 2 * time.Nanosecond

@@ -77,10 +77,10 @@ func setRefusalHeaders(h http.Header, r *refusal.Error) {
 
 // retryAfter returns how long a client is told to stay away, in whole seconds.
 func retryAfter(r *refusal.Error) time.Duration {
-	switch r.Reason {
-	case refusal.Overloaded:
+	switch {
+	case r.Reason == refusal.Overloaded || r.Wait > 0:
 		return r.Wait.Truncate(time.Second) + time.Second
-	case refusal.DiskFull:
+	case r.Reason == refusal.DiskFull:
 		return 5 * time.Second
 	}
 	return 0

@@ -178,6 +178,8 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	for at, i := range open {
 		if seen[at].disowned {
 			disowned = append(disowned, i)
+		} else if quotes[i].refused == errNoPublisher && g.placement(region).rangeOf(cells[at]).vacant(g.Clock.Uptime()) {
+			quotes[i].refused = errLoading
 		}
 	}
 	return disowned

@@ -2,15 +2,18 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // crowd sends requests through a line, in made-up time.
@@ -92,6 +95,32 @@ func TestRefusalsLeaveAtOnceUnlessTheyFlood(t *testing.T) {
 	if cost := time.Duration(refusals) * turnOverhead; cost > time.Second/refusalShare {
 		t.Errorf("%d refusals in a second", refusals)
 	}
+}
+
+// unloaded is the state of a node that has just started.
+type unloaded struct{ State }
+
+func (unloaded) Read(event.Cell, event.Second, *replica.Reading) error { return errElsewhere }
+
+func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, func(c *Config) { c.State = unloaded{c.State} })
+		n, loading := w.nodes[0][0], w.view[0].Successor()
+		for i := range loading.Members {
+			loading.Members[i].Warming = true
+		}
+		n.SetView(&plan.View{Local: loading})
+		most := n.damper.cores * int(time.Second/refusalShare/turnOverhead)
+		for start, refusals := time.Now(), 0; time.Since(start) < time.Second; refusals++ {
+			res, body := n.curl(t, "/v1/cells/"+testCell.String(), "")
+			if res.StatusCode != http.StatusServiceUnavailable || refusals > 0 && res.Header.Get("Retry-After") != "1" {
+				t.Fatal(res.Status, res.Header, body)
+			}
+			if refusals > most+2 {
+				t.Fatalf("a client that comes straight back was refused %d times in %v", refusals, time.Since(start))
+			}
+		}
+	})
 }
 
 // countedLog counts what reaches it.

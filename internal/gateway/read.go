@@ -126,7 +126,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 	queries, best := make([]query, len(cells)), make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
 		if g.placement(g.Region).rangeOf(cell).vacant(uptime) {
-			return nil, errNoReplica
+			return nil, errLoading
 		}
 		queries[i] = query{cell, end}
 	}

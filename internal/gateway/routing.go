@@ -40,6 +40,10 @@ type choice struct {
 
 const vacantFor = 500 * time.Millisecond
 
+// errLoading sends the reader away for a while: its retries would take those cores too.
+var errLoading = &refusal.Error{Reason: refusal.Unavailable, Wait: vacantFor,
+	Message: "the replicas of the cell's range are still loading: try again in a second, or ask the other region"}
+
 func (c *choice) vacant(now time.Duration) bool { return c.cold && int64(now) < c.vacantUntil.Load() }
 
 // giveUp reports whether a lap without an answer should be the last.

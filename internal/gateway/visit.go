@@ -134,7 +134,7 @@ func (v *visit) resume(cells int) {
 // refuse records err as the visit's outcome, and returns when it may be sent.
 func (v *visit) refuse(err error) *refusal.Error {
 	v.turn.end()
-	if v.refused = refusalOf(err); v.refused != nil && v.refused.Reason == refusal.Overloaded && !v.damped {
+	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading) && !v.damped {
 		v.damped = true
 		sleep(v, v.gateway.damper.delay(v.bodyBytes, v.start, time.Now()))
 	}

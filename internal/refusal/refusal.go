@@ -37,7 +37,7 @@ type Error struct {
 	Message string
 	TryNode string        // with Elsewhere: the node to ask instead, if known
 	NoRoom  bool          // with Elsewhere: this log replica has stopped because its disk is full
-	Wait    time.Duration // with Overloaded: how long to stay away, if more than a moment
+	Wait    time.Duration // with Overloaded or Unavailable: how long to stay away, if more than a moment
 }
 
 // New formats a refusal.
