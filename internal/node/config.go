@@ -42,8 +42,7 @@ type Config struct {
 func DefaultConfig() *Config {
 	return &Config{
 		Core: Core{Cluster: new(settings.Default()), Policy: price.Default(), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second,
-			// One core stays free: with none, each hop of a request waits out a loader's time slice.
-			Loaders: min(runtime.GOMAXPROCS(0)-1, 8)},
+			Loaders: min(runtime.GOMAXPROCS(0), 9)},
 		Resolution: 9, Expect: plan.Copies, ReplaceAfter: time.Minute,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
@@ -24,6 +25,7 @@ type round struct {
 	open          []*node // those that may be given more
 	byName        map[string]*node
 	rerated       bool // a machine's speed has changed in this round
+	rebuilding    bool // the region is being refilled from its twin
 }
 
 // node is a member as one round sees it.
@@ -39,6 +41,7 @@ type node struct {
 func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
 	r := &round{Planner: pl, now: now, current: current, next: current.Successor(), byName: map[string]*node{}}
 	r.admit()
+	r.rebuilding = slices.ContainsFunc(current.Members, func(m plan.Member) bool { return r.fresh(m.Name).rebuilding() })
 	for i := range r.next.Members {
 		n := &node{Member: &r.next.Members[i], index: i, cores: 1}
 		r.refresh(n)
@@ -90,9 +93,17 @@ func (r *round) refresh(n *node) {
 	}
 	said := n.report.Member
 	n.URL, n.PeerAddr, n.WANAddr, n.Domain = said.URL, said.PeerAddr, said.WANAddr, said.Domain
-	n.Down, n.Warming = n.report.Stopping, r.warming(n)
+	n.Down, n.Warming = n.report.Stopping, r.rebuilding || r.warming(n)
 	n.cores = float64(max(n.report.Cores, 1))
 	n.open = !n.Down && !n.Draining
+}
+
+// rebuilding reports whether the node votes in a log that is being refilled. That log takes
+// no events until every replica of every range has loaded, so none of them can wait.
+func (h *heard) rebuilding() bool {
+	return h != nil && slices.ContainsFunc(h.Shards, func(s *apiv1.ShardStatus) bool {
+		return s.GetPairing() == "rebuilding" && s.GetRole() != "joining"
+	})
 }
 
 // warming reports whether a node has come back without most of the ranges that

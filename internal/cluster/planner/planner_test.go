@@ -347,3 +347,17 @@ func BenchmarkRoundOf500(b *testing.B) {
 		w.planner.Next(w.plan, w.now)
 	}
 }
+
+func TestEveryNodeIsWarmingWhileTheRegionIsRebuilt(t *testing.T) {
+	w := newRegion(t, 5, 1, 16)
+	warming := func(pairing string) (count int) {
+		report := w.report(w.machines[w.voters[0][0]])
+		report.Shards[0].Pairing = pairing
+		w.planner.Observe(report, w.now)
+		w.plan, _ = w.planner.Next(w.plan, w.now)
+		return len(slices.DeleteFunc(slices.Clone(w.plan.Members), func(m plan.Member) bool { return !m.Warming }))
+	}
+	if during, after := warming("rebuilding"), warming("paired"); during != 5 || after != 0 {
+		t.Errorf("%d nodes are warming during the rebuild, and %d after it", during, after)
+	}
+}

@@ -67,7 +67,7 @@ func (s *stage) Apply(f Frame) {
 	}
 }
 
-func (s *stage) Stranded(r event.Range, _ bool) { s.stranded = append(s.stranded, r) }
+func (s *stage) Stranded(r event.Range, _ event.Millis) { s.stranded = append(s.stranded, r) }
 
 func newStage(seed uint64) *stage {
 	s, cluster := &stage{ticker: ticker{World: actortest.NewWorld(seed)}}, &settings.Cluster{Shards: 1, Ranges: ranges}

@@ -236,7 +236,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 	}
 	for _, r := range stranded {
 		f.Unfollow(event.Range(r))
-		f.sink.Stranded(event.Range(r), answer.rebuilding)
+		f.sink.Stranded(event.Range(r), answer.rebuiltFrom)
 	}
 	f.afterTake(from, laneIndex, asked, answer, len(frame.Parts) > 0)
 }

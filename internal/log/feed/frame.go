@@ -39,7 +39,7 @@ type Sink interface {
 	Apply(Frame)
 	// Stranded says that the log can't continue from r's position: it was
 	// trimmed past it, or is another log. r is no longer followed, and must
-	// start again from a newer checkpoint. If rebuilding, the region is being
-	// refilled, and a checkpoint of the twin's will do.
-	Stranded(r event.Range, rebuilding bool)
+	// start again from a newer checkpoint. Unless rebuiltFrom is zero, the region
+	// is being refilled, and a checkpoint of the twin's from that time on will do.
+	Stranded(r event.Range, rebuiltFrom event.Millis)
 }

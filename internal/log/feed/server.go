@@ -130,7 +130,10 @@ type reader struct {
 
 func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	extent := s.log.Extent()
-	answer := &stretch{id: pull.Id, head: extent.Head.Closed, rebuilding: extent.Rebuilding, leader: extent.Leader}
+	answer := &stretch{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader}
+	if extent.Rebuilding {
+		answer.rebuiltFrom = extent.Trimmed
+	}
 	if answer.head == 0 {
 		return answer
 	}

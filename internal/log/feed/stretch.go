@@ -11,14 +11,14 @@ import (
 
 // stretch answers a Pull. Within a node it is passed as it is, uncopied.
 type stretch struct {
-	id         uint64
-	head       event.Millis
-	through    Position
-	parts      []Part
-	stranded   []uint32
-	rebuilding bool
-	leader     string
-	borrowed   []*split // what the parts point into, if nobody else has them
+	id          uint64
+	head        event.Millis
+	through     Position
+	parts       []Part
+	stranded    []uint32
+	rebuiltFrom event.Millis
+	leader      string
+	borrowed    []*split // what the parts point into, if nobody else has them
 }
 
 // release ends the use of the parts' events.
@@ -32,7 +32,7 @@ func (s *stretch) release() {
 
 func (s *stretch) marshal() *feedpb.Stretch {
 	pb := &feedpb.Stretch{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
-		Rebuilding: s.rebuilding, Leader: s.leader}
+		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
 	for _, part := range s.parts {
@@ -84,7 +84,7 @@ var errBadStretch = errors.New("malformed stretch of log")
 // unmarshalStretch unpacks the events into buf, and returns that too.
 func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.Event, error) {
 	s := &stretch{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
-		rebuilding: pb.Rebuilding, leader: pb.Leader}
+		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader}
 	if buf = buf[:0]; len(pb.Blocks) > maxUnpacked/blockEvents {
 		return nil, buf, errBadStretch
 	}

@@ -304,7 +304,7 @@ func (c *Custodian) lost(m Lost) {
 	}
 	c.assess()
 	h.attempt, h.live, h.askAt = 0, nil, 0
-	h.stuck.since, h.stuck.rebuilding = c.env.Uptime(), m.Rebuilding
+	h.stuck.since, h.stuck.rebuiltFrom = c.env.Uptime(), m.RebuiltFrom
 	if h.sound() { // it was loaded from there, and nothing on the disk explains the failure
 		h.stuck.addDeadEnd(h.saved.At)
 	}
@@ -323,8 +323,11 @@ func (c *Custodian) report() {
 		if report.Role == h.reported.Role && report.Saved == h.reported.Saved {
 			continue
 		}
+		if h.sound() {
+			report.Bytes = sizeOf(h.saved.Pieces)
+		}
 		if report.Saved != nil {
-			report.SavedAt, report.Bytes, report.AddedBytes = h.savedAt, sizeOf(h.saved.Pieces), h.added
+			report.SavedAt, report.AddedBytes = h.savedAt, h.added
 		}
 		h.reported, changed = report, append(changed, report)
 	}

@@ -332,6 +332,19 @@ func TestARegionIsRebuiltFromItsTwin(t *testing.T) {
 	west.settle(3 * interval)
 }
 
+func TestARebuildLoadsNoCheckpointFromBeforeItsStart(t *testing.T) {
+	east := steadyRig(t, 1)
+	west := newRig(t, east.World, event.West, "abc")
+	west.view.Twin, west.protected, west.rebuilding = east.view.Local, false, true
+	for r := range west.trimmed {
+		west.trimmed[r] = east.Now()
+	}
+	west.place("abc")
+	if west.settle(3 * interval); west.wasted > 0 {
+		t.Errorf("%d loads were stranded", west.wasted)
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

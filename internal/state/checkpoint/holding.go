@@ -39,10 +39,10 @@ type holding struct {
 
 // stuck is what has been tried in vain since the range last ran here.
 type stuck struct {
-	since      time.Duration
-	deadEnds   []Positions // the log can't carry on from these, nor from before them
-	zeroTried  bool        // nor from its start
-	rebuilding bool
+	since       time.Duration
+	deadEnds    []Positions  // the log can't carry on from these, nor from before them
+	zeroTried   bool         // nor from its start
+	rebuiltFrom event.Millis // see Lost
 }
 
 func (s *stuck) deadEnd(at Positions) bool {

@@ -116,7 +116,7 @@ func (c *Custodian) peers(h *holding, strangers []string) (peers []actor.Addr) {
 			peers = append(peers, peer)
 		}
 	}
-	if twin := c.view.Twin; h.role == Replica && h.stuck.rebuilding && twin != nil && int(h.id) < len(twin.Ranges) {
+	if twin := c.view.Twin; h.role == Replica && h.stuck.rebuiltFrom != 0 && twin != nil && int(h.id) < len(twin.Ranges) {
 		self.Region = self.Region.Twin()
 		for _, name := range twin.Holders(h.id) {
 			peers = append(peers, self.At(name))
@@ -283,6 +283,6 @@ func (c *Custodian) makeDo(h *holding) {
 		c.load(h, c.empty(h.id))
 	case now-h.stuck.since > c.cfg.Interval:
 		// The refusals may have come from log replicas that have since been replaced.
-		h.stuck = stuck{since: now, rebuilding: h.stuck.rebuilding}
+		h.stuck = stuck{since: now, rebuiltFrom: h.stuck.rebuiltFrom}
 	}
 }

@@ -28,10 +28,10 @@ type Loaded struct {
 
 // Lost says that a Load failed, or was stranded later. The range is unloaded.
 type Lost struct {
-	Range      event.Range
-	Attempt    uint64
-	At         Positions // where it stood
-	Rebuilding bool      // a checkpoint of the twin's will do
+	Range       event.Range
+	Attempt     uint64
+	At          Positions    // where it stood
+	RebuiltFrom event.Millis // unless zero, a checkpoint of the twin's from then on will do
 }
 
 // Hurry asks for the next checkpoints early, to free memory.
@@ -76,6 +76,6 @@ type Report struct {
 	// Saved is the checkpoint on this disk, if it is whole, verified and of use.
 	Saved      *Manifest
 	SavedAt    event.Millis
-	Bytes      int64
+	Bytes      int64 // known before Saved is, while the checkpoint is being verified
 	AddedBytes int64 // what Saved has that the one before it hadn't
 }

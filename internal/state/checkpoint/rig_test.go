@@ -28,6 +28,7 @@ type rig struct {
 	view        plan.View
 	trimmed     []event.Millis // by range
 	rebuilding  bool
+	wasted      int // loads that read pieces, and were lost
 	incarnation uint64
 	pieceBytes  int
 	// protected is whether the test has left every disk alone, so that three copies must exist.
@@ -180,7 +181,12 @@ func (n *node) load(m Load) {
 	delete(n.running, m.Range)
 	c, err := n.restore(m.Manifest, m.Disk)
 	if err != nil || m.At.Least() < n.trimmed[m.Range] {
-		n.env.Send(n.addr(actor.Checkpoints), Lost{m.Range, m.Attempt, m.At, n.rebuilding})
+		lost := Lost{Range: m.Range, Attempt: m.Attempt, At: m.At}
+		if n.rebuilding {
+			lost.RebuiltFrom = n.trimmed[m.Range]
+		}
+		n.wasted += min(len(m.Pieces), 1)
+		n.env.Send(n.addr(actor.Checkpoints), lost)
 		return
 	}
 	n.running[m.Range] = c

@@ -90,9 +90,10 @@ func (c *Custodian) flushDue() bool {
 
 func (c *Custodian) gather(round, hurry bool) *job {
 	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow}
-	// A commit between rounds can wait, until the next round is near.
+	// A commit between rounds can wait until the next round is near, unless a rebuild waits for it.
 	until := c.writer.roundAt - c.patience
-	j.giveWay = c.cfg.Courtesy.While(func() bool { return !round && c.env.Uptime() < until })
+	urgent := round || slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.stuck.rebuiltFrom != 0 })
+	j.giveWay = c.cfg.Courtesy.While(func() bool { return !urgent && c.env.Uptime() < until })
 	c.fetcher.staged, c.fetcher.size = nil, 0
 	for _, h := range c.holdings {
 		if h.pinned != nil {
@@ -195,6 +196,12 @@ func (c *Custodian) adopt(h *holding, m *Manifest) {
 	c.unload(h) // it stands on the pieces of the manifest that is replaced
 	h.install(m, c.env.Now())
 	h.adoptedAt = c.env.Uptime()
+	// As a rebuild begins, all the twin's checkpoints are from before it. Their pieces
+	// are a head start, but a load would be stranded, and might find that out a minute later.
+	if m.At.Least() < h.stuck.rebuiltFrom {
+		h.stuck.addDeadEnd(m.At)
+		h.stuck.since, h.askAt = h.adoptedAt, 0
+	}
 }
 
 // writeFailed tries the round again soon, and stops fetching what can't be stored.

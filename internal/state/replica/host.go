@@ -51,7 +51,7 @@ type Config struct {
 	Leases  Leases
 	// MaxUnsaved bounds the memory of events that no checkpoint holds yet, however large the ranges; 1 GiB if zero.
 	MaxUnsaved int64
-	// Loaders is how many ranges may be loading at once; 1 if zero. A move gets a third of them.
+	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
 	// Courtesy is for loading a range that others serve meanwhile.
 	Courtesy actor.Courtesy
@@ -89,6 +89,7 @@ type Host struct {
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
+	startedAt time.Duration
 	ticking   bool
 	warnedAt  time.Duration // of being behind
 	candidacy candidacy
@@ -105,7 +106,7 @@ type Host struct {
 // New returns a Host of no ranges yet.
 func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
-	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, session: env.Rand().Uint64(),
+	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, session: env.Rand().Uint64(), startedAt: env.Uptime(),
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
@@ -181,9 +182,6 @@ func (h *Host) turn(id event.Range) int {
 	return 1
 }
 
-// moving reports whether others serve a range meanwhile, so that loading it is no reason to crowd out reads.
-func (h *Host) moving(id event.Range) bool { return h.plan != nil && h.plan.Ranges[id].Goal != nil }
-
 // firstTurnBusy reports whether preferred ranges are still on their way to
 // serving. The others would take their cores, but don't wait for ever.
 func (h *Host) firstTurnBusy() bool {
@@ -204,10 +202,10 @@ type parked struct {
 
 func (h *Host) loadNext() {
 	history := event.Second(h.cfg.Cluster.History / time.Second)
-	for h.loading[0]+h.loading[1] < max(h.cfg.Loaders, 1) && len(h.queued) > 0 {
+	for len(h.queued) > 0 {
 		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.turn(m.Range) == 0 }), 0)
 		m := h.queued[next]
-		if h.turn(m.Range) == 1 && h.firstTurnBusy() || h.moving(m.Range) && 3*(h.loading[0]+h.loading[1]) >= max(h.cfg.Loaders, 1) {
+		if h.turn(m.Range) == 1 && h.firstTurnBusy() || h.loading[0]+h.loading[1] >= h.loaders(m.Range) {
 			break
 		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] != m.Attempt {
@@ -258,6 +256,7 @@ func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
 	h.drop(h.slots[m.Range].Load())
 	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
+	r.progress.awaited = h.awaited(r.id)
 	h.slots[r.id].Store(r)
 	h.running = append(h.running, r)
 	h.follower.Follow(r.id, slices.Clone(m.At))
@@ -327,10 +326,10 @@ func (h *Host) heard(r *running, shard event.Shard) {
 	}
 }
 
-func (s *sink) Stranded(id event.Range, rebuilding bool) {
+func (s *sink) Stranded(id event.Range, rebuiltFrom event.Millis) {
 	h := (*Host)(s)
 	if r := h.slots[id].Load(); r != nil {
 		h.drop(r)
-		h.tellCustodian(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, Rebuilding: rebuilding})
+		h.tellCustodian(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, RebuiltFrom: rebuiltFrom})
 	}
 }

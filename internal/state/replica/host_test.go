@@ -282,7 +282,7 @@ func TestAWrongClockOnlyDelaysServing(t *testing.T) {
 func TestAStrandedRangeStopsAnswering(t *testing.T) {
 	g := newRig(t).start().ready(2 * time.Second)
 	g.Run(interval)
-	(*sink)(g.host).Stranded(stadium.Range(cluster.Ranges), false)
+	(*sink)(g.host).Stranded(stadium.Range(cluster.Ranges), 0)
 	if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere {
 		t.Fatal(err)
 	}

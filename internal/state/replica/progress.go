@@ -22,9 +22,10 @@ const (
 // a range starts serving at once only if the clock agrees; if the clock is wrong,
 // a shard has stalled or the node is busy, it starts once no newer head has turned up for a while.
 type progress struct {
-	level bool
-	since time.Duration
-	head  event.Millis // the latest of the heads
+	awaited bool // nobody served it when it loaded, so no reader has had a newer answer
+	level   bool
+	since   time.Duration
+	head    event.Millis // the latest of the heads
 }
 
 func (r *running) measure(heads []event.Millis, uptime time.Duration) {
@@ -42,6 +43,9 @@ func (r *running) measure(heads []event.Millis, uptime time.Duration) {
 }
 
 func (r *running) mayStart(now event.Millis, uptime time.Duration) bool {
-	age := now - r.at.Least()
-	return r.progress.level && !r.retired && (max(age, -age) <= freshWithin || uptime-r.progress.since >= settleTime)
+	age, within := now-r.at.Least(), freshWithin
+	if r.progress.awaited {
+		within = levelWithin
+	}
+	return r.progress.level && !r.retired && (max(age, -age) <= within || uptime-r.progress.since >= settleTime)
 }

@@ -198,9 +198,10 @@ type Stretch struct {
 	Ranges []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	Counts []uint32 `protobuf:"varint,5,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	// Those events, range after range.
-	Blocks     [][]byte `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Stranded   []uint32 `protobuf:"varint,7,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
-	Rebuilding bool     `protobuf:"varint,8,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
+	Blocks   [][]byte `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Stranded []uint32 `protobuf:"varint,7,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
+	// While the log is being refilled from its twin: the commit time at which it starts.
+	RebuiltFrom int64 `protobuf:"varint,8,opt,name=rebuilt_from,json=rebuiltFrom,proto3" json:"rebuilt_from,omitempty"`
 	// The node that the replica believes to lead.
 	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,11 +287,11 @@ func (x *Stretch) GetStranded() []uint32 {
 	return nil
 }
 
-func (x *Stretch) GetRebuilding() bool {
+func (x *Stretch) GetRebuiltFrom() int64 {
 	if x != nil {
-		return x.Rebuilding
+		return x.RebuiltFrom
 	}
-	return false
+	return 0
 }
 
 func (x *Stretch) GetLeader() string {
@@ -394,7 +395,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"H\n" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
-	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\xfd\x01\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\x80\x02\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -402,10 +403,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06counts\x18\x05 \x03(\rR\x06counts\x12\x16\n" +
 	"\x06blocks\x18\x06 \x03(\fR\x06blocks\x12\x1a\n" +
-	"\bstranded\x18\a \x03(\rR\bstranded\x12\x1e\n" +
-	"\n" +
-	"rebuilding\x18\b \x01(\bR\n" +
-	"rebuilding\x12\x16\n" +
+	"\bstranded\x18\a \x03(\rR\bstranded\x12!\n" +
+	"\frebuilt_from\x18\b \x01(\x03R\vrebuiltFrom\x12\x16\n" +
 	"\x06leader\x18\t \x01(\tR\x06leader\"\xb8\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +

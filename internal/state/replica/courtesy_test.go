@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// tellPlan gives the Host alone a plan in which every range is placed alike.
+func (g *rig) tellPlan(self, other plan.Member, placed plan.Range) {
+	self.Name, other.Name = "a", "b"
+	g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{self, other},
+		Ranges: slices.Repeat([]plan.Range{placed}, cluster.Ranges)}})
+	g.Run(time.Second)
+}
+
+func TestARestartedNodeGivesWayOnlyForAWhile(t *testing.T) {
+	for _, goal := range [][]string{nil, {"a", "b", "c"}} {
+		g, got := newRig(t).start(), false
+		g.host.cfg.Courtesy = func() func() { return func() { got = true } }
+		g.tellPlan(plan.Member{Warming: true}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}, Goal: goal})
+		giveWay := g.host.courtesy(0)
+		g.Run(longestWithoutStandby)
+		if giveWay(); got != (goal != nil) {
+			t.Errorf("with the goal %v, gives way is %v", goal, got)
+		}
+	}
+}
+
+func TestOnlyRangesThatNobodyServesLoadOnEveryCore(t *testing.T) {
+	warming, first, second := plan.Member{Warming: true}, []string{"a", "b"}, []string{"b", "a"}
+	for name, c := range map[string]struct {
+		self, other plan.Member
+		placed      plan.Range
+		want        [2]int // on two cores and on four
+	}{
+		"a restart of the region": {warming, warming, plan.Range{Replicas: first}, [2]int{2, 4}},
+		"its standbys":            {warming, warming, plan.Range{Replicas: second}, [2]int{1, 3}},
+		"a restart":               {warming, plan.Member{}, plan.Range{Replicas: first}, [2]int{1, 3}},
+		"a move":                  {placed: plan.Range{Replicas: second, Goal: []string{"a", "b", "c"}}, want: [2]int{1, 1}},
+	} {
+		g := newRig(t).start()
+		g.tellPlan(c.self, c.other, c.placed)
+		for i, cores := range []int{2, 4} {
+			if g.host.cfg.Loaders = cores; g.host.loaders(0) != c.want[i] {
+				t.Errorf("%s: %d loaders on %d cores", name, g.host.loaders(0), cores)
+			}
+		}
+	}
+}
+
+func TestARangeThatNobodyServesStartsWithinASecondOfTheClock(t *testing.T) {
+	for _, otherWarming := range []bool{false, true} {
+		g := newRig(t)
+		g.Run(2 * time.Second)
+		g.start().speed = 0
+		g.tellPlan(plan.Member{Warming: true}, plan.Member{Warming: otherWarming}, plan.Range{Replicas: []string{"a", "b"}})
+		g.Run(2 * time.Second)
+		g.speed, g.hidden = 1000, g.TrueTime()-freshWithin-100
+		g.Run(500 * time.Millisecond)
+		if _, err := g.read(); (err == nil) != otherWarming {
+			t.Errorf("with the other replica warming %v: %v", otherWarming, err)
+		}
+	}
+}
+
+// By that the planner knows that the node is warming, and the others that it serves nothing.
+func TestACheckpointShowsInStatusBeforeItIsVerified(t *testing.T) {
+	g := newRig(t).start().ready(5 * time.Second)
+	g.Run(2 * interval)
+	g.start()
+	unverified := func(c *apiv1.RangeCopy) bool { return c.CheckpointBytes > 0 && c.CheckpointMs == 0 }
+	if !g.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(g.host.Status(), unverified) }) {
+		t.Errorf("only ever %v", g.host.Status())
+	}
+}
