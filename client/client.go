@@ -74,7 +74,7 @@ type Config struct {
 	// GatherReads is the same for single reads that overlap. The default is 2 ms.
 	GatherReads time.Duration
 	// HedgeReads is how long a read of the latest windows waits for one replica
-	// before it asks the other too. At most an eighth of all reads do. Raise it
+	// before it asks the other too. At most an eighth of all reads do so in vain. Raise it
 	// if the nodes are several milliseconds away. The default is 8 ms.
 	HedgeReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the

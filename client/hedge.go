@@ -10,8 +10,9 @@ import (
 const (
 	// A read of many cells gets this much longer for each before it counts as slow.
 	hedgePerCell = 300 * time.Microsecond
-	// One cell in hedgeShare may be asked for twice, and up to hedgeBurst at once. When
-	// every node is slow a hedge only adds to the load, so this bounds the harm.
+	// One cell in hedgeShare may be asked for twice in vain, and up to hedgeBurst at once.
+	// When every node is slow a hedge only adds to the load, so this bounds the harm.
+	// One that wins is free: it found a node with room.
 	hedgeShare, hedgeBurst = 8, 4000
 )
 
@@ -51,6 +52,7 @@ func hedged[T any](ctx context.Context, c *Client, via route, cells int,
 			return
 		}
 		if value, err := second(ctx, asked); err == nil {
+			c.hedges.earn(cells * hedgeShare)
 			sooner.Store(&value)
 			cancel()
 		}

@@ -52,22 +52,29 @@ func TestASlowReplicaIsHedgedByTheOther(t *testing.T) {
 	}
 }
 
-func TestHedgesStopAtTheirShareAndComeBackWithReads(t *testing.T) {
+func TestOnlyHedgesInVainStopAtTheirShareAndComeBackWithReads(t *testing.T) {
 	ctx, f, c := dial(t, client.Config{Patience: time.Hour})
-	cells, slow := cellsOfOneRange(1000), f.regions[0][0]
+	cells, slow, other := cellsOfOneRange(1000), f.regions[0][0], f.regions[0][1]
 	read := func(ctx context.Context) error {
 		_, err := c.Cells(ctx, cells, client.ReadOptions{})
 		return err
 	}
+	briefly := func() error {
+		limited, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		return read(limited)
+	}
 	slow.frozen.Store(true)
-	for range 4 {
+	for range 8 {
 		if err := read(soon(ctx, t)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	limited, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if read(limited) == nil {
+	other.frozen.Store(true)
+	for range 4 {
+		briefly()
+	}
+	if other.frozen.Store(false); briefly() == nil {
 		t.Fatal("a fifth thousand cells were hedged")
 	}
 	slow.frozen.Store(false)
