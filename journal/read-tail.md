@@ -61,7 +61,21 @@ That is an eighth less counting at once, and ten minutes take about 270 s to dra
 - **Pinning a sender to three cores**, so that fewer are woken: it started reads later, and the echo was the same.
 - **A wrong guess**, written down earlier, was that asking the other replica can't help because half of all reads are multipliers. A p99 is a count of slow reads, and it halves that count.
 
-## What is left
+## What was left
 
-A multiplier has one publisher, so a machine that stalls still holds up an eighth of a region's single reads, and nothing helps when the sender's own machine stalls.
-A standby could give out multipliers if the publisher sent it each step's prices, with a promise not to publish again for most of a second. That is a second lease under the first, which every handover would have to wait out. It was not built.
+A multiplier has one publisher, so a machine that stalled still held up an eighth of a region's single reads. [A deputy](deputy.md) now answers those.
+
+**Hedges ran out when they were most needed.** With one node of four at 30 to 38% stolen, the client was refused some 120 hedges in each 10 s: a stall of 0.3 s uses up the burst of 4,000 cells.
+A hedge that wins has found a node with room, so only those in vain now count against the eighth (3c5ceec).
+
+**Nothing helps when the sender's own machine stalls.** At 38 to 42% stolen it began reads 14 to 21 ms late, and their p99 was 43 to 52 ms, with or without a deputy.
+The guess was that sixteen small senders would dilute that. They did, but cost more than they gave; one run of six or seven minutes each, with one or two noisy servers in both:
+
+| senders | single reads: median and worst 10 s | acks: the same | server cores |
+|---|--:|--:|--:|
+| 2, the deputy on half of the time | 13.4, 41 | 48, 94 | 5.7 |
+| 16 | 15.1, 25 | 76, 140 | 6.9 |
+
+Light clients don't use [the half beat](wake-ups.md#the-half-beat), which is 25 ms of that, and share fewer calls.
+
+**A log's leader doesn't step aside from a machine that stalls.** It could tell only poorly: where an echo took 27 to 35 ms, its own timers were late by 1 to 2 ms on average, against 0.5 elsewhere. Most of the delay was on the way in and out.
