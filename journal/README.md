@@ -31,7 +31,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [slow-subscribers](slow-subscribers.md) | Why a stream that was being read looked stopped, and what being behind costs |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
-| [recovery](recovery.md) | Why a restart and a change of leader were slow at full size, and what a node syncs as it starts |
+| [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |

@@ -46,6 +46,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state, log | A move loaded, copied and caught up at full speed, and on few cores other cells missed the steady gate. | `bench --scenario concert` | 05dd527 to a8faf65 |
 | node | It did not sync the files that it found. After a plain copy it told others that it held logs and checkpoints, which its next power cut could take. | an outside check, on 8 machines | 34140be |
 | node | That sync refused to start if a folder could not be listed, as `lost+found` can't where the log has a disk of its own. | review of 34140be | `TestTheLogMayHaveADiskOfItsOwn` |
+| log/shard | A rebuilt region was handed its twin's identities but not its count of clashes, and reported none. | the second check | 0961863 |
+| state/checkpoint | A rebuild loaded checkpoints from before its log's start, found them stranded, and loaded those ranges again. | watching a rebuild under load | 1a286e8 |
 
 ## Prices
 
@@ -97,6 +99,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | console | A click that took over 250 ms picked no cell, and without a GPU the press alone could take that. | `TestConsoleOfTheDemo`, on busy cores | 7b7876a |
 | gateway | A subscriber that read under about 50 KB a second was dropped as if it had stopped: the kernel held 4 MiB of its stream, and no write returned within the deadline. Slow subscribers were also dropped once a million cells waited for them. | the second check; then `ss -tm`, and review | 34ee435 |
 | platform/mesh | A message of a type that only a newer node knows closed the connection, and lost those behind it. | review | abaf525 |
+| gateway, client, node | A restarted region spent more CPU on refusing reads and their retries than on loading, which on two cores had one thread. It could take over 60 s. | the second check | e4a6708, 1a286e8 |
 
 ## Control plane
 
@@ -119,6 +122,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/coordinator | A founder on a disk from before a rebuild still took its old plan if only nodes that it had never known were up: their calls made its majority, and it never asked them. | review of 35573ca | 036744c |
 | log/feed | Each node that took ranges in had every log's follower unpack many seconds of its whole log, so moves under a heavy load aged the watermark to 5 s. | 100 machines at 12M events a second | c92d382 |
 | cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | review of c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
+| planner, state/replica | In a rebuild, standbys gave way to live work while the logs waited for them, so under load it took many minutes. | the second check | 1a286e8 |
+| planner, state/checkpoint | A restarted node was taken to serve its ranges until it had verified its checkpoints. | review | 1a286e8 |
 
 ## Harnesses
 

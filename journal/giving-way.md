@@ -13,7 +13,8 @@ We logged every slow request, and laid that over a profile in quarters of a seco
 | Unpacking the log's tail for ranges that have just loaded | Ten times the speed of the log, or three in [a busy region](fan-out.md#a-busy-region) |
 
 The first three go at full speed once they are needed: when no other node serves the range, the log is short of three level voters, or a holder of the range is down.
-A restarted node's loads give way too, from its first fresh plan. A region that lost power has nobody else serving, so there they don't.
+A restarted node's loads give way too, from its first fresh plan. That ends a minute after its start, since its ranges have one replica meanwhile.
+A region that lost power has nobody else serving, so there they don't give way, nor in one that is [being rebuilt](recovery.md#a-rebuild-under-load).
 
 ## How a load gives way
 
@@ -58,7 +59,8 @@ Without the fourth change (bc6bfcd), reads took 28.7 on a busy host and 8.5 on a
 Three more runs, at 35573ca, all held the whole gate, with single reads at 19.9, 18.9 and 15.2 and pauses of at most 229.
 
 **The price is time.** An add takes two to four times as long on busy cores. At scale 1 on 4-core machines it took 175 s, and on one that lost much time to its host it had served 19 of 64 ranges after 170 s:
-time that the host takes looks like demand. A smaller generosity would shorten that, and has not been tried.
+time that the host takes looks like demand. An eighth of one core is all that a move is sure of, and a node that is half idle can be down to that, as a rebuild showed.
+That is probably why an add at scale 1 took over 250 s, and a removal 218. A smaller generosity would shorten them at the cost of reads, and has not been tried.
 
 Seven minutes of `chaos` at 75d4752 (seed 3107387722), with 6 adds and 6 removals among kills, freezes and flipped bits, had no violation, and a longest pause of 386 ms while rescaling.
 

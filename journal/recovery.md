@@ -15,6 +15,46 @@ One run each. Our first guess was the order of loading, and that step made thing
 - **The planner saw idle nodes** and moved ranges onto them.
 - **Reads that nobody could answer** were forwarded between nodes again and again for seconds, 25,000 of them a second.
 
+## Two cores, and readers that keep asking
+
+The [second check](../docs/guarantees.md#open-faults) saw three two-core nodes at 400,000 events a second take 43 s, 48 s and over 68. On one machine, with two cores for each node and a cold page cache, the same took 14.
+It came back when we added the check's recorder to the benchmark's load, and had a real-time process take half of every millisecond on the region's cores, as a busy host does.
+
+The logs had leaders within seconds, the checkpoints were verified in 4 to 10, and the twin's backlog was merged long before any range wanted it. The time went to loading, which had **23% of the CPU**.
+Most of the rest went to refusing reads, 4,500 a second at each node. A refusal was quick, so a shared read fell apart into single ones at once, and each of those was tried at every node, a dozen times.
+
+| after 17 s down, at scale 0.2 with full windows | every range served after | loading's share |
+|---|--:|--:|
+| Before (f19aba8) | 54.8, 47.2 s | 23, 20% |
+| A loader on every core; refusals of reads held by the [damper](overload.md); warming known before verification | 39.3 s | 32% |
+| Also: a refused single read keeps its place for 250 ms; the damper five times as strict | 40.7 s | 40% |
+| **The damper as it was, `Retry-After` while a range loads, and no 3 s of settling if nobody serves it** | **33.5, 34.8, 36.2 s** | 40, 42, 34% |
+
+The rows were not run side by side, and the host's speed varied. The recorder had the old client library in the first three. With no readers but the recorder, and no writes of the benchmark's, it took 17.5 s.
+Without the thief and the recorder, 14.4 s became 13.4, so a fast machine gains little. The run with the last two times recounted 514 million events, and no cell was wrong. Scale 1 was not timed again.
+
+- **The stricter damper gained nothing.** Held calls spill over to HTTP/2, where each costs more.
+- **A node counted as warming only once it had verified its checkpoints.** Until then reads searched for it for seconds, and a peer that had verified its own could take it for a serving replica, and give way.
+- **Our first guess**, the single loader, was only part of it: a second thread gains nothing from cores that refusals have filled.
+- A simpler loop for turning a second's counts into tallies showed no gain in `BenchmarkCopy`, and was dropped. Growing the tables of actors is still 13 to 16% of a load.
+
+## A rebuild under load
+
+A rebuilt log opens when every range has a checkpoint of its own on three disks, so it waits for the standbys. Those [gave way](giving-way.md) as soon as one node had loaded everything and was no longer warming.
+On a busy machine that leaves a load an eighth of its share: the check's profile shows 0.29 s of loading in 4. Now the planner counts every node as warming until the logs are paired, so nothing gives way, and nothing is rebalanced.
+
+That uncovered a second fault. When a rebuild begins, all the twin's checkpoints are from before the new log's start, and such a one is stranded, but only after it has been loaded and has waited for the rest of its turn.
+One node loaded 26 preferred ranges and 39 standbys in vain. The log now says where it starts, and an earlier checkpoint is only a head start for fetching the next.
+
+| the same slowed nodes and load | every range served | `region rebuild` ended | every standby served |
+|---|--:|--:|--:|
+| Before (f19aba8) | 95 s | not in 240 s, with one node's standbys still loading | |
+| Every node warming | 62, 75 s | 96, 107 s | 114 s, over 125 |
+| No checkpoint from before the start | 58 s | 92 s | 92 s |
+| Writing what was fetched doesn't give way either (1a286e8) | 52 s | 93 s | 93 s |
+
+After the last, `compare` found the regions equal, and both reported 199 clashes.
+
 ## Files that a node did not write
 
 A node syncs each file before it counts on it, and copies its last log segment afresh at every start, so a SIGKILL leaves nothing half saved. We took that to cover all that it could find.
