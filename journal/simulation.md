@@ -111,6 +111,7 @@ picked its three nodes at random, and was over before anyone could be elected. N
 cut lasted until a whole chunk of identities was due to be forgotten.
 
 The first seeds shift with the code, and later the last two of those were again not reached in 1,000. Each now has a script that must catch it, and seeds use small blocks of identities.
+The same befell a bug of the deputy's, an epoch that rises under a voucher: seed 254 caught it, then none of 1,000, and now a script must.
 
 ## 1,000 nodes, simulated
 

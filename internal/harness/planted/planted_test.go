@@ -19,6 +19,7 @@ const maxSeeds = "1000"
 var scenarios = map[string]string{
 	"identities forgotten during a cut":                "CutOutlastsTheAgeOfABlockOfIdentities",
 	"a zone is handed over before its publishers stop": "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
+	"an epoch rises under a voucher":                   "AnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped",
 }
 
 func TestSimulatorCatches(t *testing.T) {

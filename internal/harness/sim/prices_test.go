@@ -73,14 +73,40 @@ func TestZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped(t *testing.T) {
 				r.pass(20 * ms)
 			}
 			heal()
-			r.await(func() error {
-				if r.storm.unfinished > 0 {
-					return errors.New("the handover is unfinished")
-				}
-				return nil
-			})
+			r.await(r.ordersUnfinished)
 		}
 	})
+}
+
+// A takeover raises the epochs of zones that the region has already. A deputy that doesn't hear of it repeats the old ones.
+func TestAnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.wildClocks, s.cluster.Lease = false, 2*time.Second }, func(r *run, east, west *region) {
+		for _, n := range west.nodes {
+			n.Kill()
+		}
+		for range 4 {
+			r.pass(10*time.Second + r.Between(0, time.Second))
+			deputy := east.find(east.plan.Ranges[0].Replicas[1])
+			heal := r.Network.Sever(func(from, to *world.Machine) bool { return from != to && to == deputy.Machine })
+			east.insist(takeOverOrder, func() {})
+			for range 200 {
+				r.readSomething()
+				r.pass(5 * ms)
+			}
+			heal()
+			r.await(r.ordersUnfinished)
+		}
+		for _, n := range west.nodes {
+			n.start()
+		}
+	})
+}
+
+func (r *run) ordersUnfinished() error {
+	if r.storm.unfinished > 0 {
+		return errors.New("an order is unfinished")
+	}
+	return nil
 }
 
 func TestAStandbyRepeatsPricesForMostOfEachSecond(t *testing.T) {
