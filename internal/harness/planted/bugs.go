@@ -50,4 +50,6 @@ var Bugs = []Bug{
 		"&next) && h.bound(t, t.lastVouched)", "&next) && false", "went back:"},
 	{"a deputy goes on past a lost bulletin", "state/replica/deputy.go",
 		"case b.Seq > d.seq:", "case false:", "went back:"},
+	{"a standby makes its own prices", "state/replica/deputy.go",
+		"r != nil && recent &&", "r != nil && recent && false &&", "price jumped:"},
 }

@@ -13,13 +13,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/pricing/zone"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // crowd sends a hundred people to a cell.
-func (r *run) crowd(g *region, cell event.Cell, kind event.Kind) {
-	s := &source{name: fmt.Sprint("crowd-", kind)}
+func (r *run) crowd(g *region, cell event.Cell, kind event.Kind) { r.crowdAt(g, cell, kind, r.Now()) }
+
+func (r *run) crowdAt(g *region, cell event.Cell, kind event.Kind, at event.Millis) {
+	s := &source{name: fmt.Sprint("crowd-", kind, "-", at)}
 	for actor := range uint64(100) {
-		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: r.Now(), Cell: cell, Kind: kind, Actor: actor}))
+		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: at, Cell: cell, Kind: kind, Actor: actor}))
 	}
 	r.send(s, 0, len(s.facts), g.id)
 }
@@ -98,6 +101,50 @@ func TestAnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped(t *testing.T) {
 		}
 		for _, n := range west.nodes {
 			n.start()
+		}
+	})
+}
+
+// Each replica used to step at its own moments, and in a swing they were a few steps apart.
+func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		s.wildClocks, s.weather, s.cluster.Lease, s.cluster.MaxAge = false, world.Weather{}, 2*time.Second, time.Hour
+	}, func(r *run, _, _ *region) {
+		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+		g, id := r.regions[r.shape.cluster.Home(cell.Zone())], cell.Range(r.shape.cluster.Ranges)
+		defer stopCoordinator(g, 0)()
+		var last replica.Publication
+		handovers, surged := 0, 0
+		for tick := range 20_000 {
+			if r.pass(5 * ms); r.Chance(0.01) { // they are about to leave the longest window
+				r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
+			}
+			if tick%2000 == 1000 {
+				next := g.plan.Successor()
+				next.Ranges[id].Replicas = []string{next.Ranges[id].Replicas[1], next.Ranges[id].Replicas[0]}
+				g.adopt(next)
+				for _, n := range g.nodes {
+					g.exchange(n)
+				}
+			}
+			for _, n := range g.nodes {
+				got, err := n.State.Multiplier(cell)
+				if err != nil {
+					continue
+				}
+				if last.Epoch != 0 && got.Value != last.Value && got.Previous != last.Value {
+					r.fail(fmt.Errorf("price jumped: %s published %+v after %+v", n.Name, got, last))
+				}
+				if last.Epoch != 0 && got.Epoch != last.Epoch {
+					if handovers++; got.Value > 10 {
+						surged++
+					}
+				}
+				last = got
+			}
+		}
+		if handovers < 10 || surged < 3 {
+			r.fail(fmt.Errorf("only %d handovers, %d of them in a surge", handovers, surged))
 		}
 	})
 }

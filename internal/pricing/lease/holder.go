@@ -81,6 +81,7 @@ type Holder struct {
 	view    *plan.View
 	shards  []tenancy
 	changes atomic.Uint64
+	terms   []atomic.Uint64 // by range: the highest ever granted
 
 	candidacy   Candidacy
 	candidacyAt time.Duration
@@ -121,7 +122,8 @@ type standing struct {
 
 // NewHolder starts with no leases.
 func NewHolder(env actor.Env, cluster *settings.Cluster) *Holder {
-	h := &Holder{env: env, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
+	h := &Holder{env: env, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards),
+		terms: make([]atomic.Uint64, cluster.Ranges)}
 	for s := range h.shards {
 		h.shards[s].standing.Store(new(standing))
 		h.shards[s].vouched = map[event.Range]time.Duration{}
@@ -262,6 +264,9 @@ func (t *tenancy) stillBidFor(holdings []*leasepb.Holding, seq uint64) map[event
 
 // install puts a standing in force.
 func (h *Holder) install(t *tenancy, next *standing) {
+	for r, held := range next.holdings {
+		h.terms[r].Store(max(h.terms[r].Load(), held.Term))
+	}
 	last := t.standing.Swap(next)
 	lapsed := last.until != next.until && last.until <= h.env.Uptime()
 	if lapsed || last.digest != next.digest ||
@@ -293,6 +298,10 @@ func (h *Holder) right(s *standing, publisherTerm uint64, z event.Cell) Right {
 // Term returns the publisher term under which this node holds r now, or zero.
 // It may be called from any goroutine.
 func (h *Holder) Term(r event.Range, load uint64) uint64 { return h.term(h.standing(r), r, load) }
+
+// LastTerm returns the highest term under which this process may ever have published r.
+// It may be called from any goroutine.
+func (h *Holder) LastTerm(r event.Range) uint64 { return h.terms[r].Load() }
 
 // Floor returns how far r had been priced when this node was granted it, or zero.
 // It may be called from any goroutine.

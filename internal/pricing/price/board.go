@@ -26,30 +26,19 @@ type Quote struct {
 	Published       event.Millis
 }
 
-// Copy holds quotes away from their cells' slots.
-type Copy map[event.Cell]Quote
-
-// Quote returns a cell's quote, or that of a cell that never surged.
-func (c Copy) Quote(cell event.Cell) Quote {
-	if q, ok := c[cell]; ok {
-		return q
-	}
-	return Quote{Cell: cell, Value: par, Previous: par}
-}
-
 // Board holds the current quotes of one range. It is locked with the range. A
 // range has one Board at a time: a new one ends the use of the old.
 type Board struct {
 	policy Policy
 	cells  *window.Range
-	now    event.Millis // of the last Step
+	now    event.Millis // of the last step
 
 	// Both are by slot. Most changes leave the price alone, and touch only values.
 	values []Tenths
 	quotes []Quote // version 0 where the cell has none
 	// idle holds the last quote of each cell that surged and has since left
 	// memory. Within an epoch its version may neither fall nor rise unpublished.
-	idle Copy
+	idle map[event.Cell]Quote
 
 	moves     []move // scratch
 	addresses []unsafe.Pointer
@@ -62,11 +51,17 @@ type move struct {
 	demand, supply uint64
 }
 
+// EmptyBoard has no quotes, until it adopts another Board's. The policy is valid.
+func EmptyBoard(policy Policy, r *window.Range) *Board {
+	b := &Board{policy: policy, cells: r, idle: map[event.Cell]Quote{}}
+	r.Watch(b.release)
+	return b
+}
+
 // NewBoard prices a range that has just caught up. Each cell starts at its
 // target, where the previous publisher would have brought it. The policy is valid.
 func NewBoard(policy Policy, r *window.Range, now event.Millis) *Board {
-	b := &Board{policy: policy, cells: r, idle: Copy{}}
-	r.Watch(b.release)
+	b := EmptyBoard(policy, r)
 	b.policy.MaxStep = policy.Max
 	b.Step(now, func(Quote) {})
 	b.policy = policy
@@ -81,9 +76,7 @@ func NewBoard(policy Policy, r *window.Range, now event.Millis) *Board {
 func (b *Board) Step(now event.Millis, publish func(Quote)) {
 	b.now = now
 	b.cells.Changed(func(changes []window.Change) {
-		for len(b.values) <= int(changes[len(changes)-1].Slot) {
-			b.values, b.quotes = append(b.values, par), append(b.quotes, Quote{})
-		}
+		b.cover(changes[len(changes)-1].Slot)
 		for _, m := range b.decide(changes) {
 			q := &b.quotes[m.slot]
 			if q.Version == 0 {
@@ -97,6 +90,28 @@ func (b *Board) Step(now event.Millis, publish func(Quote)) {
 			publish(*q)
 		}
 	})
+}
+
+// Adopt takes a quote that another replica's Board made at or before its step
+// of that time. The next Step goes on from it.
+func (b *Board) Adopt(now event.Millis, q Quote) {
+	b.now = now
+	if !b.isNews(&q) && b.cells.Slot(q.Cell) == 0 {
+		b.idle[q.Cell] = q
+		return
+	}
+	slot := b.cells.Admit(q.Cell)
+	if b.cover(slot); b.quotes[slot].Version == 0 {
+		delete(b.idle, q.Cell)
+	}
+	b.values[slot], b.quotes[slot] = q.Value, q
+	b.cells.Repeat(slot)
+}
+
+func (b *Board) cover(slot window.Slot) {
+	for len(b.values) <= int(slot) {
+		b.values, b.quotes = append(b.values, par), append(b.quotes, Quote{})
+	}
 }
 
 // decide returns the prices that move, and starts loading their quotes.
@@ -123,7 +138,10 @@ func (b *Board) Quote(cell event.Cell) Quote {
 	if slot := int(b.cells.Slot(cell)); slot < len(b.quotes) && b.quotes[slot].Version != 0 {
 		return b.quotes[slot]
 	}
-	return b.idle.Quote(cell)
+	if q, ok := b.idle[cell]; ok {
+		return q
+	}
+	return Quote{Cell: cell, Value: par, Previous: par}
 }
 
 // All returns the quote of every cell that has ever surged, in no order.
@@ -165,7 +183,7 @@ func (b *Board) ForgetIdle() bool {
 	if len(b.idle) <= spareIdle+len(b.quotes) {
 		return false
 	}
-	b.idle = Copy{}
+	b.idle = map[event.Cell]Quote{}
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -129,6 +130,53 @@ func TestBoardFollowsTheRuleEverySecond(t *testing.T) {
 	}
 	if !forgot {
 		t.Error("no cell was ever forgotten")
+	}
+}
+
+// The other range gets each burst up to 20 s late, so it adopts quotes of cells that it has never
+// seen or has forgotten, and saves them. Whenever it has caught up, its own steps must be the same.
+func TestABoardGoesOnFromTheQuotesThatItHasAdopted(t *testing.T) {
+	random, disks := rand.New(rand.NewPCG(3, 4)), [2]memoryDisk{{}, {}}
+	first, second := newRange(t, disks[0]), newRange(t, disks[1])
+	publisher, deputy := NewBoard(Default(), first, start.Millis()), EmptyBoard(Default(), second)
+	const cells = 8
+	var owed []event.Event
+	for now := start; now < start+30_000; now++ {
+		first.Advance(now, now)
+		second.Advance(now, now)
+		if cell := random.IntN(2500); cell < cells {
+			owed = append(owed, burst(random, first, event.Cell(cell), now)...)
+		}
+		if now%20 == 0 {
+			second.Apply(owed)
+			owed = nil
+		}
+		if len(owed) == 0 && random.IntN(5) == 0 {
+			publisher.Step(now.Millis(), func(Quote) {})
+			deputy.Step(now.Millis(), func(Quote) {})
+		} else {
+			publisher.Step(now.Millis(), func(q Quote) { deputy.Adopt(now.Millis(), q) })
+		}
+		if now%700 == 0 {
+			deputy = EmptyBoard(Default(), second)
+			for _, q := range publisher.All() {
+				deputy.Adopt(now.Millis(), q)
+			}
+		}
+		if now%7 == 0 {
+			disks[0].save(t, first)
+			disks[1].save(t, second)
+		}
+		for cell := range event.Cell(cells) {
+			if want, got := publisher.Quote(cell), deputy.Quote(cell); got != want {
+				t.Fatalf("second %d: %+v, not %+v", now-start, got, want)
+			}
+		}
+	}
+	second.Apply(owed)
+	want, err := first.Scan(0, cells)()
+	if got, err2 := second.Scan(0, cells)(); err != nil || err2 != nil || !slices.Equal(got, want) || len(deputy.idle) == 0 {
+		t.Errorf("totals %v, %v, not %v, %v; %d cells are idle", got, err2, want, err, len(deputy.idle))
 	}
 }
 

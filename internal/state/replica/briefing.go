@@ -10,17 +10,14 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/replica/deputypb"
 )
 
-const (
-	// briefFor is how long a publisher goes on briefing after a request.
-	briefFor = 3 * requestEvery
-	// bulletinQuotes bounds how long a deputy's readers wait for its lock.
-	bulletinQuotes = 4096
-)
+// briefFor is how long a publisher goes on briefing after a request.
+const briefFor = 3 * requestEvery
 
-// briefing is a publisher's side of its dealings with a range's deputy.
+// briefing is a publisher's side of its dealings with one of a range's deputies.
+// There are two of those while the range moves.
 type briefing struct {
 	to      string
-	request *deputypb.Request // the latest; nil if nobody is briefed
+	request *deputypb.Request // the latest
 	heardAt time.Duration
 
 	series, seq uint64 // the series is zero until all quotes have been sent
@@ -31,41 +28,47 @@ type briefing struct {
 func (h *Host) takeRequest(from string, m *deputypb.Request) {
 	for _, want := range m.Wants {
 		r := h.runningAt(want.Range)
-		if r == nil || from != h.partner(r.id) {
+		if r == nil || !h.holdsLease(r) {
 			continue
 		}
-		b := &r.pricing.briefing
-		b.to, b.request, b.heardAt = from, m, h.env.Uptime()
+		b := r.pricing.briefingOf(from)
+		b.request, b.heardAt = m, h.env.Uptime()
 		if want.Series != b.series && b.heardAt-b.startedAt > requestEvery { // or the two may have crossed
 			b.series = 0
 		}
 	}
 }
 
+func (p *pricing) briefingOf(node string) *briefing {
+	i := slices.IndexFunc(p.briefings, func(b *briefing) bool { return b.to == node })
+	if i < 0 {
+		i, p.briefings = len(p.briefings), append(p.briefings, &briefing{to: node})
+	}
+	return p.briefings[i]
+}
+
 // brief tells the deputies of the ranges that have just been stepped.
 func (h *Host) brief(stepped []*running) {
-	out, started := map[string]*deputypb.Briefing{}, false
+	out := map[string]*deputypb.Briefing{}
+	started := false // a whole range takes milliseconds, so one at a time
 	for _, r := range stepped {
-		b, quotes := &r.pricing.briefing, r.pricing.fresh
-		if b.request == nil || h.env.Uptime()-b.heardAt > briefFor {
-			*b = briefing{}
-			continue
-		}
-		if b.series == 0 || b.load != r.load {
-			if b.series = 0; started || !h.holdsLease(r) { // a whole range takes milliseconds, so one at a time
-				continue
+		p, term := &r.pricing, h.cfg.Leases.Term(r.id, r.load)
+		publishes := term != 0 && r.succession.reaches(h.cfg.Leases.Floor(r.id))
+		p.briefings = slices.DeleteFunc(p.briefings, func(b *briefing) bool { return !publishes || h.env.Uptime()-b.heardAt > briefFor })
+		for _, b := range p.briefings {
+			quotes := p.fresh
+			if b.series == 0 || b.load != r.load {
+				if b.series = 0; started {
+					continue
+				}
+				b.series, b.seq, b.load, b.startedAt = h.env.Rand().Uint64()|1, 0, r.load, h.env.Uptime()
+				quotes, started = r.allQuotes(), true
 			}
-			b.series, b.seq, b.load, b.startedAt = h.env.Rand().Uint64()|1, 0, r.load, h.env.Uptime()
-			quotes, started = r.allQuotes(), true
+			if out[b.to] == nil {
+				out[b.to] = new(deputypb.Briefing)
+			}
+			out[b.to].Bulletins = append(out[b.to].Bulletins, h.nextBulletin(r, b, term, quotes))
 		}
-		m := out[b.to]
-		if m == nil {
-			m = &deputypb.Briefing{}
-			out[b.to] = m
-		}
-		m.Bulletins = append(m.Bulletins, b.bulletins(r.id, quotes)...)
-		last := m.Bulletins[len(m.Bulletins)-1]
-		last.Priced, last.Voucher = int64(r.pricedAt), h.vouch(r)
 	}
 	for _, node := range slices.Sorted(maps.Keys(out)) {
 		h.env.Send(h.env.Self().At(node), out[node])
@@ -78,28 +81,16 @@ func (r *running) allQuotes() []price.Quote {
 	return r.board.All()
 }
 
-// vouch promises that r's quotes will stand until its next step, if the lease allows.
-func (h *Host) vouch(r *running) *deputypb.Voucher {
-	if r.succession.owed != 0 { // it is about to be released, and a promise would put that off
-		return nil
-	}
-	v := h.cfg.Leases.Vouch(r.id, r.load, r.pricing.nextStep())
-	if v.Term == 0 || !r.succession.reaches(h.cfg.Leases.Floor(r.id)) {
-		return nil
-	}
-	b := &r.pricing.briefing
-	return &deputypb.Voucher{Term: v.Term, ZonesDigest: v.Zones, Lasts: int64(v.Until - b.heardAt),
+// nextBulletin has a voucher that r's quotes will stand until its next step, if the lease allows.
+func (h *Host) nextBulletin(r *running, b *briefing, term uint64, quotes []price.Quote) *deputypb.Bulletin {
+	m := &deputypb.Bulletin{Range: uint32(r.id), Series: b.series, Seq: b.seq, Quotes: encodeQuotes(quotes), Term: term,
+		Turn: int64(r.pricing.turn), Priced: int64(r.pricedAt), Read: int64(r.succession.priced), Steady: uint32(r.succession.steady),
 		Session: b.request.Session, Asked: b.request.Asked}
-}
-
-// bulletins returns the next ones of the series, and at least one.
-func (b *briefing) bulletins(id event.Range, quotes []price.Quote) (list []*deputypb.Bulletin) {
-	for len(quotes) > 0 || list == nil {
-		page := quotes[:min(len(quotes), bulletinQuotes)]
-		list = append(list, &deputypb.Bulletin{Range: uint32(id), Series: b.series, Seq: b.seq, Quotes: encodeQuotes(page)})
-		quotes, b.seq = quotes[len(page):], b.seq+1
+	b.seq++
+	if v := h.cfg.Leases.Vouch(r.id, r.load, r.pricing.nextStep()); v.Term == term {
+		m.Voucher = &deputypb.Voucher{ZonesDigest: v.Zones, Lasts: int64(v.Until - b.heardAt)}
 	}
-	return list
+	return m
 }
 
 func encodeQuotes(quotes []price.Quote) []*deputypb.Quote {

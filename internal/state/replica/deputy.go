@@ -13,28 +13,28 @@ import (
 
 const (
 	requestEvery = time.Second
-	// wantedFor is how long a standby stays a deputy after it was last asked for a multiplier.
-	wantedFor = 10 * time.Minute
+	// overdue is longer than a publisher waits for its inputs.
+	overdue = 2 * time.Second
 	// One part in driftShare of a voucher is given up, for clocks that differ in rate.
 	driftShare = 20
 )
 
-// deputy lets a standby give out the publisher's multipliers, so that a reader
-// needn't wait for a machine that has paused for some milliseconds.
+// deputy is a standby that takes its prices from the publisher, and makes none.
+// Its own would be stepped at other moments, and could be a few steps off in a swing.
 //
-// Prices change only at a step, and steps are a second apart. After each, the
-// publisher sends what changed, with a voucher that runs out before the next. So
-// whatever a deputy gives out, the publisher would have given at that moment.
-// The publisher never waits for it; one that misses a bulletin starts over.
+// After each step the publisher sends a bulletin of what changed. So:
 //
-// The standby's own prices won't do: they are stepped at other moments, and have other versions.
+//   - A deputy that gets the lease goes on from the very quotes that clients have seen.
+//   - A reader needn't wait for a machine that has paused for some milliseconds. A
+//     bulletin has a voucher that runs out before the next step, and until then
+//     whatever the deputy gives out, the publisher would have given.
+//
+// The publisher never waits for a deputy. One that misses a bulletin, hears none
+// or gets the lease steps by itself, and is a deputy again from a new series.
 type deputy struct {
-	wantedUntil time.Duration
-
 	publisher   string
-	series, seq uint64 // of the bulletin that must come next
-	quotes      price.Copy
-	priced      event.Millis
+	term        uint64
+	series, seq uint64 // of the bulletin that must come next; zero if it is no deputy
 	voucher     lease.Voucher
 }
 
@@ -44,28 +44,13 @@ func (h *Host) Repeat(cell event.Cell) (p Publication, publisher string, ok bool
 	if r == nil {
 		return p, "", false
 	}
-	d := &r.deputy
-	d.wantedUntil = h.env.Uptime() + wantedFor
-	p = Publication{Quote: d.quotes.Quote(cell), Watermark: d.priced, Stepped: d.priced}
-	if d.voucher.Term != 0 && r.board.Keeps(cell, p.Value) {
-		p.Watermark = max(p.Watermark, r.leastMark())
+	d := r.deputy
+	if d.voucher.Term != 0 {
+		p = r.publication(cell)
 	}
-	publisher, voucher := d.publisher, d.voucher
 	r.mu.Unlock()
-	p.Epoch = h.cfg.Leases.Redeem(r.id, voucher, cell.Zone())
-	return p, publisher, p.Epoch != 0
-}
-
-// partner returns the other replica of a range that the plan has this node serve.
-func (h *Host) partner(id event.Range) string {
-	if h.plan == nil {
-		return ""
-	}
-	replicas := h.plan.Ranges[id].Replicas
-	if self := slices.Index(replicas, h.node); self >= 0 && len(replicas) > 1 {
-		return replicas[(self+1)%len(replicas)]
-	}
-	return ""
+	p.Epoch = h.cfg.Leases.Redeem(r.id, d.voucher, cell.Zone())
+	return p, d.publisher, p.Epoch != 0
 }
 
 // runningAt returns the range that another node has named, or nil.
@@ -76,55 +61,74 @@ func (h *Host) runningAt(id uint32) *running {
 	return h.slots[id].Load()
 }
 
-// requestBriefings renews this node's requests, and forgets the quotes that nobody wants.
-func (h *Host) requestBriefings(uptime time.Duration) {
-	if uptime/requestEvery == h.requestedAt/requestEvery {
+// awaitsBulletin reports whether r's next step is to be the publisher's.
+func (h *Host) awaitsBulletin(r *running, uptime time.Duration) bool {
+	return r.deputy.series != 0 && uptime-r.pricing.steppedAt < overdue && !h.holdsLease(r)
+}
+
+func (h *Host) mayBeDeputy(r *running, now event.Millis) bool {
+	return r.board != nil && !r.retired && !h.holdsLease(r) && r.succession.mayAdopt(r.footing(now))
+}
+
+// requestBriefings asks every node that may be publishing a range. Only the one that is will answer.
+func (h *Host) requestBriefings(now event.Millis, uptime time.Duration) {
+	if uptime/requestEvery == h.requestedAt/requestEvery || h.plan == nil {
 		return
 	}
 	h.requestedAt = uptime
 	wants := map[string][]*deputypb.Want{}
 	for _, r := range h.running {
-		r.mu.Lock()
-		if partner := h.partner(r.id); partner != "" && uptime < r.deputy.wantedUntil && !h.holdsLease(r) {
-			wants[partner] = append(wants[partner], &deputypb.Want{Range: uint32(r.id), Series: r.deputy.series})
-		} else {
-			r.deputy.forget()
+		if !h.mayBeDeputy(r, now) {
+			continue
 		}
-		r.mu.Unlock()
+		nodes := h.plan.Ranges[r.id].Replicas
+		if last := r.deputy.publisher; last != "" && !slices.Contains(nodes, last) {
+			nodes = append(slices.Clip(nodes), last)
+		}
+		for _, node := range nodes {
+			wants[node] = append(wants[node], &deputypb.Want{Range: uint32(r.id), Series: r.deputy.series})
+		}
 	}
+	delete(wants, h.node)
 	for _, node := range slices.Sorted(maps.Keys(wants)) {
 		h.env.Send(h.env.Self().At(node), &deputypb.Request{Session: h.session, Asked: int64(uptime), Wants: wants[node]})
 	}
 }
 
 func (h *Host) takeBriefing(from string, m *deputypb.Briefing) {
+	now, uptime := h.env.Now(), h.env.Uptime()
 	for _, b := range m.Bulletins {
-		if r := h.runningAt(b.Range); r != nil {
-			r.mu.Lock()
-			r.deputy.take(from, b, h.session)
-			r.mu.Unlock()
+		recent := b.Session == h.session && time.Duration(b.Asked) > uptime-overdue
+		if r := h.runningAt(b.Range); r != nil && recent && h.mayBeDeputy(r, now) {
+			h.takeBulletin(r, from, b, now, uptime)
 		}
 	}
 }
 
-func (d *deputy) take(from string, b *deputypb.Bulletin, session uint64) {
+func (h *Host) takeBulletin(r *running, from string, b *deputypb.Bulletin, now event.Millis, uptime time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d, p := &r.deputy, &r.pricing
 	switch {
+	case b.Term <= h.cfg.Leases.LastTerm(r.id) || b.Term < d.term:
+		return // looked at under the lock, since a reader may just have been given a quote under a later term
 	case b.Series != d.series && b.Seq == 0:
-		d.forget()
-		d.publisher, d.series, d.quotes = from, b.Series, price.Copy{}
-	case b.Series != d.series || b.Seq < d.seq || d.quotes == nil:
+		r.board, *d = price.EmptyBoard(h.cfg.Policy, r.windows), deputy{publisher: from, series: b.Series}
+	case b.Series != d.series || b.Seq < d.seq:
 		return
 	case b.Seq > d.seq:
-		d.forget()
+		*d = deputy{}
 		return
 	}
 	for _, q := range b.Quotes {
-		d.quotes[event.Cell(q.Cell)] = decodeQuote(q)
+		r.board.Adopt(event.Millis(b.Turn), decodeQuote(q))
 	}
-	d.seq, d.priced, d.voucher = d.seq+1, event.Millis(b.Priced), lease.Voucher{}
-	if v := b.Voucher; v != nil && v.Session == session { // counted from before it was asked for, as a lease is
-		d.voucher = lease.Voucher{Term: v.Term, Zones: v.ZonesDigest, Until: time.Duration(v.Asked + v.Lasts - v.Lasts/driftShare)}
+	d.term, d.seq, d.voucher = b.Term, d.seq+1, lease.Voucher{}
+	if v := b.Voucher; v != nil { // counted from before it was asked for, as a lease is
+		d.voucher = lease.Voucher{Term: b.Term, Zones: v.ZonesDigest, Until: time.Duration(b.Asked + v.Lasts - v.Lasts/driftShare)}
 	}
+	r.noteRate(uptime)
+	r.pricedAt, r.applied, p.steppedAt, p.turn = event.Millis(b.Priced), 0, uptime, event.Millis(b.Turn)
+	r.succession.adopt(r.footing(now), event.Millis(b.Read), int(b.Steady), h.stepsToAgree())
+	p.briefings = nil // any that it had as the publisher
 }
-
-func (d *deputy) forget() { *d = deputy{wantedUntil: d.wantedUntil} }

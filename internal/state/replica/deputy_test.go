@@ -9,6 +9,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/state/replica/deputypb"
 )
 
@@ -21,11 +23,27 @@ func (g *rig) requestBriefing() {
 	g.host.Receive(partnerAddr, &deputypb.Request{Wants: []*deputypb.Want{{Range: uint32(stadiumRange)}}})
 }
 
-// firstBriefing starts a series, under a voucher for the process with that session.
+// firstBriefing starts a series under term 2, for the process with that session.
 func firstBriefing(session uint64) *deputypb.Briefing {
-	return &deputypb.Briefing{Bulletins: []*deputypb.Bulletin{{Range: uint32(stadiumRange), Series: 1,
+	return &deputypb.Briefing{Bulletins: []*deputypb.Bulletin{{Range: uint32(stadiumRange), Series: 1, Term: 2, Session: session,
 		Quotes:  []*deputypb.Quote{{Cell: uint64(stadium), Value: 20, Version: 7}},
-		Voucher: &deputypb.Voucher{Term: 1, Session: session, Lasts: int64(time.Second)}}}}
+		Voucher: &deputypb.Voucher{Lasts: int64(time.Second)}}}}
+}
+
+// briefNow has the stadium, where nothing happens, priced at 2.0 by a step of this moment.
+func (g *rig) briefNow(change func(*deputypb.Bulletin)) {
+	m := firstBriefing(g.host.session)
+	b := m.Bulletins[0]
+	b.Asked, b.Turn, b.Priced, b.Read = int64(g.host.env.Uptime()), int64(g.Now()), int64(g.Now()), int64(g.Now())
+	change(b)
+	g.host.Receive(partnerAddr, m)
+}
+
+func newStandby(t *testing.T) *rig {
+	g := newRig(t).quiet()
+	g.leases.term.Store(0)
+	g.start().ready(5 * time.Second).Run(3 * time.Second)
+	return g
 }
 
 // Nobody can publish it until it is released, which a voucher would put off.
@@ -43,16 +61,53 @@ func TestARangeThatOwesAFloorIsNotVouchedFor(t *testing.T) {
 	}
 }
 
-func TestADeputyHeedsOnlyVouchersForItsOwnProcess(t *testing.T) {
-	g := newRig(t).start().ready(5 * time.Second)
-	g.leases.term.Store(0)
-	for _, session := range []uint64{g.host.session + 1, g.host.session} {
-		m := firstBriefing(session)
-		m.Bulletins[0].Series = session
-		g.host.Receive(partnerAddr, m)
-		if p, _, ok := g.host.Repeat(stadium); ok != (session == g.host.session) || ok && p.Version != 7 {
-			t.Errorf("process %d, under a voucher for %d, gives %+v, %t", g.host.session, session, p, ok)
+func TestADeputyHeedsOnlyRecentBulletinsOfALaterOwnerForItsOwnProcess(t *testing.T) {
+	for name, change := range map[string]func(*deputypb.Bulletin){
+		"":                func(*deputypb.Bulletin) {},
+		"another process": func(b *deputypb.Bulletin) { b.Session++ },
+		"an old request":  func(b *deputypb.Bulletin) { b.Asked -= int64(overdue) },
+		"an older term":   func(b *deputypb.Bulletin) { b.Term = 1 },
+		"out of a series": func(b *deputypb.Bulletin) { b.Seq = 1 },
+	} {
+		g := newStandby(t)
+		g.leases.lapsed = 1
+		g.briefNow(change)
+		repeated, _, ok := g.host.Repeat(stadium)
+		g.leases.term.Store(3)
+		if own, err := g.host.Multiplier(stadium); err != nil || ok != (name == "") || ok != (own.Version == 7) || ok && repeated.Quote != own.Quote {
+			t.Errorf("%s: it repeats %+v, %t, and publishes %+v, %v", name, repeated, ok, own, err)
 		}
+	}
+}
+
+func TestADeputyThatGetsTheLeaseGoesOnFromThePublishersLastStep(t *testing.T) {
+	g := newStandby(t)
+	briefed := g.Now()
+	g.briefNow(func(*deputypb.Bulletin) {})
+	g.Run(200 * time.Millisecond)
+	if fitness := g.candidacy[stadiumRange].Fitness; fitness != lease.InStep {
+		t.Errorf("it bids with fitness %d", fitness)
+	}
+	g.leases.term.Store(3)
+	seen, _ := g.subscribe()
+	g.Run(5 * time.Second)
+	if s := *seen; len(s) != 3 || s[0].Value != 20 || s[1].Value != 15 || s[1].Previous != 20 || s[2].Value != 10 || s[2].Version != 9 ||
+		s[1].Published-briefed < 1000 || s[1].Published-briefed > 1300 {
+		t.Errorf("briefed at %d, it published %+v", briefed, s)
+	}
+}
+
+func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
+	g := newStandby(t)
+	g.briefNow(func(*deputypb.Bulletin) {})
+	for _, want := range []price.Tenths{20, 20, 20, 15, 10} {
+		if got := g.host.slots[stadiumRange].Load().board.Quote(stadium); got.Value != want {
+			t.Fatalf("it has %+v, not %d", got, want)
+		}
+		g.Run(900 * time.Millisecond)
+	}
+	if _, _, ok := g.host.Repeat(stadium); ok || g.candidacy[stadiumRange].Fitness != lease.OutOfStep {
+		t.Errorf("it still repeats (%t), or bids %+v", ok, g.candidacy[stadiumRange])
 	}
 }
 
@@ -62,10 +117,13 @@ func FuzzPeerMessages(f *testing.F) {
 		b, _ := proto.Marshal(briefing)
 		f.Add(a, b)
 	}
-	add(&deputypb.Request{Wants: []*deputypb.Want{{Range: uint32(stadiumRange)}}}, firstBriefing(0))
+	timely := firstBriefing(0)
+	timely.Bulletins[0].Asked = int64(time.Hour)
+	add(&deputypb.Request{Wants: []*deputypb.Want{{Range: uint32(stadiumRange)}}}, timely)
 	add(&deputypb.Request{Asked: math.MinInt64, Wants: []*deputypb.Want{{Range: 1 << 31}, {Series: 1}}},
 		&deputypb.Briefing{Bulletins: []*deputypb.Bulletin{{Range: 1 << 16}, {Quotes: []*deputypb.Quote{{}}}, {Series: 1, Seq: math.MaxUint64},
-			{Series: 2, Priced: math.MinInt64, Quotes: []*deputypb.Quote{{Value: math.MaxUint32}}, Voucher: &deputypb.Voucher{Term: 1, Lasts: math.MinInt64}}}})
+			{Series: 2, Term: 2, Asked: math.MaxInt64, Priced: math.MinInt64, Turn: math.MaxInt64, Read: math.MaxInt64,
+				Quotes: []*deputypb.Quote{{Value: math.MaxUint32}}, Voucher: &deputypb.Voucher{Lasts: math.MinInt64}}}})
 	f.Fuzz(func(t *testing.T, requestBytes, briefingBytes []byte) {
 		request, briefing := new(deputypb.Request), new(deputypb.Briefing)
 		if proto.Unmarshal(requestBytes, request) != nil || proto.Unmarshal(briefingBytes, briefing) != nil {

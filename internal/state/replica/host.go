@@ -38,6 +38,7 @@ const (
 type Leases interface {
 	Right(r event.Range, load uint64, zone event.Cell) lease.Right
 	Term(r event.Range, load uint64) uint64
+	LastTerm(r event.Range) uint64
 	Floor(r event.Range) event.Millis
 	Changes() uint64
 	Vouch(r event.Range, load uint64, until time.Duration) lease.Voucher

@@ -35,9 +35,9 @@ type pricing struct {
 	turn      event.Millis // the time given to the last step
 	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
 	steppedAt time.Duration
-	fresh     []price.Quote // from that step, until subscribers and the deputy have been told
+	fresh     []price.Quote // from that step, until subscribers and deputies have been told
 	announced announced
-	briefing  briefing
+	briefings []*briefing
 }
 
 // nextStep returns the earliest Uptime at which the range may be stepped again.
@@ -67,7 +67,7 @@ func (h *Host) tick() {
 	var work uint64
 	for _, r := range h.running {
 		h.heedFloor(r)
-		if r.measure(h.heads, uptime); r.takeTurn(now, uptime) {
+		if r.measure(h.heads, uptime); !h.awaitsBulletin(r, uptime) && r.takeTurn(now, uptime) {
 			h.restartIfMissed(r, uptime)
 			h.boundIdleQuotes(r)
 			due, work = append(due, r), work+r.applied
@@ -77,7 +77,7 @@ func (h *Host) tick() {
 	h.stand(now, uptime)
 	h.brief(due)
 	h.publish()
-	h.requestBriefings(uptime)
+	h.requestBriefings(now, uptime)
 	h.boundUnsaved()
 	h.warnIfBehind(now, uptime)
 }
@@ -151,6 +151,7 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 	defer r.mu.Unlock()
 	p := &r.pricing
 	r.advance(now, 0)
+	r.deputy = deputy{} // its prices are its own from here on
 	if p.nextLoad != 0 {
 		r.load, r.board, p.nextLoad = p.nextLoad, nil, 0
 	}
@@ -158,15 +159,20 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 		r.board = price.NewBoard(policy, r.windows, p.turn)
 	} else {
 		r.board.Step(p.turn, func(q price.Quote) {
-			if listening || p.briefing.request != nil {
+			if listening || len(p.briefings) > 0 {
 				p.fresh = append(p.fresh, q)
 			}
 		})
-		rate := float64(r.applied) / max(uptime-p.steppedAt, time.Second).Seconds()
-		r.eventRate += rateSmoothing * (rate - r.eventRate)
+		r.noteRate(uptime)
 	}
 	r.pricedAt, r.applied, p.steppedAt = r.leastMark(), 0, uptime
 	r.succession.noteStep(r.at.Least())
+}
+
+// noteRate takes in the events since the last step.
+func (r *running) noteRate(uptime time.Duration) {
+	rate := float64(r.applied) / max(uptime-r.pricing.steppedAt, time.Second).Seconds()
+	r.eventRate += rateSmoothing * (rate - r.eventRate)
 }
 
 // stand tells the lease actor which ranges this node is fit to publish.
@@ -188,7 +194,7 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 }
 
 // stepsToAgree is enough steps to cross the whole scale. Each price steps from
-// the one before, so two replicas may differ until both have taken that many alike.
+// the one before, so two that price apart may differ until both have taken that many alike.
 func (h *Host) stepsToAgree() int {
 	policy := &h.cfg.Policy
 	return int((policy.Max-policy.Min)/policy.MaxStep) + 2

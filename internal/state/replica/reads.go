@@ -129,9 +129,10 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 	}
 	zone, load, reach := cell.Zone(), r.load, r.succession.reach
 	before := h.cfg.Leases.Right(r.id, load, zone)
-	p := Publication{Quote: r.board.Quote(cell), Epoch: before.Epoch, Watermark: r.pricedAt, Stepped: r.pricedAt}
-	if before.Epoch != 0 && r.board.Keeps(cell, p.Value) { // which spares most answers the age of the last step
-		p.Watermark = r.leastMark()
+	var p Publication
+	if before.Epoch != 0 {
+		p = r.publication(cell)
+		p.Epoch = before.Epoch
 	}
 	r.mu.Unlock()
 	switch after := h.cfg.Leases.Right(r.id, load, zone); {
@@ -141,6 +142,15 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 		return Publication{}, errNoLease
 	}
 	return p, nil
+}
+
+// publication returns a cell's quote, with no epoch. The caller holds the lock.
+func (r *running) publication(cell event.Cell) Publication {
+	p := Publication{Quote: r.board.Quote(cell), Watermark: r.pricedAt, Stepped: r.pricedAt}
+	if r.board.Keeps(cell, p.Value) { // which spares most answers the age of the last step
+		p.Watermark = max(p.Watermark, r.leastMark())
+	}
+	return p
 }
 
 // Ready reports whether every range that the plan has this node serve is being served,

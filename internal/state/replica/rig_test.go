@@ -184,6 +184,7 @@ func (g *rig) checkLevel() {
 
 type fakeLeases struct {
 	term, zoneTerm atomic.Uint64
+	lapsed         uint64 // a term that it has had
 	floor          atomic.Int64
 	twinOwns       atomic.Bool
 	onRight        func()
@@ -191,6 +192,7 @@ type fakeLeases struct {
 }
 
 func (l *fakeLeases) Term(event.Range, uint64) uint64 { return l.term.Load() }
+func (l *fakeLeases) LastTerm(event.Range) uint64     { return max(l.lapsed, l.term.Load()) }
 func (l *fakeLeases) Floor(event.Range) event.Millis  { return event.Millis(l.floor.Load()) }
 func (l *fakeLeases) Changes() uint64                 { return l.zoneTerm.Load() }
 

@@ -47,10 +47,10 @@ type running struct {
 	pricedAt  event.Millis // the least watermark at the board's last step
 	applied   uint64       // events since the last step
 	eventRate float64
+	deputy    deputy
 
 	// Guarded by mu.
 	windows *window.Range
-	deputy  deputy
 	waiters []waiter
 	stopped bool // the windows are closed
 }

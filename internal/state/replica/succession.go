@@ -12,10 +12,11 @@ const stepApart event.Millis = 1200
 
 // succession decides whether a replica's prices may follow the last owner's.
 //
-// Every replica prices, and each price steps from the one before. So one that
-// missed steps holds prices from the past, and to publish them would look like a
-// reset. The rule is that it first catches up and then restarts at the targets,
-// where the publisher will have got to. Two things can tell it to:
+// A deputy's may, since they are the owner's. Any other replica prices by itself,
+// and each price steps from the one before. So one that missed steps holds prices
+// from the past, and to publish them would look like a reset. The rule is that it
+// first catches up and then restarts at the targets, where the publisher will
+// have got to. Two things can tell it to:
 //
 //   - Its own record: it lagged or skipped seconds (missed). If it also held no
 //     lease lately, another node may have moved the prices on (outdated).
@@ -115,6 +116,19 @@ func (s *succession) noteStep(read event.Millis) {
 	default:
 		s.reach = max(s.reach, read)
 	}
+}
+
+// mayAdopt reports whether the range could go on from the publisher's prices.
+func (s *succession) mayAdopt(f footing) bool { return s.owed == 0 && !f.behind }
+
+// adopt records that the prices are now the publisher's, who had read the logs as
+// far as priced and was steady for so many steps. Nothing is left of this range's own.
+func (s *succession) adopt(f footing, priced event.Millis, steady, stepsToAgree int) {
+	if f.withoutTwin {
+		steady = 0
+	}
+	*s = succession{inStep: stepsToAgree, steady: steady, heldAt: s.heldAt, levelAt: f.read,
+		priced: priced, reach: min(priced, f.read) + stepApart}
 }
 
 func (s *succession) reaches(floor event.Millis) bool { return s.reach >= floor }

@@ -133,7 +133,7 @@ func (r *Range) Distinct(cell event.Cell) (Distinct, Slot) {
 	return r.live.cells.state(slot).distinct(), slot
 }
 
-// Repeat has the next call to Changed report a cell that the last one did.
+// Repeat has the next call to Changed report a cell, changed or not.
 func (r *Range) Repeat(slot Slot) { r.live.cells.changed.add(slot) }
 
 // Watch starts Changed afresh, for a new reader that keeps something for each
@@ -148,6 +148,18 @@ func (r *Range) Watch(release func(Slot) bool) {
 func (r *Range) Slot(cell event.Cell) Slot {
 	defer runtime.KeepAlive(r)
 	return r.live.cells.find(cell)
+}
+
+// Admit returns a cell's slot, and gives it one if its events have yet to arrive.
+func (r *Range) Admit(cell event.Cell) Slot {
+	defer runtime.KeepAlive(r)
+	slot := r.live.cells.find(cell)
+	if slot == 0 {
+		r.live.cells.index.Grow(1)
+		slot = r.slotFor(cell)
+		r.live.cells.state(slot).cut = r.cuts // as an event does, or it could be evicted while partial
+	}
+	return slot
 }
 
 // Cell returns the cell that has a slot.

@@ -181,18 +181,28 @@ func (x *Briefing) GetBulletins() []*Bulletin {
 	return nil
 }
 
-// Bulletin carries a range's quotes. The first few of a series hold all of
-// them, and each later one those of a step.
+// Bulletin carries one step of a range. The first of a series holds all of its
+// quotes, and each later one those that changed.
 type Bulletin struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Range  uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	Series uint64                 `protobuf:"fixed64,2,opt,name=series,proto3" json:"series,omitempty"`
 	Seq    uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Quotes []*Quote               `protobuf:"bytes,4,rep,name=quotes,proto3" json:"quotes,omitempty"`
-	// The watermark of the last step.
+	// The watermark of the step.
 	Priced int64 `protobuf:"varint,5,opt,name=priced,proto3" json:"priced,omitempty"`
-	// Left out if there are more to come, or nothing can be promised.
-	Voucher       *Voucher `protobuf:"bytes,6,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// Left out if nothing can be promised.
+	Voucher *Voucher `protobuf:"bytes,6,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// The publisher's term.
+	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// The time of the step, and how far the region's own logs had been read.
+	Turn int64 `protobuf:"varint,8,opt,name=turn,proto3" json:"turn,omitempty"`
+	Read int64 `protobuf:"varint,9,opt,name=read,proto3" json:"read,omitempty"`
+	// How many steps in a row have had both regions' events.
+	Steady uint32 `protobuf:"varint,10,opt,name=steady,proto3" json:"steady,omitempty"`
+	// Those of the latest Request.
+	Session       uint64 `protobuf:"fixed64,11,opt,name=session,proto3" json:"session,omitempty"`
+	Asked         int64  `protobuf:"varint,12,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +277,48 @@ func (x *Bulletin) GetVoucher() *Voucher {
 		return x.Voucher
 	}
 	return nil
+}
+
+func (x *Bulletin) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Bulletin) GetTurn() int64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Bulletin) GetRead() int64 {
+	if x != nil {
+		return x.Read
+	}
+	return 0
+}
+
+func (x *Bulletin) GetSteady() uint32 {
+	if x != nil {
+		return x.Steady
+	}
+	return 0
+}
+
+func (x *Bulletin) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Bulletin) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
 }
 
 type Quote struct {
@@ -364,12 +416,9 @@ func (x *Quote) GetPublished() int64 {
 // Voucher promises that nobody will publish anything later for a while.
 type Voucher struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	ZonesDigest uint64                 `protobuf:"fixed64,2,opt,name=zones_digest,json=zonesDigest,proto3" json:"zones_digest,omitempty"`
-	// It lasts so many nanoseconds from the arrival of that Request.
-	Lasts         int64  `protobuf:"varint,3,opt,name=lasts,proto3" json:"lasts,omitempty"`
-	Session       uint64 `protobuf:"fixed64,4,opt,name=session,proto3" json:"session,omitempty"`
-	Asked         int64  `protobuf:"varint,5,opt,name=asked,proto3" json:"asked,omitempty"`
+	// It lasts so many nanoseconds from the arrival of the latest Request.
+	Lasts         int64 `protobuf:"varint,3,opt,name=lasts,proto3" json:"lasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,13 +453,6 @@ func (*Voucher) Descriptor() ([]byte, []int) {
 	return file_twinsurge_deputy_deputy_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Voucher) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
 func (x *Voucher) GetZonesDigest() uint64 {
 	if x != nil {
 		return x.ZonesDigest
@@ -421,20 +463,6 @@ func (x *Voucher) GetZonesDigest() uint64 {
 func (x *Voucher) GetLasts() int64 {
 	if x != nil {
 		return x.Lasts
-	}
-	return 0
-}
-
-func (x *Voucher) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *Voucher) GetAsked() int64 {
-	if x != nil {
-		return x.Asked
 	}
 	return 0
 }
@@ -452,14 +480,21 @@ const file_twinsurge_deputy_deputy_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x06R\x06series\"D\n" +
 	"\bBriefing\x128\n" +
-	"\tbulletins\x18\x01 \x03(\v2\x1a.twinsurge.deputy.BulletinR\tbulletins\"\xc8\x01\n" +
+	"\tbulletins\x18\x01 \x03(\v2\x1a.twinsurge.deputy.BulletinR\tbulletins\"\xcc\x02\n" +
 	"\bBulletin\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x06R\x06series\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12/\n" +
 	"\x06quotes\x18\x04 \x03(\v2\x17.twinsurge.deputy.QuoteR\x06quotes\x12\x16\n" +
 	"\x06priced\x18\x05 \x01(\x03R\x06priced\x123\n" +
-	"\avoucher\x18\x06 \x01(\v2\x19.twinsurge.deputy.VoucherR\avoucher\"\xb5\x01\n" +
+	"\avoucher\x18\x06 \x01(\v2\x19.twinsurge.deputy.VoucherR\avoucher\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x12\n" +
+	"\x04turn\x18\b \x01(\x03R\x04turn\x12\x12\n" +
+	"\x04read\x18\t \x01(\x03R\x04read\x12\x16\n" +
+	"\x06steady\x18\n" +
+	" \x01(\rR\x06steady\x12\x18\n" +
+	"\asession\x18\v \x01(\x06R\asession\x12\x14\n" +
+	"\x05asked\x18\f \x01(\x03R\x05asked\"\xb5\x01\n" +
 	"\x05Quote\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value\x12\x1a\n" +
@@ -467,13 +502,10 @@ const file_twinsurge_deputy_deputy_proto_rawDesc = "" +
 	"\x06demand\x18\x04 \x01(\x04R\x06demand\x12\x16\n" +
 	"\x06supply\x18\x05 \x01(\x04R\x06supply\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1c\n" +
-	"\tpublished\x18\a \x01(\x03R\tpublished\"\x86\x01\n" +
-	"\aVoucher\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
+	"\tpublished\x18\a \x01(\x03R\tpublished\"T\n" +
+	"\aVoucher\x12!\n" +
 	"\fzones_digest\x18\x02 \x01(\x06R\vzonesDigest\x12\x14\n" +
-	"\x05lasts\x18\x03 \x01(\x03R\x05lasts\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x06R\asession\x12\x14\n" +
-	"\x05asked\x18\x05 \x01(\x03R\x05askedB@Z>github.com/twinsurge/twinsurge/internal/state/replica/deputypbb\x06proto3"
+	"\x05lasts\x18\x03 \x01(\x03R\x05lastsJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06B@Z>github.com/twinsurge/twinsurge/internal/state/replica/deputypbb\x06proto3"
 
 var (
 	file_twinsurge_deputy_deputy_proto_rawDescOnce sync.Once
