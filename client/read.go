@@ -15,6 +15,8 @@ const (
 	maxRequestCells = 1000
 	// watermarkWait is how long a node may hold a read for its MinWatermark.
 	watermarkWait = 2 * time.Second
+	// recountWait is how long it may take over a past window of a huge crowd.
+	recountWait = 10 * time.Second
 	// maxParallelReads bounds the requests that one call has out at once.
 	maxParallelReads = 128
 )
@@ -32,10 +34,13 @@ type ReadOptions struct {
 func (o ReadOptions) prompt() bool { return o == ReadOptions{} }
 
 func (o ReadOptions) wait() time.Duration {
-	if o.MinWatermark == 0 {
-		return 0
+	switch {
+	case o.WindowEnd != 0:
+		return recountWait
+	case o.MinWatermark != 0:
+		return watermarkWait
 	}
-	return watermarkWait
+	return 0
 }
 
 // Cell reads a cell's windows and totals.

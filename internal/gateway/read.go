@@ -17,6 +17,10 @@ const (
 	readHedge    = 150 * time.Millisecond
 	readPatience = 5 * time.Second
 
+	// A past window is recounted, which takes about a second for each 10M people in
+	// a cell. A second try would only compete with the first for the cores.
+	recountRestraint, recountPatience = 5 * time.Second, 20 * time.Second
+
 	// staleAge is how old a replica's watermark for its own region may be before
 	// the other replica is asked too. The twin's watermark says nothing about
 	// the replica: in a cut it is old everywhere.
@@ -149,10 +153,16 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 			}
 			return good(best[i])
 		}}
+	past := g.isPast(end)
+	if past {
+		s.restraint, s.patience = recountRestraint, recountPatience
+	}
 	s.enough = func(i int) bool {
-		if best[i] == nil {
-			return refused != nil && refused.Reason == refusal.Overloaded || // asking again would add to it
-				!s.expecting() && g.placement(g.Region).rangeOf(cells[i]).giveUp(g.Clock.Uptime())
+		switch overloaded := refused != nil && refused.Reason == refusal.Overloaded; { // asking again would add to it
+		case best[i] == nil && s.expecting():
+			return overloaded && !past
+		case best[i] == nil:
+			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).giveUp(g.Clock.Uptime())
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()
@@ -194,7 +204,7 @@ func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live b
 	case live && minWatermark == 0:
 		to.reads.Ask(queries, done)
 	default:
-		go func() { done(to.read(queries, minWatermark, slowCallLimit)) }()
+		go func() { done(to.read(queries, minWatermark, recountPatience)) }()
 	}
 }
 
@@ -224,10 +234,12 @@ func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark ev
 	return readings
 }
 
+// isPast reports whether a window that ends then has to be recounted.
+func (g *Gateway) isPast(end event.Second) bool { return end < g.Clock.Now().Second()-1 }
+
 func (g *Gateway) turnToRead(ctx context.Context, queries []query, admitted bool) (turn, bool) {
-	recent := g.Clock.Now().Second() - 1
 	switch {
-	case slices.ContainsFunc(queries, func(q query) bool { return q.end < recent }):
+	case slices.ContainsFunc(queries, func(q query) bool { return g.isPast(q.end) }):
 		return g.recounts.join(ctx)
 	case admitted && len(queries) <= fewCells:
 		return g.glances.rejoin(), true

@@ -77,6 +77,38 @@ func TestAStaleReplicaYieldsToTheFresher(t *testing.T) {
 	})
 }
 
+// crowdedState takes long over each read.
+type crowdedState struct {
+	State
+	reads *atomic.Int32
+}
+
+func (s crowdedState) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
+	err := s.State.Read(cell, end, into)
+	if err == nil {
+		s.reads.Add(1)
+		time.Sleep(time.Duration(testNow.Second()-end) * time.Second)
+	}
+	return err
+}
+
+func TestALongRecountIsWaitedForAndSeldomRepeated(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		var reads atomic.Int32
+		w := newWorld(t, func(c *Config) { c.State = crowdedState{c.State, &reads} })
+		for seconds, want := range map[event.Second]int32{4: 1, 15: 2} {
+			for _, n := range w.nodes[0] {
+				reads.Store(0)
+				_, err := n.client.GetCell(t.Context(), connect.NewRequest(&apiv1.GetCellRequest{Cell: testCell.String(),
+					WindowEndMs: int64((testNow.Second() - seconds).Millis())}))
+				if time.Sleep(time.Minute); err != nil || reads.Load() != want {
+					t.Errorf("a recount of %d s at %s was made %d times, and gave %v", seconds, n.Node, reads.Load(), err)
+				}
+			}
+		}
+	})
+}
+
 // patchyState is 5 s behind on one cell, and has no replica of another.
 type patchyState struct {
 	State

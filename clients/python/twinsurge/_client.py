@@ -12,6 +12,7 @@ _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
 _ROUTES_LAST = 10  # seconds
 _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked first; elections are over by then
 _QUIET_STREAM = 10  # seconds after which a stream is opened anew, in case its node is frozen
+_RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _TWINS = {"east": "west", "west": "east"}
 
 
@@ -63,9 +64,9 @@ class Client:
 
     def cells(self, cells, **options):
         """Reads any number of cells, in order, and all with one window_end_ms."""
-        readings = []
+        readings, wait = [], _RECOUNT_WAIT if options.get("window_end_ms") else 0
         for i in range(0, len(cells), _MAX_CELLS):
-            readings += self._ask("/v1/cells:read", {"cells": cells[i : i + _MAX_CELLS], **options})["cells"]
+            readings += self._ask("/v1/cells:read", {"cells": cells[i : i + _MAX_CELLS], **options}, wait)["cells"]
             options["window_end_ms"] = readings[0]["window_end_ms"]
         return readings
 
@@ -121,7 +122,7 @@ class Client:
             self._seen[multiplier["cell"]] = stamp
             return True
 
-    def _ask(self, path, request):
+    def _ask(self, path, request, wait=0):
         body = json.dumps(request).encode()  # once, so that every attempt has the same content
 
         def from_a_region(failing):
@@ -129,11 +130,11 @@ class Client:
             *others, last = self._regions(failing)
             for region in others:
                 try:
-                    return self._first_answer(self._nodes[region], path, body)
+                    return self._first_answer(self._nodes[region], path, body, wait)
                 except Error as error:
                     if error.reason != "unavailable" or not all(node.suspect() for node in self._nodes[region]):
                         raise
-            return self._first_answer(self._nodes[last], path, body)
+            return self._first_answer(self._nodes[last], path, body, wait)
 
         return self._retry(from_a_region)
 
@@ -162,11 +163,11 @@ class Client:
         gone = all(node.suspect() for node in self._nodes[self.region])
         return order[::-1] if gone != (failing // _TWIN_AFTER % 2 == 1) else order
 
-    def _first_answer(self, nodes, path, body=None):
+    def _first_answer(self, nodes, path, body=None, wait=0):
         failure = Error("unavailable", "no node of the region is known yet")
         for node in by_standing(nodes):
             try:
-                return node.call(path, body, self._patience)
+                return node.call(path, body, self._patience + wait)
             except Error as error:
                 if error.reason != "unavailable":
                     raise
