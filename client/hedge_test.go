@@ -70,11 +70,18 @@ func TestOnlyHedgesInVainStopAtTheirShareAndComeBackWithReads(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	other.frozen.Store(true)
-	for range 4 {
-		briefly()
+	inVain := func(reads int) {
+		other.frozen.Store(true)
+		defer other.frozen.Store(false)
+		for range reads {
+			briefly()
+		}
 	}
-	if other.frozen.Store(false); briefly() == nil {
+	inVain(3)
+	if err := read(soon(ctx, t)); err != nil {
+		t.Fatal("a fourth thousand cells were not hedged:", err)
+	}
+	if inVain(1); briefly() == nil {
 		t.Fatal("a fifth thousand cells were hedged")
 	}
 	slow.frozen.Store(false)

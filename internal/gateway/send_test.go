@@ -127,6 +127,9 @@ func TestOneFullDiskRefusesNothingThatTheOthersCanTake(t *testing.T) {
 			w := newWorld(t)
 			w.nodes[0][full].Log = fullLog{}
 			w.set(func() { w.leader[0] = -1 })
+			if _, err := w.nodes[0][full].send(packed("a", 0, someEvents(10))); reasonOf(err) != refusal.Unavailable {
+				t.Errorf("with no leader: got %v", err)
+			}
 			time.AfterFunc(700*time.Millisecond, func() { w.set(func() { w.leader[0] = (full + 2) % 3 }) })
 			for _, n := range w.nodes[0] {
 				if _, err := n.send(packed("a", 0, someEvents(10))); err != nil {

@@ -232,6 +232,23 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	}
 }
 
+func TestASlowMailboxKeepsEachCellsNewestOrIsClosed(t *testing.T) {
+	t.Parallel()
+	shared := newBudget(10 * bytesPerLetter)
+	box := newMailbox(0, shared)
+	for version := range uint64(1000) {
+		box.putLocked(&quote{Publication: publication(someCells[version%10], 1, version, 20)})
+	}
+	letters, err := box.take()
+	if err != nil || len(letters) != 10 || letters[9].Version != 999 {
+		t.Fatalf("got %v, %v", letters, err)
+	}
+	box.putLocked(&letters[0]) // those taken are still being written
+	if _, err := box.take(); !errors.Is(err, errFellBehind) || shared.used.Load() != 0 {
+		t.Errorf("got %v, with %d bytes held", err, shared.used.Load())
+	}
+}
+
 func TestStreamsThatAreBehindShareABudget(t *testing.T) {
 	t.Parallel()
 	shared, q := newBudget(10*bytesPerPage), quote{Publication: publication(testCell, 1, 1, 20)}
