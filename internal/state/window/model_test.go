@@ -244,6 +244,16 @@ func (m *model) scan() {
 	})
 }
 
+// admit is what a deputy does with a cell that may have left memory.
+func (m *model) admit() {
+	if len(m.events) > 0 {
+		cell := m.events[m.random.IntN(len(m.events))].Cell
+		if slot := m.r.Admit(cell); m.r.Cell(slot) != cell {
+			m.Fatalf("cell %v was given the slot of %v", cell, m.r.Cell(slot))
+		}
+	}
+}
+
 func (m *model) watch() {
 	m.reported = map[event.Cell]Distinct{}
 	m.r.Watch(func(slot Slot) bool {
@@ -326,7 +336,7 @@ func (m *model) checkLoadedFloor() {
 	}
 }
 
-func runModel(t *testing.T, seed uint64, reached map[string]int) []Piece {
+func runModel(t *testing.T, seed uint64, reached map[string]int, extra ...func(*model)) []Piece {
 	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 1)), disk: newMemoryDisk(), present: testStart, reached: reached}
 	m.cells, m.actors, m.ahead = m.pick(2, 4, 40), m.pick(2, 6, 50, 5000), m.pick(3, 5, 200)
 	m.r = mustLoad(t, nil, m.disk)
@@ -340,6 +350,9 @@ func runModel(t *testing.T, seed uint64, reached map[string]int) []Piece {
 	}{{m.pick(4, 30), m.apply}, {25, m.advance}, {35, m.read}, {5, m.finishReads}, {1, m.scan},
 		{3, m.changed}, {8, m.checkpointStep}, {m.pick(0, 1), m.restart}} {
 		actions = append(actions, slices.Repeat([]func(){a.do}, a.weight)...)
+	}
+	for _, do := range extra {
+		actions = append(actions, func() { do(m) })
 	}
 	for range 1200 {
 		actions[m.random.IntN(len(actions))]()
@@ -364,5 +377,11 @@ func TestRangeEqualsBruteForce(t *testing.T) {
 		if reached[what] == 0 {
 			t.Errorf("no run reached a %s", what)
 		}
+	}
+}
+
+func TestAdmittingCellsChangesNoAnswer(t *testing.T) {
+	for seed := range uint64(*modelSeeds) {
+		runModel(t, seed, map[string]int{}, slices.Repeat([]func(*model){(*model).admit}, 10)...)
 	}
 }

@@ -93,6 +93,26 @@ func TestLongLogIsSplitIntoPieces(t *testing.T) {
 	}
 }
 
+func TestACellThatIsSavedBeforeItsFirstEventCountsFromZero(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(5, 6)), newMemoryDisk()
+	r, now := mustLoad(t, nil, disk), testStart
+	r.Advance(now, now)
+	events := crowdAt(random, now, 100, 1, 10)
+	r.Apply(events)
+	r.Admit(testCell(1))
+	var checkpoint []Piece
+	for ; r.Slot(testCell(1)) != 0; now += 15 {
+		r.Advance(now, now)
+		checkpoint = mustSave(t, r, disk)
+	}
+	later := crowdAt(random, now, 100, 2, 10)
+	for _, r := range []*Range{r, mustLoad(t, checkpoint, disk)} {
+		checkCells(t, r, events, 2, now)
+		r.Apply(later)
+		checkCells(t, r, append(later, events...), 2, now+1)
+	}
+}
+
 func TestIdleCellsLeaveMemoryAndOldPiecesLeaveTheDisk(t *testing.T) {
 	random, disk := rand.New(rand.NewPCG(3, 4)), newMemoryDisk()
 	r := mustLoad(t, nil, disk)
