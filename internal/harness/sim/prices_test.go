@@ -149,6 +149,29 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 	})
 }
 
+// Each time that it died with the lease, the range would go unpublished until that had run out.
+func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
+	scenario(t, 2, func(s *shape) {
+		s.wildClocks, s.weather, s.cluster.Lease = false, world.Weather{}, 2*time.Second
+	}, func(r *run, east, _ *region) {
+		defer stopCoordinator(east, 0)()
+		preferred := east.find(east.plan.Ranges[0].Replicas[0])
+		for round := range 4 {
+			if round%2 == 0 {
+				preferred.Freeze(3 * time.Second)
+				r.pass(3 * time.Second)
+			} else {
+				preferred.Kill()
+				r.pass(3 * time.Second)
+				preferred.start()
+			}
+			if r.pass(7 * time.Second); preferred.State.Status()[0].PublisherTerm != 0 {
+				r.fail(fmt.Errorf("it has the lease 7 s after fault %d", round))
+			}
+		}
+	})
+}
+
 func (r *run) ordersUnfinished() error {
 	if r.storm.unfinished > 0 {
 		return errors.New("an order is unfinished")

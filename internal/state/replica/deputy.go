@@ -15,6 +15,8 @@ const (
 	requestEvery = time.Second
 	// overdue is longer than a publisher waits for its inputs.
 	overdue = 2 * time.Second
+	// late is longer than a planned handover leaves between two steps.
+	late = 1500 * time.Millisecond
 	// One part in driftShare of a voucher is given up, for clocks that differ in rate.
 	driftShare = 20
 )
@@ -64,6 +66,12 @@ func (h *Host) runningAt(id uint32) *running {
 // awaitsBulletin reports whether r's next step is to be the publisher's.
 func (h *Host) awaitsBulletin(r *running, uptime time.Duration) bool {
 	return r.deputy.series != 0 && uptime-r.pricing.steppedAt < overdue && !h.holdsLease(r)
+}
+
+// owesStep reports whether r still has the prices of a publisher that has failed.
+// With the lease it steps in the next slot. The caller holds the lock.
+func (h *Host) owesStep(r *running) bool {
+	return r.deputy.series != 0 && h.env.Uptime()-r.pricing.steppedAt > late
 }
 
 func (h *Host) mayBeDeputy(r *running, now event.Millis) bool {
@@ -129,6 +137,6 @@ func (h *Host) takeBulletin(r *running, from string, b *deputypb.Bulletin, now e
 	}
 	r.noteRate(uptime)
 	r.pricedAt, r.applied, p.steppedAt, p.turn = event.Millis(b.Priced), 0, uptime, event.Millis(b.Turn)
-	r.succession.adopt(r.footing(now), event.Millis(b.Read), int(b.Steady), h.stepsToAgree())
+	r.succession.adopt(r.footing(now), event.Millis(b.Read), int(b.Steady))
 	p.briefings = nil // any that it had as the publisher
 }

@@ -42,7 +42,7 @@ func (g *rig) briefNow(change func(*deputypb.Bulletin)) {
 func newStandby(t *testing.T) *rig {
 	g := newRig(t).quiet()
 	g.leases.term.Store(0)
-	g.start().ready(5 * time.Second).Run(3 * time.Second)
+	g.start().ready(5 * time.Second).Run(12 * time.Second)
 	return g
 }
 
@@ -97,6 +97,41 @@ func TestADeputyThatGetsTheLeaseGoesOnFromThePublishersLastStep(t *testing.T) {
 	}
 }
 
+// It would be handed the lease with a floor that it can't reach, and nobody would publish until it had given it back.
+func TestADeputyThatTrailsThePublisherDoesNotOutbidIt(t *testing.T) {
+	g := newStandby(t)
+	g.speed = 0
+	g.Run(1500 * time.Millisecond)
+	g.briefNow(func(*deputypb.Bulletin) {})
+	g.Run(200 * time.Millisecond)
+	if p, _, ok := g.host.Repeat(stadium); !ok || p.Version != 7 || g.candidacy[stadiumRange].Fitness != lease.OutOfStep {
+		t.Errorf("it repeats %+v, %t, and bids %+v", p, ok, g.candidacy[stadiumRange])
+	}
+}
+
+func TestADeputyThatGetsTheLeaseLateStepsAMovingPriceFirst(t *testing.T) {
+	g := newStandby(t)
+	g.briefNow(func(*deputypb.Bulletin) {})
+	g.Run(1900 * time.Millisecond)
+	g.leases.term.Store(3)
+	if p, err := g.host.Multiplier(stadium); err == nil {
+		t.Errorf("it gave a watermark %d ms old", g.Now()-p.Watermark)
+	}
+	g.Run(slot)
+	if p, err := g.host.Multiplier(stadium); err != nil || p.Value != 15 || p.Previous != 20 {
+		t.Errorf("a slot later it gave %+v, %v", p, err)
+	}
+}
+
+func TestADeputyStaysWithTheLatestOwner(t *testing.T) {
+	g := newStandby(t)
+	g.briefNow(func(b *deputypb.Bulletin) { b.Term = 3 })
+	g.briefNow(func(b *deputypb.Bulletin) { b.Series, b.Quotes[0].Version = 2, 6 })
+	if p, _, _ := g.host.Repeat(stadium); p.Epoch != 3 || p.Version != 7 {
+		t.Errorf("it repeats %+v", p)
+	}
+}
+
 func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 	g := newStandby(t)
 	g.briefNow(func(*deputypb.Bulletin) {})
@@ -108,6 +143,10 @@ func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 	}
 	if _, _, ok := g.host.Repeat(stadium); ok || g.candidacy[stadiumRange].Fitness != lease.OutOfStep {
 		t.Errorf("it still repeats (%t), or bids %+v", ok, g.candidacy[stadiumRange])
+	}
+	g.briefNow(func(*deputypb.Bulletin) {})
+	if g.Run(200 * time.Millisecond); g.candidacy[stadiumRange].Fitness != lease.InStep {
+		t.Errorf("briefed again, it bids %+v", g.candidacy[stadiumRange])
 	}
 }
 

@@ -32,9 +32,9 @@ const (
 
 // pricing is the actor's record of a range's publishing.
 type pricing struct {
-	turn      event.Millis // the time given to the last step
-	nextLoad  uint64       // if not zero, the next step starts the prices afresh under this number
-	steppedAt time.Duration
+	turn      event.Millis  // the time given to the last step
+	nextLoad  uint64        // if not zero, the next step starts the prices afresh under this number
+	steppedAt time.Duration // written under the range's lock, for readers
 	fresh     []price.Quote // from that step, until subscribers and deputies have been told
 	announced announced
 	briefings []*briefing

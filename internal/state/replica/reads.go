@@ -134,11 +134,12 @@ func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
 		p = r.publication(cell)
 		p.Epoch = before.Epoch
 	}
+	stale := p.Watermark == p.Stepped && h.owesStep(r) // a moment's wait spares the reader a partial answer
 	r.mu.Unlock()
 	switch after := h.cfg.Leases.Right(r.id, load, zone); {
 	case after.Owner != h.region:
 		return Publication{}, errNotOwner
-	case after.Epoch == 0 || after != before || reach < after.Floor:
+	case after.Epoch == 0 || after != before || reach < after.Floor || stale:
 		return Publication{}, errNoLease
 	}
 	return p, nil

@@ -10,6 +10,9 @@ import (
 // stepApart is how much later than a replica in step another may have taken its step.
 const stepApart event.Millis = 1200
 
+// A gap between steps is the node's own fault if it is longer than a deputy waits for a bulletin.
+const ownFault = overdue + 3*slot
+
 // succession decides whether a replica's prices may follow the last owner's.
 //
 // A deputy's may, since they are the owner's. Any other replica prices by itself,
@@ -39,6 +42,7 @@ const stepApart event.Millis = 1200
 type succession struct {
 	inStep int // steps in a row taken on time and level with the log
 	steady int // the last of them that had the twin's events too
+	calm   int // steps, its own or a publisher's, since it loaded, stalled or lagged
 
 	missed, outdated bool
 	slept            bool          // it has skipped seconds since its prices were last started or confirmed
@@ -70,6 +74,9 @@ func (s *succession) noteTurn(f footing, gap time.Duration) {
 	}
 	if s.steady++; s.inStep == 0 || f.withoutTwin {
 		s.steady = 0
+	}
+	if s.calm++; gap >= ownFault || f.behind {
+		s.calm = 0
 	}
 	s.slept = s.slept || gap >= 3*time.Second
 	s.missed = s.missed || s.slept || f.behind
@@ -123,12 +130,18 @@ func (s *succession) mayAdopt(f footing) bool { return s.owed == 0 && !f.behind 
 
 // adopt records that the prices are now the publisher's, who had read the logs as
 // far as priced and was steady for so many steps. Nothing is left of this range's own.
-func (s *succession) adopt(f footing, priced event.Millis, steady, stepsToAgree int) {
+//
+// It counts as in step only for as long as it has been calm. Otherwise a
+// node that keeps failing would take the lease back each time, and fail with it.
+func (s *succession) adopt(f footing, priced event.Millis, steady int) {
 	if f.withoutTwin {
 		steady = 0
 	}
-	*s = succession{inStep: stepsToAgree, steady: steady, heldAt: s.heldAt, levelAt: f.read,
+	*s = succession{inStep: s.calm + 1, calm: s.calm + 1, steady: steady, heldAt: s.heldAt, levelAt: f.read,
 		priced: priced, reach: min(priced, f.read) + stepApart}
+	if !s.reaches(priced) { // it would only have to give the lease back
+		s.inStep, s.calm = 0, 0
+	}
 }
 
 func (s *succession) reaches(floor event.Millis) bool { return s.reach >= floor }
