@@ -48,6 +48,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | node | That sync refused to start if a folder could not be listed, as `lost+found` can't where the log has a disk of its own. | review of 34140be | `TestTheLogMayHaveADiskOfItsOwn` |
 | log/shard | A rebuilt region was handed its twin's identities but not its count of clashes, and reported none. | the second check | 0961863 |
 | state/checkpoint | A rebuild loaded checkpoints from before its log's start, found them stranded, and loaded those ranges again. | watching a rebuild under load | 1a286e8 |
+| state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
 
 ## Prices
 
@@ -76,6 +77,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | A step late in a pause of a log left a moving price with that old watermark for a whole second: 2.08 s during an add. That cause is inferred; a test shows the same figure. | an outside check | 04a4bb1 |
 | pricing/lease | A range with a new load was released only once every voucher of its shard had run out, and nobody published it meanwhile: 1.09 s in the package's test. | review of 7cdb16b | `TestANewLoadWaitsForNoOtherRangesVoucher` |
 | state/replica | A range that came with a floor beyond its prices was vouched for all the same. The voucher was never sent, but put off the release by up to a second. | review of 7cdb16b | `TestARangeThatOwesAFloorIsNotVouchedFor` |
+| state/replica | Replicas stepped at their own moments, so in a fast swing a planned handover moved a price by up to 1.3. | the second check | 8df3ae6 |
+| state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | review of 8df3ae6 | 2488cae |
 
 ## Gateway and client
 
@@ -100,6 +103,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | A subscriber that read under about 50 KB a second was dropped as if it had stopped: the kernel held 4 MiB of its stream, and no write returned within the deadline. Slow subscribers were also dropped once a million cells waited for them. | the second check; then `ss -tm`, and review | 34ee435 |
 | platform/mesh | A message of a type that only a newer node knows closed the connection, and lost those behind it. | review | abaf525 |
 | gateway, client, node | A restarted region spent more CPU on refusing reads and their retries than on loading, which on two cores had one thread. It could take over 60 s. | the second check | e4a6708, 1a286e8 |
+| gateway | A replica that had stopped for a full disk answered `disk_full`, and the send went no further, though the other two had a leader. `chaos` didn't see it, as it judges no pause during such a fault. | the second check, by a pause in its record | 8ed78ae |
+| gateway, client | A past window of a cell with 29M riders takes 2.5 s to recount. Each layer hedged that with more recounts, and gave up when one of those was refused, so no answer came for minutes. | the final reads of a 10-minute `concert` | de99800 |
 
 ## Control plane
 
@@ -124,6 +129,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | review of c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
 | planner, state/replica | In a rebuild, standbys gave way to live work while the logs waited for them, so under load it took many minutes. | the second check | 1a286e8 |
 | planner, state/checkpoint | A restarted node was taken to serve its ranges until it had verified its checkpoints. | review | 1a286e8 |
+| planner | A drain made the machines of a four-node region look slow, and ranges moved in the middle of it. | `bench --scenario long-cut` on separate machines | 43e9c38 |
 
 ## Harnesses
 
@@ -139,6 +145,3 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway's tests | The fake state ended a request's turn from another goroutine, which is a data race. Many tests took a busy machine for a cut or an overload. | CI, and eight copies at once under `-race` | ef5984d, 01f2d17, e73bac9 |
 | client's tests | A fake node of another test could take a killed one's port, and answer for it. | twelve copies at once | 45512b1 |
 | client's tests | The hedges' tests passed with no hedging, or with no hedges earned back: after 10 s a race gives up on a frozen node anyway. | planting both | each read now has 9 s |
-| state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
-| planner | A drain made the machines of a four-node region look slow, and ranges moved in the middle of it. | `bench --scenario long-cut` on separate machines | 43e9c38 |
-| gateway | A replica that had stopped for a full disk answered `disk_full`, and the send went no further, though the other two had a leader. `chaos` didn't see it, as it judges no pause during such a fault. | the second check, by a pause in its record | 8ed78ae |

@@ -79,3 +79,9 @@ Each was read by someone who had not written it, with two questions: was the old
 | a167367, `TestOverrideOfEntriesThatNoDiskHoldsAnyMore` waits for the others to elect a leader | Wrong. In seed 1 all three logs ended at entry 74, where the override forked. So nobody deleted a log, no entry was lost, and a replica that held them all was rightly elected. | As strict, and its assertion is the same. In all three seeds the others' logs now pass the fork and are deleted. Each seed fails if status doesn't tell of the loss, if the log doesn't wait, if the operator's word is ignored, or if a deleted log leaves no floor. Of 30 seeds the old script fails one, and the new none. |
 | 9c929d8, each hedged read has 9 s | Too lenient. | Stricter: it only adds limits. The tests fail with no hedging, with no hedges earned back, and with no budget. |
 | ed7c50a, a slow machine gives up its lead in two spans of a rating, not 30 s | Too lenient. | Stricter for spans of 8 s, but its limit followed the code's constant: with spans of 20 s it passed, and the old one failed. Now it says 16 s. The test of machines that are slow by turns fails without the hold. |
+| 34ee435, the slow subscriber's test is split | It tested a rule that is gone. | Looser: the mailbox had lost its checks that it keeps each cell's newest, and charges for what is being written. They are back (bb98b52). |
+| 933d88d, one full disk | Its last assertion no longer fitted. | Looser, as nothing took its place. It now wants `unavailable` with one full disk and no leader (bb98b52). |
+| 3c5ceec, the hedges' budget | It tested a rule that is gone. | Looser: a smaller burst passed. No longer (bb98b52). |
+| f66ef6b, and the tests that 0961863, e4a6708 and 1a286e8 touched | Not wrong. | As strict. |
+| 42e77a8, a script for a planted bug | Not wrong. | The same check, but random seeds are no longer claimed to reach it. |
+| 8df3ae6, a deputy heeds only its own process's bulletins | It tested a message that has changed. | Stricter. 2488cae then gave its standby 12 s to settle, not 3, and changed no assertion. |

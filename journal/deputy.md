@@ -20,7 +20,7 @@ Only the last was built. The others were weighed on paper.
 
 ## How it works
 
-A standby that is asked for a multiplier becomes a *deputy* for ten minutes, so ranges that nobody hedges cost nothing. The publisher sends it all the range's quotes once, and then each step's, with a *voucher*.
+A standby asks to be the publisher's *deputy*. The publisher sends it all the range's quotes once, and then each step's, with a *voucher*.
 The deputy counts the voucher from before its own last request, as a lease is counted, and gives up a twentieth for drift. See `internal/state/replica/deputy.go` and `internal/pricing/lease/voucher.go`.
 
 The earlier worry was that every handover would have to wait a voucher out. It does, but the old holder goes on publishing meanwhile, so nothing pauses. Two things kept it small:
@@ -50,4 +50,28 @@ Asking for vouchers five times as often would raise that to about 97%, at five t
 - A holder first waited for all the vouchers of a shard before releasing any range. A range that had started its prices afresh then went unpublished for 1.09 s. A second reader found it (709d506).
 - A request and the first bulletin can cross. Taken for a lost series, that would have had some ranges copied whole every second. It was seen in reading, before it ran.
 
-The simulator reads deputies beside publishers, and catches four planted bugs in them. `models/voucher.pml` checks the rule itself.
+The simulator reads deputies beside publishers, and catches five planted bugs in them. `models/voucher.pml` checks the rule of the voucher.
+
+## One price in a region
+
+At first a deputy kept the publisher's quotes beside its own, and only for ten minutes after it was last asked. Then an outside check drove prices up and down within seconds, and saw **2.4 become 1.5 at a planned handover**.
+Of 1,370 changes of owner, five jumped by 0.8 to 1.3. Each replica walks toward the target from its own last price, at its own moment in the second. We had reasoned that ten steps make any two agree, which holds only while the target stands still.
+
+| | why not, or why |
+|---|---|
+| Step all replicas at the same moment | They would still have read different events by then. |
+| Hand over only while prices are at rest | Some cell of a range is always moving. |
+| Send the quotes with the lease | Too large for the log, and no help when the owner dies. |
+| Copy the deputy's quotes over its own as it gets the lease | Two sets to keep, and a copy of the whole range just when readers are waiting. |
+| **A deputy has no prices of its own** | A bulletin counts as its step. Only after 2 s of silence does it step by itself, from the last that it heard. |
+
+Only the last was built (8df3ae6). In the simulator's swings the jumps went from 16 to 25 in a run to none. The pricing that a standby saves pays for the bulletins: side by side at scale 0.1, old and new both made 291,000 events per CPU-second.
+A run before that, one after the other on a busy machine, had 272,000 and 248,000.
+
+A second reader found three things that the old way had given for nothing (2488cae):
+
+- Ten steps in a row had also kept the lease from a node that keeps failing. With the preferred replica down for 3 s in every 10, its range went unpublished for 20% of the time, and now again for 2.3%.
+- A standby had always just stepped. A deputy that gets a dead node's lease has not, and gave moving prices a watermark 2.3 s old. It now steps first.
+- A deputy that trailed the log had the right prices, outbid the publisher, and then had to give the lease back.
+
+The regions still price apart, so a zone that moves in a fast swing can jump in the same way.

@@ -20,6 +20,8 @@ cut at any step because there is only one step, the local commit of the next ter
 
 ## Every replica prices
 
+This is how it began, and is still what the twin does, and a standby that can't hear its publisher. Otherwise [a standby now takes the publisher's prices](deputy.md#one-price-in-a-region).
+
 A successor needs the last price. Streaming publications to the standby and the twin is a second replicated stream that still lags in a cut. Instead all four replicas run the same rule over the same windows, and only the
 holder speaks. That was too simple once: a node woken from a freeze took its lease back at once and showed 2.0 in the middle of a 5.0 surge. `twinsurge chaos` caught it. A replica now bids last until it has priced ten seconds in step.
 
