@@ -202,21 +202,40 @@ func (g *Group) nextRoster() roster {
 	return nil
 }
 
-// passLeadership hands over to the best node that the plan puts ahead of this one.
+// lowOnDisk reports whether a node has said that it is short of room.
+func (g *Group) lowOnDisk(node string) bool {
+	if node == g.env.Self().Node {
+		return g.diskLow
+	}
+	return slices.ContainsFunc(g.roster, func(m member) bool { return m.node == node && g.peers[m.id] != nil && g.peers[m.id].diskLow })
+}
+
+// successors is the plan's order, with nodes that are short of room put last:
+// a leader without room merges nothing, though the others could.
+func (g *Group) successors() []string {
+	if !slices.ContainsFunc(g.wish.Nodes, g.lowOnDisk) {
+		return g.wish.Nodes
+	}
+	roomy := slices.DeleteFunc(slices.Clone(g.wish.Nodes), g.lowOnDisk)
+	return append(roomy, slices.DeleteFunc(slices.Clone(g.wish.Nodes), func(node string) bool { return !g.lowOnDisk(node) })...)
+}
+
+// passLeadership hands over to the best node that comes before this one.
 func (g *Group) passLeadership() {
 	stuck := g.diskStuck()
-	for _, node := range g.wish.Nodes {
+	for _, node := range g.successors() {
+		urgent := stuck || g.diskLow && !g.lowOnDisk(node)
 		if node == g.env.Self().Node && !stuck {
 			break
 		}
 		i := slices.IndexFunc(g.roster, func(m member) bool { return m.voter && m.node == node && m.id != g.id })
-		if i < 0 && !stuck && slices.Contains(g.roster.nodes(false), node) {
+		if i < 0 && !urgent && slices.Contains(g.roster.nodes(false), node) {
 			break // it is on its way, and one change of leader is better than two
 		}
 		if i < 0 || !g.level(g.roster[i].id) {
 			continue
 		}
-		if stuck || g.env.Uptime()-g.unsteady > steadyFor {
+		if urgent || g.env.Uptime()-g.unsteady > steadyFor {
 			g.unsteady = g.env.Uptime() + steadyFor // don't try again at once if this fails
 			g.raft.TransferLeader(g.roster[i].id)
 		}

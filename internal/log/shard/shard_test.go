@@ -319,6 +319,25 @@ func TestABacklogThatDoesNotFitSaysSoAndWaitsForRoom(t *testing.T) {
 	}
 }
 
+func TestALeaderWithoutRoomHandsOverToAReplicaThatCanMerge(t *testing.T) {
+	w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve = 1 << 20 })
+	w.Run(10 * time.Second)
+	first, size := w.leader(west), int64(0)
+	first.FS = sizedDisk{first.FS, &size}
+	var oldest event.Millis
+	for range 200 {
+		w.Run(50 * time.Millisecond)
+		oldest = max(oldest, w.TrueTime()-w.leader(west).ledger.twinClosed)
+	}
+	if now := w.leader(west); now.Shard == first.Shard || oldest > 1000 {
+		t.Fatalf("%s leads, and the twin's watermark got %d ms old", now.env.Self().Node, oldest)
+	}
+	size = 1 << 30
+	if w.Run(10 * time.Second); w.leader(west).Shard != first.Shard {
+		t.Fatal("with room again, it didn't get the lead back")
+	}
+}
+
 // Its term is the time of day, which is all that orders it after a takeover by the twin.
 func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
 	termAfter := func(skew time.Duration) uint64 {
