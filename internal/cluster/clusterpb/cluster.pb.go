@@ -1170,6 +1170,7 @@ type Member struct {
 	Warming       bool                   `protobuf:"varint,9,opt,name=warming,proto3" json:"warming,omitempty"`
 	Gatherer      bool                   `protobuf:"varint,11,opt,name=gatherer,proto3" json:"gatherer,omitempty"`
 	SpeedPercent  uint32                 `protobuf:"varint,12,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
+	Cold          bool                   `protobuf:"varint,13,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1280,13 @@ func (x *Member) GetSpeedPercent() uint32 {
 		return x.SpeedPercent
 	}
 	return 0
+}
+
+func (x *Member) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 type Shard struct {
@@ -1581,7 +1589,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x06ranges\x18\x06 \x03(\v2\x18.twinsurge.cluster.RangeR\x06ranges\x12!\n" +
 	"\fremoved_from\x18\a \x01(\rR\vremovedFrom\x12\x18\n" +
 	"\aremoved\x18\b \x03(\tR\aremoved\x12\x18\n" +
-	"\athrifty\x18\t \x01(\bR\athrifty\"\xb1\x02\n" +
+	"\athrifty\x18\t \x01(\bR\athrifty\"\xc5\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1593,7 +1601,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\vcoordinator\x18\b \x01(\bR\vcoordinator\x12\x18\n" +
 	"\awarming\x18\t \x01(\bR\awarming\x12\x1a\n" +
 	"\bgatherer\x18\v \x01(\bR\bgatherer\x12#\n" +
-	"\rspeed_percent\x18\f \x01(\rR\fspeedPercentJ\x04\b\n" +
+	"\rspeed_percent\x18\f \x01(\rR\fspeedPercent\x12\x12\n" +
+	"\x04cold\x18\r \x01(\bR\x04coldJ\x04\b\n" +
 	"\x10\v\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +

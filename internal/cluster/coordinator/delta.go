@@ -108,10 +108,12 @@ func membersByName(p *plan.Plan) map[string]plan.Member {
 
 func encodeMember(m plan.Member) *pb.Member {
 	return &pb.Member{Name: m.Name, Url: m.URL, PeerAddr: m.PeerAddr, WanAddr: m.WANAddr, Domain: m.Domain,
-		Down: m.Down, Warming: m.Warming, SpeedPercent: m.SpeedPercent, Draining: m.Draining, Coordinator: m.Coordinator, Gatherer: m.Gatherer}
+		Down: m.Down, Warming: m.Warming, Cold: m.Cold, SpeedPercent: m.SpeedPercent,
+		Draining: m.Draining, Coordinator: m.Coordinator, Gatherer: m.Gatherer}
 }
 
 func decodeMember(m *pb.Member) plan.Member {
 	return plan.Member{Name: m.GetName(), URL: m.GetUrl(), PeerAddr: m.GetPeerAddr(), WANAddr: m.GetWanAddr(), Domain: m.GetDomain(),
-		Down: m.GetDown(), Warming: m.GetWarming(), SpeedPercent: m.GetSpeedPercent(), Draining: m.GetDraining(), Coordinator: m.GetCoordinator(), Gatherer: m.GetGatherer()}
+		Down: m.GetDown(), Warming: m.GetWarming(), Cold: m.GetCold(), SpeedPercent: m.GetSpeedPercent(),
+		Draining: m.GetDraining(), Coordinator: m.GetCoordinator(), Gatherer: m.GetGatherer()}
 }

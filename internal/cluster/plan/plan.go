@@ -37,6 +37,7 @@ type Member struct {
 	Domain   string // its failure domain, if it names one
 	Down     bool   // not heard from lately: ask it last
 	Warming  bool   // busy loading its ranges after a restart: ask it last, and don't let it lead
+	Cold     bool   // warming, and yet to serve all the ranges for which it is preferred
 	Draining bool   // being removed
 
 	SpeedPercent uint32 // of its machine under load, against the region's usual; zero unless it was found slow

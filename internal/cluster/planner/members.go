@@ -94,6 +94,7 @@ func (r *round) refresh(n *node) {
 	said := n.report.Member
 	n.URL, n.PeerAddr, n.WANAddr, n.Domain = said.URL, said.PeerAddr, said.WANAddr, said.Domain
 	n.Down, n.Warming = n.report.Stopping, r.rebuilding || r.warming(n)
+	n.Cold = n.Warming && r.lacksPreferred(n)
 	n.cores = float64(max(n.report.Cores, 1))
 	n.open = !n.Down && !n.Draining
 }
@@ -118,6 +119,13 @@ func (r *round) warming(n *node) bool {
 		}
 	}
 	return 2*absent > all || n.Warming && absent > 0
+}
+
+func (r *round) lacksPreferred(n *node) bool {
+	return slices.ContainsFunc(n.report.Ranges, func(c *apiv1.RangeCopy) bool {
+		id := int(c.GetRange())
+		return c.GetState() != serving && id < len(r.current.Ranges) && slices.Index(r.current.Ranges[id].Replicas, n.Name) == 0
+	})
 }
 
 // outage reports whether so many nodes are down that the likelier cause is the

@@ -361,3 +361,21 @@ func TestEveryNodeIsWarmingWhileTheRegionIsRebuilt(t *testing.T) {
 		t.Errorf("%d nodes are warming during the rebuild, and %d after it", during, after)
 	}
 }
+
+func TestAWarmingNodeIsColdUntilItServesThoseThatItIsPreferredFor(t *testing.T) {
+	w := newRegion(t, 3, 1, 16)
+	m := w.machines[name(1)]
+	for _, loadingFrom := range []int{0, 1} { // its place among a range's replicas
+		report := w.report(m)
+		for _, c := range report.Ranges {
+			if slices.Index(w.plan.Ranges[c.Range].Replicas, m.Name) >= loadingFrom {
+				c.State, c.CheckpointBytes = "loading", 1
+			}
+		}
+		w.planner.Observe(report, w.now)
+		w.plan, _ = w.planner.Next(w.plan, w.now)
+		if got, _ := w.plan.Member(m.Name); !got.Warming || got.Cold != (loadingFrom == 0) {
+			t.Errorf("loading from place %d, it is %+v", loadingFrom, got)
+		}
+	}
+}

@@ -19,7 +19,7 @@ func (h *Host) loaders(id event.Range) int {
 	switch {
 	case h.moving(id):
 		return (spare + 2) / 3
-	case h.turn(id) == 0 && !h.canWait[id].Load(): // from the first moment, unlike awaited
+	case h.turn(id) != standby && !h.canWait[id].Load(): // from the first moment, unlike awaited
 		return max(h.cfg.Loaders, 1)
 	}
 	return spare
@@ -27,7 +27,7 @@ func (h *Host) loaders(id event.Range) int {
 
 // awaited reports whether this node is to serve a range that, by a plan made since its start, nobody serves.
 func (h *Host) awaited(id event.Range) bool {
-	if h.turn(id) != 0 || h.moving(id) || h.canWait[id].Load() {
+	if h.turn(id) == standby || h.moving(id) || h.canWait[id].Load() {
 		return false
 	}
 	self, _ := h.plan.Member(h.node)

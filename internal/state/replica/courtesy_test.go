@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
@@ -40,6 +41,7 @@ func TestOnlyRangesThatNobodyServesLoadOnEveryCore(t *testing.T) {
 	}{
 		"a restart of the region": {warming, warming, plan.Range{Replicas: first}, [2]int{2, 4}},
 		"its standbys":            {warming, warming, plan.Range{Replicas: second}, [2]int{1, 3}},
+		"those of a slower node":  {warming, plan.Member{Warming: true, Cold: true}, plan.Range{Replicas: second}, [2]int{2, 4}},
 		"a restart":               {warming, plan.Member{}, plan.Range{Replicas: first}, [2]int{1, 3}},
 		"a move":                  {placed: plan.Range{Replicas: second, Goal: []string{"a", "b", "c"}}, want: [2]int{1, 1}},
 	} {
@@ -65,6 +67,31 @@ func TestARangeThatNobodyServesStartsWithinASecondOfTheClock(t *testing.T) {
 		if _, err := g.read(); (err == nil) != otherWarming {
 			t.Errorf("with the other replica warming %v: %v", otherWarming, err)
 		}
+	}
+}
+
+func TestStandbysThatNobodyServesAreServedBeforeTheOthersLoad(t *testing.T) {
+	g := newRig(t).start().ready(5 * time.Second)
+	g.Run(2 * interval)
+	g.start().speed = 0
+	view := &plan.View{Local: &plan.Plan{Version: 2,
+		Members: []plan.Member{{Name: "a", Warming: true}, {Name: "b", Warming: true}, {Name: "c", Warming: true, Cold: true}},
+		Ranges:  []plan.Range{{Replicas: []string{"a", "b"}}, {Replicas: []string{"b", "a"}}, {Replicas: []string{"c", "a"}}}}}
+	g.Tell(addr(actor.State), view)
+	g.Tell(addr(actor.Checkpoints), view)
+	var order []event.Range
+	for range cluster.Ranges {
+		g.Run(5 * time.Second)
+		if len(g.host.running) != len(order)+1 {
+			t.Fatalf("after %v, %d ranges are running", order, len(g.host.running))
+		}
+		next := g.host.running[len(order)]
+		order, g.speed = append(order, next.id), 1000
+		g.RunUntil(5*time.Second, func() bool { return next.board != nil })
+		g.speed = 0
+	}
+	if !slices.Equal(order, []event.Range{0, 2, 1}) {
+		t.Errorf("they were served in the order %v", order)
 	}
 }
 

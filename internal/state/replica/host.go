@@ -19,11 +19,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/replica/deputypb"
-	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
 const (
-	maxHeadStart = 30 * time.Second
 	// linger is how long a range that has moved is still served, while routes catch up.
 	linger = 2 * time.Second
 	// parallelEvents is the amount of work that repays waking another core.
@@ -85,8 +83,8 @@ type Host struct {
 	heads    []event.Millis            // the latest commit time heard of, by shard
 	queued   []checkpoint.Load
 	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
-	loading  [2]int                 // by turn
-	canWait  []atomic.Bool          // by range: others serve it, so a load of it gives way to live work
+	loading  [turns]int
+	canWait  []atomic.Bool // by range: others serve it, so a load of it gives way to live work
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
@@ -167,101 +165,6 @@ func (h *Host) record(reports []checkpoint.Report) {
 			delete(h.reports, report.Range)
 		}
 	}
-}
-
-func (h *Host) load(m checkpoint.Load) {
-	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
-	h.loadNext()
-}
-
-// turn puts the ranges for which this node is preferred before the rest. When
-// a whole region starts, that has every range served in half the time.
-func (h *Host) turn(id event.Range) int {
-	if h.plan != nil && slices.Index(h.plan.Ranges[id].Replicas, h.env.Self().Node) == 0 {
-		return 0
-	}
-	return 1
-}
-
-// firstTurnBusy reports whether preferred ranges are still on their way to
-// serving. The others would take their cores, but don't wait for ever.
-func (h *Host) firstTurnBusy() bool {
-	return h.loading[0] > 0 || slices.ContainsFunc(h.parked, func(p parked) bool { return p.turn == 0 }) ||
-		slices.ContainsFunc(h.running, func(r *running) bool {
-			return r.board == nil && h.turn(r.id) == 0 && h.env.Uptime()-r.loadedAt < maxHeadStart
-		})
-}
-
-// parked is a loaded range that waits for the rest of its turn. Catching up
-// unpacks the whole tail of the log however few ranges want it, so they go together.
-type parked struct {
-	checkpoint.Load
-	windows *window.Range
-	err     error
-	turn    int
-}
-
-func (h *Host) loadNext() {
-	history := event.Second(h.cfg.Cluster.History / time.Second)
-	for len(h.queued) > 0 {
-		next := max(slices.IndexFunc(h.queued, func(m checkpoint.Load) bool { return h.turn(m.Range) == 0 }), 0)
-		m := h.queued[next]
-		if h.turn(m.Range) == 1 && h.firstTurnBusy() || h.loading[0]+h.loading[1] >= h.loaders(m.Range) {
-			break
-		}
-		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] != m.Attempt {
-			continue
-		}
-		p := parked{Load: m, turn: h.turn(m.Range)}
-		h.loading[p.turn]++
-		giveWay := h.courtesy(m.Range)
-		h.env.Go(func() { p.windows, p.err = window.Load(m.Pieces, m.Disk, history, giveWay) }, func() {
-			h.loading[p.turn]--
-			h.parked = append(h.parked, p)
-			h.loadNext()
-		})
-	}
-	unfinished := h.loading
-	for _, m := range h.queued {
-		unfinished[h.turn(m.Range)]++
-	}
-	h.parked = slices.DeleteFunc(h.parked, func(p parked) bool {
-		if unfinished[p.turn] > 0 && p.err == nil {
-			return false
-		}
-		h.loaded(p.Load, p.windows, p.err)
-		return true
-	})
-	if len(h.queued) > 0 && h.loading == [2]int{} && !h.retrying {
-		h.retrying = true
-		h.env.After(slot, func() {
-			h.retrying = false
-			h.loadNext()
-		})
-	}
-}
-
-func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
-	if h.wanted[m.Range] != m.Attempt {
-		if err == nil {
-			windows.Close()
-		}
-		return
-	}
-	delete(h.wanted, m.Range)
-	if err != nil {
-		h.env.Logger().Warn("can't load a checkpoint; looking for another", "range", m.Range, "err", err)
-		h.tellCustodian(checkpoint.Lost{Range: m.Range, Attempt: m.Attempt, At: m.At})
-		return
-	}
-	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows, loadedAt: h.env.Uptime(),
-		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
-	r.progress.awaited = h.awaited(r.id)
-	h.slots[r.id].Store(r)
-	h.running = append(h.running, r)
-	h.follower.Follow(r.id, slices.Clone(m.At))
-	h.keepTicking()
 }
 
 func (h *Host) retire(id event.Range) {

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// maxHeadStart is how long a loaded range that doesn't yet serve holds up later turns.
+const maxHeadStart = 30 * time.Second
+
+// Ranges load in turns. When a whole region starts, that has every range
+// served in half the time, and no reader waiting on the slowest node.
+const (
+	preferred = iota // this node is to publish it
+	standIn          // the node that is to is down, or still loading
+	standby
+	turns
+)
+
+func (h *Host) turn(id event.Range) int {
+	if h.plan == nil || len(h.plan.Ranges[id].Replicas) == 0 {
+		return standby
+	}
+	first := h.plan.Ranges[id].Replicas[0]
+	switch m, _ := h.plan.Member(first); {
+	case first == h.node:
+		return preferred
+	case m.Down || m.Cold:
+		return standIn
+	}
+	return standby
+}
+
+// earlierTurnBusy reports whether ranges of an earlier turn are still on their way
+// to serving. This one's would take their cores, but don't wait for ever.
+func (h *Host) earlierTurnBusy(turn int) bool {
+	return slices.ContainsFunc(h.loading[:turn], func(n int) bool { return n > 0 }) ||
+		slices.ContainsFunc(h.parked, func(p parked) bool { return h.turn(p.Range) < turn }) ||
+		slices.ContainsFunc(h.running, func(r *running) bool {
+			return r.board == nil && h.turn(r.id) < turn && h.env.Uptime()-r.loadedAt < maxHeadStart
+		})
+}
+
+// parked is a loaded range that waits for the rest of its turn. Catching up
+// unpacks the whole tail of the log however few ranges want it, so they go together.
+type parked struct {
+	checkpoint.Load
+	windows *window.Range
+	err     error
+}
+
+func (h *Host) load(m checkpoint.Load) {
+	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
+	h.loadNext()
+}
+
+func (h *Host) loadNext() {
+	for len(h.queued) > 0 {
+		next, turn := h.firstQueued()
+		m := h.queued[next]
+		if h.earlierTurnBusy(turn) || h.underWay() >= h.loaders(m.Range) {
+			break
+		}
+		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] == m.Attempt {
+			h.startLoad(m, turn)
+		}
+	}
+	h.unpark()
+	if len(h.queued) > 0 && h.underWay() == 0 && !h.retrying {
+		h.retrying = true
+		h.env.After(slot, func() {
+			h.retrying = false
+			h.loadNext()
+		})
+	}
+}
+
+// firstQueued returns the first load of the earliest turn. Turns change with the plan.
+func (h *Host) firstQueued() (index, turn int) {
+	turn = turns
+	for i, m := range h.queued {
+		if t := h.turn(m.Range); t < turn {
+			index, turn = i, t
+		}
+	}
+	return index, turn
+}
+
+func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
+
+func (h *Host) startLoad(m checkpoint.Load, turn int) {
+	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.courtesy(m.Range)
+	h.loading[turn]++
+	h.env.Go(func() { p.windows, p.err = window.Load(m.Pieces, m.Disk, history, giveWay) }, func() {
+		h.loading[turn]--
+		h.parked = append(h.parked, p)
+		h.loadNext()
+	})
+}
+
+// unpark starts the ranges whose turn has all been loaded.
+func (h *Host) unpark() {
+	unfinished := h.loading
+	for _, m := range h.queued {
+		unfinished[h.turn(m.Range)]++
+	}
+	h.parked = slices.DeleteFunc(h.parked, func(p parked) bool {
+		if unfinished[h.turn(p.Range)] > 0 && p.err == nil {
+			return false
+		}
+		h.loaded(p.Load, p.windows, p.err)
+		return true
+	})
+}
+
+func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
+	if h.wanted[m.Range] != m.Attempt {
+		if err == nil {
+			windows.Close()
+		}
+		return
+	}
+	delete(h.wanted, m.Range)
+	if err != nil {
+		h.env.Logger().Warn("can't load a checkpoint; looking for another", "range", m.Range, "err", err)
+		h.tellCustodian(checkpoint.Lost{Range: m.Range, Attempt: m.Attempt, At: m.At})
+		return
+	}
+	h.drop(h.slots[m.Range].Load())
+	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows, loadedAt: h.env.Uptime(),
+		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
+	r.progress.awaited = h.awaited(r.id)
+	h.slots[r.id].Store(r)
+	h.running = append(h.running, r)
+	h.follower.Follow(r.id, slices.Clone(m.At))
+	h.keepTicking()
+}
