@@ -52,4 +52,6 @@ var Bugs = []Bug{
 		"case b.Seq > d.seq:", "case false:", "went back:"},
 	{"a standby makes its own prices", "state/replica/deputy.go",
 		"r != nil && recent &&", "r != nil && recent && false &&", "price jumped:"},
+	{"a publisher that trails keeps its prices", "state/replica/pricing.go",
+		"h.watchPublisher(r, uptime)", "", "answers were partial"},
 }

@@ -19,6 +19,7 @@ const maxSeeds = "1000"
 var scenarios = map[string]string{
 	"identities forgotten during a cut":                "CutOutlastsTheAgeOfABlockOfIdentities",
 	"a zone is handed over before its publishers stop": "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
+	"a publisher that trails keeps its prices":         "APublisherThatIsShortOfCPULosesItsPrices",
 	"a standby makes its own prices":                   "APlannedHandoverMovesNoPrice",
 	"an epoch rises under a voucher":                   "AnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped",
 }

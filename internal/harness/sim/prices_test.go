@@ -172,6 +172,48 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 	})
 }
 
+// It is never so far behind as to count as lagging, yet its moving prices are often partial.
+func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		s.wildClocks, s.weather, s.cluster.Lease, s.cluster.MaxAge = false, world.Weather{}, 2*time.Second, time.Hour
+		s.cluster.Ranges = 32 // so that bulletins come all through the second, as they do from a real node
+	}, func(r *run, _, _ *region) {
+		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+		g, id := r.regions[r.shape.cluster.Home(cell.Zone())], cell.Range(r.shape.cluster.Ranges)
+		defer stopCoordinator(g, 0)()
+		r.pass(15 * time.Second)
+		preferred := g.find(g.plan.Ranges[id].Replicas[0])
+		var answers, partial int
+		var lastPartial, fedAt time.Duration
+		for start := r.Elapsed(); r.Elapsed()-start < 100*time.Second; {
+			if r.pass(20 * ms); r.Chance(0.04) {
+				r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
+			}
+			if r.Elapsed() >= fedAt {
+				starved := r.Between(300*ms, 1100*ms)
+				preferred.StarveState(starved)
+				fedAt = r.Elapsed() + starved
+			}
+			for _, n := range g.nodes {
+				if got, err := n.State.Multiplier(cell); err == nil {
+					if answers++; r.Now()-got.Watermark >= 2000 {
+						partial, lastPartial = partial+1, r.Elapsed()-start
+					}
+				}
+			}
+		}
+		if lastPartial > 5*time.Second || answers < 4900 {
+			r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
+		}
+		r.expect(45*time.Second, func() error {
+			if _, err := preferred.State.Multiplier(cell); err != nil {
+				return fmt.Errorf("%s has not got its prices back: %w", preferred.Name, err)
+			}
+			return nil
+		})
+	})
+}
+
 func (r *run) ordersUnfinished() error {
 	if r.storm.unfinished > 0 {
 		return errors.New("an order is unfinished")

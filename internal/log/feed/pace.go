@@ -31,6 +31,9 @@ func (f *Follower) haste() haste {
 	return haste{250 * time.Millisecond, 10}
 }
 
+// Round returns the time from one round of a node's pulls to the next.
+func Round(p *plan.Plan) time.Duration { return time.Duration(paceOf(p)) * beat }
+
 // paceOf returns the beats from one round of pulls to the next. Every node with
 // ranges pulls from every shard, so a large region pays for its size in
 // freshness, and no node in messages (journal/fan-out.md).

@@ -49,8 +49,10 @@ type Fitness uint32
 
 // From best to worst.
 const (
-	// InStep has priced every recent second, so it has the holder's prices.
-	InStep Fitness = iota
+	// Ahead is InStep, and has lately seen the other replica trail it in the log.
+	Ahead Fitness = iota
+	// InStep has the holder's prices, and has kept up for a while.
+	InStep
 	// OutOfStep is level with the log, but taking over might make prices jump.
 	OutOfStep
 	// Lagging is behind the log.

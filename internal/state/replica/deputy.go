@@ -94,7 +94,7 @@ func (h *Host) requestBriefings(now event.Millis, uptime time.Duration) {
 			nodes = append(slices.Clip(nodes), last)
 		}
 		for _, node := range nodes {
-			wants[node] = append(wants[node], &deputypb.Want{Range: uint32(r.id), Series: r.deputy.series})
+			wants[node] = append(wants[node], &deputypb.Want{Range: uint32(r.id), Series: r.deputy.series, Read: int64(r.at.Least())})
 		}
 	}
 	delete(wants, h.node)

@@ -145,8 +145,8 @@ func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 		t.Errorf("it still repeats (%t), or bids %+v", ok, g.candidacy[stadiumRange])
 	}
 	g.briefNow(func(*deputypb.Bulletin) {})
-	if g.Run(200 * time.Millisecond); g.candidacy[stadiumRange].Fitness != lease.InStep {
-		t.Errorf("briefed again, it bids %+v", g.candidacy[stadiumRange])
+	if g.Run(200 * time.Millisecond); g.candidacy[stadiumRange].Fitness != lease.Ahead {
+		t.Errorf("briefed again by the publisher that fell silent, it bids %+v", g.candidacy[stadiumRange])
 	}
 }
 

@@ -96,6 +96,7 @@ type Host struct {
 
 	session     uint64 // tells its requests for briefings from those of an earlier process
 	requestedAt time.Duration
+	laggards    laggards
 
 	mu      sync.Mutex // guards what Status and Ready read
 	plan    *plan.Plan
@@ -108,6 +109,7 @@ func New(env actor.Env, cfg Config) *Host {
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, session: env.Rand().Uint64(), startedAt: env.Uptime(),
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.laggards.nodes = map[string]laggard{}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
 	return h
 }
@@ -142,6 +144,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.plan = m.Local
 		h.mu.Unlock()
 		h.noteWhatCanWait()
+		h.laggards.round = feed.Round(m.Local)
 		h.follower.Receive(from, msg)
 	default:
 		h.follower.Receive(from, msg)

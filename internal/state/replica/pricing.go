@@ -63,10 +63,12 @@ func (h *Host) keepTicking() {
 
 func (h *Host) tick() {
 	now, uptime, listening := h.env.Now(), h.env.Uptime(), h.audience.present()
+	h.laggards.noteTick(uptime)
 	var due []*running
 	var work uint64
 	for _, r := range h.running {
 		h.heedFloor(r)
+		h.watchPublisher(r, uptime)
 		if r.measure(h.heads, uptime); !h.awaitsBulletin(r, uptime) && r.takeTurn(now, uptime) {
 			h.restartIfMissed(r, uptime)
 			h.boundIdleQuotes(r)
@@ -184,7 +186,11 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 			continue
 		}
 		if f := r.footing(now); !r.succession.awaitsRestart(f) {
-			next[r.id] = r.succession.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
+			bid := r.succession.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
+			if h.overtakes(r, bid.Fitness, uptime) {
+				bid.Fitness = lease.Ahead
+			}
+			next[r.id] = bid
 		}
 	}
 	if uptime-c.sentAt >= h.cfg.Cluster.Lease/3 || !maps.Equal(next, c.sent) {

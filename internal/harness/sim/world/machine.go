@@ -80,6 +80,11 @@ func (m *Machine) Starve(d time.Duration) {
 	}
 }
 
+// StarveState is Starve for the actor that counts and prices.
+func (m *Machine) StarveState(d time.Duration) {
+	m.process.find(actor.Addr{Service: actor.State}).stall(d)
+}
+
 // Process is one life of a node.
 type Process struct {
 	// OnExit is called once the process has ended.

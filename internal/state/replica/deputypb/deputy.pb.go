@@ -88,7 +88,9 @@ type Want struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The series of which the sender has had every bulletin, or zero.
-	Series        uint64 `protobuf:"fixed64,2,opt,name=series,proto3" json:"series,omitempty"`
+	Series uint64 `protobuf:"fixed64,2,opt,name=series,proto3" json:"series,omitempty"`
+	// How far the sender has read the logs.
+	Read          int64 `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *Want) GetRange() uint32 {
 func (x *Want) GetSeries() uint64 {
 	if x != nil {
 		return x.Series
+	}
+	return 0
+}
+
+func (x *Want) GetRead() int64 {
+	if x != nil {
+		return x.Read
 	}
 	return 0
 }
@@ -475,10 +484,11 @@ const file_twinsurge_deputy_deputy_proto_rawDesc = "" +
 	"\aRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12,\n" +
-	"\x05wants\x18\x03 \x03(\v2\x16.twinsurge.deputy.WantR\x05wants\"4\n" +
+	"\x05wants\x18\x03 \x03(\v2\x16.twinsurge.deputy.WantR\x05wants\"H\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
-	"\x06series\x18\x02 \x01(\x06R\x06series\"D\n" +
+	"\x06series\x18\x02 \x01(\x06R\x06series\x12\x12\n" +
+	"\x04read\x18\x03 \x01(\x03R\x04read\"D\n" +
 	"\bBriefing\x128\n" +
 	"\tbulletins\x18\x01 \x03(\v2\x1a.twinsurge.deputy.BulletinR\tbulletins\"\xcc\x02\n" +
 	"\bBulletin\x12\x14\n" +
