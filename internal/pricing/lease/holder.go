@@ -37,6 +37,8 @@ type Candidate struct {
 	// epoch never spans two runs of version numbers.
 	Load    uint64
 	Fitness Fitness
+	// Ahead is a replica in step that has lately seen the other trail it in the log.
+	Ahead bool
 	// Priced is how far the region's logs had been read at the last step.
 	Priced event.Millis
 	// Steady prices have followed both regions' events for long enough to be the twin's too.
@@ -47,12 +49,10 @@ type Candidate struct {
 // because under overload all ranges do, and its prices are the latest there are.
 type Fitness uint32
 
-// From best to worst.
+// From best to worst. Nodes of different versions compare these numbers.
 const (
-	// Ahead is InStep, and has lately seen the other replica trail it in the log.
-	Ahead Fitness = iota
 	// InStep has the holder's prices, and has kept up for a while.
-	InStep
+	InStep Fitness = iota
 	// OutOfStep is level with the log, but taking over might make prices jump.
 	OutOfStep
 	// Lagging is behind the log.
@@ -200,7 +200,7 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 		}
 		bids[r] = b
 		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.Load, Rank: h.rank(r, b.Fitness),
-			Priced: int64(b.Priced), Steady: b.Steady})
+			Priced: int64(b.Priced), Steady: b.Steady, Ahead: b.Ahead && !h.candidacyStale()})
 	}
 	t.bids = bids
 	held := *t.standing.Load()
@@ -216,10 +216,13 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	}
 }
 
+// candidacyStale reports whether this node may have just woken from a freeze.
+func (h *Holder) candidacyStale() bool { return h.env.Uptime()-h.candidacyAt > h.cluster.Lease*3/4 }
+
 func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	const unplanned = plan.Copies + 1
 	place := slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
-	if h.env.Uptime()-h.candidacyAt > h.cluster.Lease*3/4 { // we may have just woken from a freeze
+	if h.candidacyStale() {
 		fitness = Lagging
 	}
 	if place < 0 || fitness == Lagging { // nothing is gained by moving between laggards

@@ -227,3 +227,26 @@ func TestANewLoadWaitsForNoOtherRangesVoucher(t *testing.T) {
 		t.Fatalf("range 1 paused for %v, and range 0 has term %d under %+v", pause, a.Term(0, 1), v)
 	}
 }
+
+// During an upgrade, a bid of one version must rank against one of another.
+func TestRanksAreThoseOfEarlierVersions(t *testing.T) {
+	s := newStage(t, 1)
+	s.await(2*time.Second, "a")
+	for fitness, want := range map[Fitness]uint32{InStep: 1, OutOfStep: 6, Lagging: 14} {
+		if got := s.holders["b"].rank(0, fitness); got != want {
+			t.Errorf("a standby of fitness %d has rank %d, not %d", fitness, got, want)
+		}
+	}
+}
+
+func TestAHolderYieldsToABidThatIsAhead(t *testing.T) {
+	for _, c := range []struct{ holderAhead, otherAhead, yields bool }{{false, false, false}, {false, true, true}, {true, true, false}} {
+		table := NewTable(event.East, new(settings.Default()), nil)
+		table.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{
+			{Session: 1, Seq: 1, Bids: []*leasepb.Bid{{Load: 1, Ahead: c.holderAhead}}},
+			{Session: 2, Seq: 1, Bids: []*leasepb.Bid{{Load: 1, Rank: 1, Ahead: c.otherAhead}}}}}, 0)
+		if _, g := table.Grant(1); len(g.Holdings) != 1 || (len(g.Yield) > 0) != c.yields {
+			t.Errorf("with %+v, it is granted %v", c, g)
+		}
+	}
+}

@@ -259,7 +259,7 @@ func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
 	for _, bid := range s.Bids {
 		if h := t.holdings[event.Range(bid.Range)]; h != nil && h.Session == id {
 			grant.Holdings = append(grant.Holdings, h)
-			if bid.Rank > 0 && t.outbid(s, bid) {
+			if t.outbid(s, bid) {
 				grant.Yield = append(grant.Yield, bid.Range)
 			}
 		}
@@ -270,11 +270,18 @@ func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
 // outbid reports whether a better-ranked node, which seems alive, wants the range.
 func (t *Table) outbid(holder *session, bid *leasepb.Bid) bool {
 	for _, s := range t.sessions {
-		if other := s.bid(bid.Range); other != nil && other.Rank < bid.Rank && holder.seen-s.seen < t.cluster.Lease/3 {
+		if other := s.bid(bid.Range); other != nil && beats(other, bid) && holder.seen-s.seen < t.cluster.Lease/3 {
 			return true
 		}
 	}
 	return false
+}
+
+func beats(a, b *leasepb.Bid) bool {
+	if a.Ahead != b.Ahead {
+		return a.Ahead
+	}
+	return a.Rank < b.Rank
 }
 
 // MergeZones merges two zone tables as they travel.

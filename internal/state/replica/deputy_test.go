@@ -145,7 +145,7 @@ func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 		t.Errorf("it still repeats (%t), or bids %+v", ok, g.candidacy[stadiumRange])
 	}
 	g.briefNow(func(*deputypb.Bulletin) {})
-	if g.Run(200 * time.Millisecond); g.candidacy[stadiumRange].Fitness != lease.Ahead {
+	if g.Run(200 * time.Millisecond); g.candidacy[stadiumRange].Fitness != lease.InStep || !g.candidacy[stadiumRange].Ahead {
 		t.Errorf("briefed again by the publisher that fell silent, it bids %+v", g.candidacy[stadiumRange])
 	}
 }

@@ -187,9 +187,7 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 		}
 		if f := r.footing(now); !r.succession.awaitsRestart(f) {
 			bid := r.succession.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
-			if h.overtakes(r, bid.Fitness, uptime) {
-				bid.Fitness = lease.Ahead
-			}
+			bid.Ahead = h.overtakes(r, bid.Fitness, uptime)
 			next[r.id] = bid
 		}
 	}

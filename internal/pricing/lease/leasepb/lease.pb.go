@@ -109,7 +109,10 @@ type Bid struct {
 	// How far it had read the region's logs when it last priced the range.
 	Priced int64 `protobuf:"varint,4,opt,name=priced,proto3" json:"priced,omitempty"`
 	// It has priced every recent second from both regions' events.
-	Steady        bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
+	Steady bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
+	// It has lately seen the other replica trail it. That comes before the rank in
+	// who is asked to yield, but not in what the table records, which all versions must agree on.
+	Ahead         bool `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +178,13 @@ func (x *Bid) GetPriced() int64 {
 func (x *Bid) GetSteady() bool {
 	if x != nil {
 		return x.Steady
+	}
+	return false
+}
+
+func (x *Bid) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
 	}
 	return false
 }
@@ -734,13 +744,14 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12(\n" +
 	"\x04bids\x18\x04 \x03(\v2\x14.twinsurge.lease.BidR\x04bids\x12\x1d\n" +
 	"\n" +
-	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"s\n" +
+	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"\x89\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
 	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x16\n" +
-	"\x06steady\x18\x05 \x01(\bR\x06steady\"\xae\x02\n" +
+	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x14\n" +
+	"\x05ahead\x18\x06 \x01(\bR\x05ahead\"\xae\x02\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
