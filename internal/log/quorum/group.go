@@ -80,6 +80,7 @@ type Group struct {
 	machine Machine
 	log     *wal.Log
 	wish    plan.Shard
+	down    []string
 	diskLow bool
 
 	id      uint64
@@ -163,6 +164,9 @@ func (g *Group) newRaft(term, vote uint64) {
 
 // SetWish says where the plan wants the replicas.
 func (g *Group) SetWish(wish plan.Shard) { g.wish = wish }
+
+// SetDown names the nodes that are not to lead just because they have room.
+func (g *Group) SetDown(nodes []string) { g.down = nodes }
 
 // SetDiskLow says whether this node is short of room; see DiskLow.
 func (g *Group) SetDiskLow(low bool) { g.diskLow = low }

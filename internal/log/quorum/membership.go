@@ -210,14 +210,25 @@ func (g *Group) lowOnDisk(node string) bool {
 	return slices.ContainsFunc(g.roster, func(m member) bool { return m.node == node && g.peers[m.id] != nil && g.peers[m.id].diskLow })
 }
 
-// successors is the plan's order, with nodes that are short of room put last:
-// a leader without room merges nothing, though the others could.
+// successors is the plan's order, with nodes that are short of room put back:
+// a leader without room merges nothing, though the others could. One that is
+// stopping comes after those, or it would lead until it exits.
 func (g *Group) successors() []string {
 	if !slices.ContainsFunc(g.wish.Nodes, g.lowOnDisk) {
 		return g.wish.Nodes
 	}
-	roomy := slices.DeleteFunc(slices.Clone(g.wish.Nodes), g.lowOnDisk)
-	return append(roomy, slices.DeleteFunc(slices.Clone(g.wish.Nodes), func(node string) bool { return !g.lowOnDisk(node) })...)
+	var roomy, low, down []string
+	for _, node := range g.wish.Nodes {
+		switch {
+		case slices.Contains(g.down, node):
+			down = append(down, node)
+		case g.lowOnDisk(node):
+			low = append(low, node)
+		default:
+			roomy = append(roomy, node)
+		}
+	}
+	return slices.Concat(roomy, low, down)
 }
 
 // passLeadership hands over to the best node that comes before this one.

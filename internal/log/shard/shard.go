@@ -175,11 +175,22 @@ func (s *Shard) wish() plan.Shard {
 	return wish
 }
 
+// down returns the log's nodes that the plan has as silent or stopping.
+func (s *Shard) down() (nodes []string) {
+	for _, node := range s.view.Local.Shards[s.env.Self().Shard].Nodes {
+		if m, _ := s.view.Local.Member(node); m.Down {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 func (s *Shard) setView(view *plan.View) {
 	first := s.view == nil
 	s.view = view
 	if s.replica != nil {
 		s.group.SetWish(s.wish())
+		s.group.SetDown(s.down())
 	}
 	if s.awake {
 		return
@@ -220,6 +231,7 @@ func (s *Shard) open() {
 		}
 		s.replica, s.failure, r.since = r, nil, s.env.Uptime()
 		s.checkDisk()
+		r.group.SetDown(s.down())
 		r.group.Start(s.env, s, s.wish())
 		s.tick(r, 0)
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -335,6 +336,29 @@ func TestALeaderWithoutRoomHandsOverToAReplicaThatCanMerge(t *testing.T) {
 	size = 1 << 30
 	if w.Run(10 * time.Second); w.leader(west).Shard != first.Shard {
 		t.Fatal("with room again, it didn't get the lead back")
+	}
+}
+
+func TestALeaderThatIsStoppingHandsOverThoughOthersLackRoom(t *testing.T) {
+	for low, want := range map[int]string{1: names[2], 2: names[0]} {
+		w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve = 1 << 20 })
+		nodes, size := w.nodes[west], int64(0)
+		for _, n := range []*testNode{nodes[0], nodes[2]}[:low] {
+			n.FS = sizedDisk{n.FS, &size}
+		}
+		if w.Run(10 * time.Second); w.leader(west).Shard != nodes[1].Shard {
+			t.Fatal("the first node with room doesn't lead")
+		}
+		p := &plan.Plan{Version: 1, Members: []plan.Member{{Name: names[1], Down: true}}, Shards: []plan.Shard{{Nodes: names, Founders: names}}}
+		for _, n := range nodes {
+			w.Tell(n.addr, &plan.View{Local: p, Twin: p})
+		}
+		w.Run(3 * time.Second)
+		for range 100 {
+			if w.Run(50 * time.Millisecond); w.leader(west) == nil || w.leader(west).env.Self().Node != want {
+				t.Fatalf("with %d short of room, %s doesn't lead", low, want)
+			}
+		}
 	}
 }
 
