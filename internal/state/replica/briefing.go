@@ -33,7 +33,9 @@ func (h *Host) takeRequest(from string, m *deputypb.Request) {
 		}
 		b := r.pricing.briefingOf(from)
 		b.request, b.heardAt = m, h.env.Uptime()
-		h.laggards.noteDeputy(from, r.at.Least()-event.Millis(want.Read), b.heardAt)
+		if want.Read != 0 { // earlier versions don't say
+			h.laggards.noteDeputy(from, r.at.Least()-event.Millis(want.Read), b.heardAt)
+		}
 		if want.Series != b.series && b.heardAt-b.startedAt > requestEvery { // or the two may have crossed
 			b.series = 0
 		}

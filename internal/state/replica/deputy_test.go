@@ -150,6 +150,22 @@ func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 	}
 }
 
+// One of an earlier version doesn't say how far it has read.
+func TestOnlyADeputyThatIsKnownToTrailStaysShunned(t *testing.T) {
+	for _, says := range []bool{true, false} {
+		g := newRig(t).start().ready(5 * time.Second)
+		until, want := g.host.env.Uptime()+time.Second, &deputypb.Want{Range: uint32(stadiumRange)}
+		g.host.laggards.nodes[partnerAddr.Node] = laggard{shunnedUntil: until}
+		if says {
+			want.Read = int64(g.TrueTime() - 1000)
+		}
+		g.host.Receive(partnerAddr, &deputypb.Request{Wants: []*deputypb.Want{want}})
+		if longer := g.host.laggards.nodes[partnerAddr.Node].shunnedUntil > until; longer != says {
+			t.Errorf("after %v, shunned for longer: %t", want, longer)
+		}
+	}
+}
+
 func FuzzPeerMessages(f *testing.F) {
 	add := func(request *deputypb.Request, briefing *deputypb.Briefing) {
 		a, _ := proto.Marshal(request)
