@@ -176,7 +176,6 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 	scenario(t, 3, func(s *shape) {
 		s.wildClocks, s.weather, s.cluster.Lease, s.cluster.MaxAge = false, world.Weather{}, 2*time.Second, time.Hour
-		s.cluster.Ranges = 32 // so that bulletins come all through the second, as they do from a real node
 	}, func(r *run, _, _ *region) {
 		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
 		g, id := r.regions[r.shape.cluster.Home(cell.Zone())], cell.Range(r.shape.cluster.Ranges)
@@ -185,7 +184,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 		preferred := g.find(g.plan.Ranges[id].Replicas[0])
 		var answers, partial int
 		var lastPartial, fedAt time.Duration
-		for start := r.Elapsed(); r.Elapsed()-start < 100*time.Second; {
+		for start := r.Elapsed(); r.Elapsed()-start < 150*time.Second; {
 			if r.pass(20 * ms); r.Chance(0.04) {
 				r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
 			}
@@ -202,7 +201,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 				}
 			}
 		}
-		if lastPartial > 5*time.Second || answers < 4900 {
+		if lastPartial > 5*time.Second || answers < 7350 {
 			r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
 		}
 		r.expect(45*time.Second, func() error {
