@@ -28,6 +28,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [read-tail](read-tail.md) | Where a slow read spends its time on shared machines, and what shortens it |
 | [deputy](deputy.md) | How a standby gives out multipliers without putting reads out of order, and takes over without moving one |
+| [laggards](laggards.md) | How a publisher that is short of CPU loses its prices, though it can't tell that it is |
 | [slow-subscribers](slow-subscribers.md) | Why a stream that was being read looked stopped, and what being behind costs |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |

@@ -42,6 +42,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | platform/clock | With that fix, a region that had fewer nodes running than the other followed a step of the other's clocks alone, within seconds. | a second reading | e3cd215 |
 | log/quorum | Once segments were deleted slowly, a replica whose log had moved away was closed first, and left them on its disk for good. | a second reading | 3e1254a |
 | log/quorum | A replica whose log had moved away emptied it again five times a second. On a slow disk it never got to retire, so its node could not be removed. | a second reading | 14e4120 |
+| log/quorum | A leader whose own disk was full merged nothing of the twin's and went on leading, so its region was partial for 11 s. | the second check | 2e40a9b |
+| log/quorum | With that fix, a leader that was stopping kept the lead if the next replica was short of room. | a second reading | 54edd83 |
 | log/dedupe, log/shard | Identities took nearly three times the memory that was counted for them, and the untrimmed log grew with them, for an hour. | an 80-minute `bench` | 8dd4626 |
 | state, log | A move loaded, copied and caught up at full speed, and on few cores other cells missed the steady gate. | `bench --scenario concert` | 05dd527 to a8faf65 |
 | node | It did not sync the files that it found. After a plain copy it told others that it held logs and checkpoints, which its next power cut could take. | an outside check, on 8 machines | 34140be |
@@ -79,6 +81,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | A range that came with a floor beyond its prices was vouched for all the same. The voucher was never sent, but put off the release by up to a second. | review of 7cdb16b | `TestARangeThatOwesAFloorIsNotVouchedFor` |
 | state/replica | Replicas stepped at their own moments, so in a fast swing a planned handover moved a price by up to 1.3. | the second check | 8df3ae6 |
 | state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | review of 8df3ae6 | 2488cae |
+| state/replica | A publisher that was short of CPU kept its lease while its multipliers were up to 3.7 s old, beside a standby that was level. | the second check | 9992185 |
 
 ## Gateway and client
 
@@ -128,6 +131,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/feed | Each node that took ranges in had every log's follower unpack many seconds of its whole log, so moves under a heavy load aged the watermark to 5 s. | 100 machines at 12M events a second | c92d382 |
 | cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | review of c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
 | planner, state/replica | In a rebuild, standbys gave way to live work while the logs waited for them, so under load it took many minutes. | the second check | 1a286e8 |
+| planner, state/replica | After a region's restart, the ranges of one slow node waited for all of another's standbys to load: 69 s. | the second check | 30a9179 |
 | planner, state/checkpoint | A restarted node was taken to serve its ranges until it had verified its checkpoints. | review | 1a286e8 |
 | planner | A drain made the machines of a four-node region look slow, and ranges moved in the middle of it. | `bench --scenario long-cut` on separate machines | 43e9c38 |
 

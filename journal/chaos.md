@@ -85,3 +85,5 @@ Each was read by someone who had not written it, with two questions: was the old
 | f66ef6b, and the tests that 0961863, e4a6708 and 1a286e8 touched | Not wrong. | As strict. |
 | 42e77a8, a script for a planted bug | Not wrong. | The same check, but random seeds are no longer claimed to reach it. |
 | 8df3ae6, a deputy heeds only its own process's bulletins | It tested a message that has changed. | Stricter. 2488cae then gave its standby 12 s to settle, not 3, and changed no assertion. |
+| 9992185, a deputy whose publisher fell silent bids as ahead | It tested a rule that has changed. | As strict. It now checks both the fitness and the flag (1c16770). |
+| 9992185, the new scenario of a starved publisher | It was given 32 ranges and 100 s while drafts of the fix were failing it. | That was gentler than first written, and not needed: 89e043b has the drawn ranges and 150 s again. |

@@ -38,6 +38,15 @@ Without the thief and the recorder, 14.4 s became 13.4, so a fast machine gains 
 - **Our first guess**, the single loader, was only part of it: a second thread gains nothing from cores that refusals have filled.
 - A simpler loop for turning a second's counts into tallies showed no gain in `BenchmarkCopy`, and was dropped. Growing the tables of actors is still 13 to 16% of a load.
 
+## One slow node
+
+At scale 1 that brought a region's restart from 54 s to 29. But the next check had one two-core node that took 59 s to load what another loaded in 11, and **eight ranges went unserved until 69 s**.
+Their standbys were on a node that had been serving since 21 s. It loaded all 42 of its standbys before it started any, though 34 of them were served elsewhere.
+
+So there is a turn between the preferred ranges and the standbys, for those whose preferred node is down or still loading, and it gets every core (30a9179).
+The plan says which nodes those are. *Warming* couldn't: a node is that until its own standbys are loaded too, and by then so are everyone's.
+The other choice was to start each standby as soon as it is loaded, which is what took 121 s above.
+
 ## A rebuild under load
 
 A rebuilt log opens when every range has a checkpoint of its own on three disks, so it waits for the standbys. Those [gave way](giving-way.md) as soon as one node had loaded everything and was no longer warming.
