@@ -150,6 +150,30 @@ func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 	}
 }
 
+// Another holder had started at the target, far below. Chaos seed 2451679832 saw 1.6 go back to 3.6.
+func TestAFormerHolderDoesNotBringBackPricesThatAreOnTheirWay(t *testing.T) {
+	g := newRig(t).quiet().start().ready(5 * time.Second)
+	g.leases.term.Store(0)
+	g.briefNow(func(b *deputypb.Bulletin) { b.Quotes[0].Value = 50 })
+	g.leases.term.Store(3)
+	g.Run(1500 * time.Millisecond)
+	g.leases.term.Store(0)
+	if g.Run(2 * time.Second); g.candidacy[stadiumRange].Fitness != lease.OutOfStep {
+		t.Errorf("without the lease it bids %+v", g.candidacy[stadiumRange])
+	}
+	g.leases.floor.Store(int64(g.TrueTime() - 1000))
+	g.leases.term.Store(5)
+	var p Publication
+	published := func() (ok bool) {
+		var err error
+		p, err = g.host.Multiplier(stadium)
+		return err == nil
+	}
+	if !g.RunUntil(2*time.Second, published) || p.Value != 10 {
+		t.Errorf("with the lease again it publishes %+v", p)
+	}
+}
+
 // One of an earlier version doesn't say how far it has read.
 func TestOnlyADeputyThatIsKnownToTrailStaysShunned(t *testing.T) {
 	for _, says := range []bool{true, false} {

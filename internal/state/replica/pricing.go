@@ -157,7 +157,8 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 	if p.nextLoad != 0 {
 		r.load, r.board, p.nextLoad = p.nextLoad, nil, 0
 	}
-	if r.board == nil {
+	atTargets := r.board == nil
+	if atTargets {
 		r.board = price.NewBoard(policy, r.windows, p.turn)
 	} else {
 		r.board.Step(p.turn, func(q price.Quote) {
@@ -168,7 +169,7 @@ func (r *running) step(policy price.Policy, now event.Millis, uptime time.Durati
 		r.noteRate(uptime)
 	}
 	r.pricedAt, r.applied, p.steppedAt = r.leastMark(), 0, uptime
-	r.succession.noteStep(r.at.Least())
+	r.succession.noteStep(r.at.Least(), atTargets, stepsToAgree(&policy))
 }
 
 // noteRate takes in the events since the last step.
@@ -186,7 +187,7 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 			continue
 		}
 		if f := r.footing(now); !r.succession.awaitsRestart(f) {
-			bid := r.succession.bid(r.load, f, h.holdsLease(r), h.stepsToAgree())
+			bid := r.succession.bid(r.load, f, h.holdsLease(r), stepsToAgree(&h.cfg.Policy))
 			bid.Ahead = h.overtakes(r, bid.Fitness, uptime)
 			next[r.id] = bid
 		}
@@ -199,7 +200,6 @@ func (h *Host) stand(now event.Millis, uptime time.Duration) {
 
 // stepsToAgree is enough steps to cross the whole scale. Each price steps from
 // the one before, so two that price apart may differ until both have taken that many alike.
-func (h *Host) stepsToAgree() int {
-	policy := &h.cfg.Policy
+func stepsToAgree(policy *price.Policy) int {
 	return int((policy.Max-policy.Min)/policy.MaxStep) + 2
 }

@@ -33,6 +33,8 @@ const ownFault = overdue + 3*slot
 // These hold:
 //
 //   - Nothing is published under a floor above reach.
+//   - A few steps of its own don't extend reach. Another holder may have
+//     started at the targets meanwhile, while these are still on their way.
 //   - While a floor is owed, reach is zero and the range doesn't bid. Only a
 //     restart, at or past that floor, ends this.
 //   - outdated implies missed, and both end on catching up. The prices survive
@@ -46,10 +48,12 @@ type succession struct {
 
 	missed, outdated bool
 	slept            bool          // it has skipped seconds since its prices were last started or confirmed
-	heldAt           time.Duration // the last step under the lease
+	held             bool          // the last step was under the lease
+	heldAt           time.Duration // when one last was
 	levelAt          event.Millis  // how far the region's logs had been read at the last step that was level
 
 	priced event.Millis // how far they had been read at the last step
+	sure   event.Millis // how far when the prices were last known to be any holder's
 	reach  event.Millis // the highest floor under which the prices may be published
 	owed   event.Millis // a floor beyond reach, or zero
 }
@@ -85,7 +89,7 @@ func (s *succession) noteTurn(f footing, gap time.Duration) {
 // noteLease records whether the step is under the lease. A publisher whose lease
 // lapses for no longer than grace is not outdated by that.
 func (s *succession) noteLease(holds bool, uptime, grace time.Duration) {
-	if holds {
+	if s.held = holds; holds {
 		s.heldAt = uptime
 	}
 	s.outdated = s.outdated || s.missed && uptime-s.heldAt > grace
@@ -112,16 +116,21 @@ func (s *succession) settle(f footing, holds bool) (restart bool) {
 	return restart
 }
 
-// noteStep records a step made from the logs as far as read. A replica in step
-// may be one step short of a floor, or every planned handover would pause.
-func (s *succession) noteStep(read event.Millis) {
+// noteStep records a step made from the logs as far as read, or a start at the targets.
+// A replica in step may be one step short of a floor, or every planned handover would pause.
+func (s *succession) noteStep(read event.Millis, atTargets bool, stepsToAgree int) {
 	s.priced = read
 	switch {
-	case s.owed != 0:
-	case s.inStep > 0:
-		s.reach = max(s.reach, read+stepApart)
-	default:
-		s.reach = max(s.reach, read)
+	case s.inStep >= stepsToAgree:
+		s.sure = max(s.sure, read+stepApart)
+	case s.held || atTargets:
+		s.sure = max(s.sure, read)
+	}
+	if s.inStep > 0 {
+		read += stepApart
+	}
+	if s.owed == 0 {
+		s.reach = max(s.reach, min(read, s.sure))
 	}
 }
 
@@ -138,7 +147,7 @@ func (s *succession) adopt(f footing, priced event.Millis, steady int) {
 		steady = 0
 	}
 	*s = succession{inStep: s.calm + 1, calm: s.calm + 1, steady: steady, heldAt: s.heldAt, levelAt: f.read,
-		priced: priced, reach: min(priced, f.read) + stepApart}
+		priced: priced, sure: priced + stepApart, reach: min(priced, f.read) + stepApart}
 	if !s.reaches(priced) { // it would only have to give the lease back
 		s.inStep, s.calm = 0, 0
 	}
@@ -161,8 +170,7 @@ func (s *succession) bid(load uint64, f footing, holds bool, stepsToAgree int) l
 	switch {
 	case !f.level:
 		fitness = lease.Lagging
-	case holds: // it agrees with itself, and still will if the lease lapses
-		s.inStep = stepsToAgree
+	case holds || s.held && s.inStep > 0: // it agrees with itself, also while the lease lapses between two steps
 	case s.inStep < stepsToAgree:
 		fitness = lease.OutOfStep
 	}
