@@ -148,7 +148,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	var s search[event.Cell, quote]
 	s = search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
 		nodes: func(cell event.Cell) []*peer {
-			if c := g.placement(region).rangeOf(cell); !c.vacant(g.Clock.Uptime()) {
+			if c := g.placement(region).rangeOf(cell); !c.prices.vacant(g.Clock.Uptime()) {
 				return g.selfFirst(c.chiefFirst())
 			}
 			return nil
@@ -168,8 +168,8 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
-			return seen[at].disowned || seen[at].heard && g.placement(region).rangeOf(cells[at]).giveUp(g.Clock.Uptime()) ||
-				g.placement(region).rangeOf(cells[at]).vacant(g.Clock.Uptime())
+			return seen[at].disowned || seen[at].heard && g.placement(region).rangeOf(cells[at]).prices.giveUp(g.Clock.Uptime()) ||
+				g.placement(region).rangeOf(cells[at]).prices.vacant(g.Clock.Uptime())
 		}}
 	if remote {
 		s.hedge = wanHedge
@@ -178,7 +178,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	for at, i := range open {
 		if seen[at].disowned {
 			disowned = append(disowned, i)
-		} else if quotes[i].refused == errNoPublisher && g.placement(region).rangeOf(cells[at]).vacant(g.Clock.Uptime()) {
+		} else if quotes[i].refused == errNoPublisher && g.placement(region).rangeOf(cells[at]).prices.vacant(g.Clock.Uptime()) {
 			quotes[i].refused = errLoading
 		}
 	}

@@ -123,6 +123,32 @@ func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
 	})
 }
 
+// unpublished is the state of a node that has started in a cut, and waits for its twin.
+type unpublished struct{ State }
+
+func (unpublished) Multiplier(event.Cell) (replica.Publication, error) {
+	return replica.Publication{}, errElsewhere
+}
+
+func TestARangeThatIsNotYetPublishedStillServesItsWindows(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, func(c *Config) { c.State = unpublished{c.State} })
+		loading := w.view[0].Successor()
+		for i := range loading.Members {
+			loading.Members[i].Warming = true
+		}
+		for _, n := range w.nodes[0] {
+			n.SetView(&plan.View{Local: loading})
+			if res, body := n.curl(t, "/v1/cells/"+testCell.String()+"/multiplier", ""); res.StatusCode != http.StatusServiceUnavailable {
+				t.Fatal(res.Status, body)
+			}
+			if res, body := n.curl(t, "/v1/cells/"+testCell.String(), ""); res.StatusCode != http.StatusOK {
+				t.Fatal(n.Node, res.Status, body)
+			}
+		}
+	})
+}
+
 // countedLog counts what reaches it.
 type countedLog struct {
 	Log

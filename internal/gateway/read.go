@@ -129,7 +129,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 	uptime := g.Clock.Uptime()
 	queries, best := make([]query, len(cells)), make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
-		if g.placement(g.Region).rangeOf(cell).vacant(uptime) {
+		if g.placement(g.Region).rangeOf(cell).windows.vacant(uptime) {
 			return nil, errLoading
 		}
 		queries[i] = query{cell, end}
@@ -162,7 +162,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		case best[i] == nil && s.expecting():
 			return overloaded && !past
 		case best[i] == nil:
-			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).giveUp(g.Clock.Uptime())
+			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).windows.giveUp(g.Clock.Uptime())
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()

@@ -31,11 +31,16 @@ type choice struct {
 	// During a move it may be a node that the plan no longer names here.
 	chief atomic.Pointer[peer]
 
-	// cold means that every planned node is down or still loading. Searching for
-	// a replica again and again would then take the cores that loading needs, so
-	// after one fruitless lap nobody is asked until vacantUntil, an Uptime.
-	cold        bool
-	vacantUntil atomic.Int64
+	// A range may serve its windows long before anybody publishes it.
+	windows, prices vacancy
+}
+
+// vacancy spares a cold range, of which every planned node is down or still loading.
+// Searching it again and again would take the cores that loading needs, so
+// after one fruitless lap nobody is asked for a while.
+type vacancy struct {
+	cold  bool
+	until atomic.Int64 // an Uptime
 }
 
 const vacantFor = 500 * time.Millisecond
@@ -44,14 +49,14 @@ const vacantFor = 500 * time.Millisecond
 var errLoading = &refusal.Error{Reason: refusal.Unavailable, Wait: vacantFor,
 	Message: "the replicas of the cell's range are still loading: try again in a second, or ask the other region"}
 
-func (c *choice) vacant(now time.Duration) bool { return c.cold && int64(now) < c.vacantUntil.Load() }
+func (v *vacancy) vacant(now time.Duration) bool { return v.cold && int64(now) < v.until.Load() }
 
 // giveUp reports whether a lap without an answer should be the last.
-func (c *choice) giveUp(now time.Duration) bool {
-	if c.cold && !c.vacant(now) {
-		c.vacantUntil.Store(int64(now + vacantFor))
+func (v *vacancy) giveUp(now time.Duration) bool {
+	if v.cold && !v.vacant(now) {
+		v.until.Store(int64(now + vacantFor))
 	}
-	return c.cold
+	return v.cold
 }
 
 // SetView tells the gateway where things live now.
@@ -122,8 +127,9 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 	for r := range p.Ranges {
 		fill(next.ranges, old.ranges, r, p.Ranges[r].Replicas)
 		replicas := p.Ranges[r].Replicas
-		next.ranges[r].cold = slices.ContainsFunc(replicas, func(name string) bool { return warming[name] }) &&
+		cold := slices.ContainsFunc(replicas, func(name string) bool { return warming[name] }) &&
 			!slices.ContainsFunc(replicas, func(name string) bool { return !warming[name] && !down[next.peers[name]] })
+		next.ranges[r].windows.cold, next.ranges[r].prices.cold = cold, cold
 	}
 	return next
 }
