@@ -176,6 +176,23 @@ func TestTheLogIsNeededUntilThreeNodesHaveSavedEveryRange(t *testing.T) {
 	}
 }
 
+func TestTheLogIsKeptForALoadThatOutlastsItsCheckpointButNotForEver(t *testing.T) {
+	const from = 1000
+	at := func(closed event.Millis) []*feedpb.Cursor {
+		return cursorsOf(map[event.Range][]Position{0: {{Incarnation: incarnation, Closed: closed}}}, 0)
+	}
+	for head, want := range map[event.Millis]event.Millis{from + 5000: from, from + 200_000: from, from + waitForLaggard: from + waitForLaggard} {
+		tracker := NewTracker(&settings.Cluster{Ranges: 1})
+		for _, node := range []string{"a", "b", "c"} {
+			tracker.Observe(node, &feedpb.Progress{ValidForMs: 1000, Saved: at(head)}, head, 0)
+		}
+		tracker.Observe("d", &feedpb.Progress{ValidForMs: 1000, Saved: at(from), Loading: at(from)}, head, 0)
+		if lag, got := tracker.Assess(incarnation, time.Second); got != want || lag != 0 {
+			t.Errorf("at %d the log may go up to %d, not %d, and lags by %d", head, got, want, lag)
+		}
+	}
+}
+
 func TestANewLeaderDoesNotTakeACopyThatIsCatchingUpForAnOverload(t *testing.T) {
 	const head = 10_000
 	tracker := NewTracker(&settings.Cluster{Ranges: 1})

@@ -32,6 +32,7 @@ type reporter struct {
 	session uint64
 	seq     uint64
 	saved   map[event.Range][]Position
+	loading map[event.Range][]Position
 	last    []report // by shard
 }
 
@@ -43,7 +44,8 @@ type report struct {
 }
 
 func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
-	return reporter{session: env.Rand().Uint64(), saved: map[event.Range][]Position{}, last: make([]report, cluster.Shards)}
+	return reporter{session: env.Rand().Uint64(), saved: map[event.Range][]Position{}, loading: map[event.Range][]Position{},
+		last: make([]report, cluster.Shards)}
 }
 
 // Saved records that this node's disk holds a whole, verified checkpoint of r
@@ -53,6 +55,21 @@ func (f *Follower) Saved(r event.Range, at []Position) {
 	if f.saved[r] = slices.Clone(at); at == nil {
 		delete(f.saved, r)
 	}
+}
+
+// Loading has the logs kept from those positions, or with nil no longer. Otherwise
+// a load that outlasts a few checkpoints would be stranded, and so would the next.
+func (f *Follower) Loading(r event.Range, at []Position) {
+	if f.loading[r] = slices.Clone(at); at == nil {
+		delete(f.loading, r)
+	}
+}
+
+func cursorsOf(positions map[event.Range][]Position, s event.Shard) (list cursors) {
+	for _, r := range slices.Sorted(maps.Keys(positions)) {
+		list.add(r, positions[r][s])
+	}
+	return list
 }
 
 // report sends a Progress if one is due: early while the node lags, and once
@@ -71,15 +88,12 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 	}
 	last.at, last.lagging = now, lagging
 	f.seq++
-	var applied, saved cursors
+	var applied cursors
 	for _, r := range f.ranges {
 		applied.add(r.id, r.at[s])
 	}
-	for _, r := range slices.Sorted(maps.Keys(f.saved)) {
-		saved.add(r, f.saved[r][s])
-	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
-		Applied: applied, Saved: saved}
+		Applied: applied, Saved: cursorsOf(f.saved, s), Loading: cursorsOf(f.loading, s)}
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas
@@ -124,7 +138,7 @@ func (t *Tracker) Observe(node string, p *feedpb.Progress, head event.Millis, no
 
 // Assess returns how far the slowest range lags, going by its better replica,
 // and the commit time up to which no reader needs the log: every range has
-// checkpoints past it on plan.Copies disks, and none is still reading before it.
+// checkpoints past it on plan.Copies disks, and none is still reading or loading before it.
 func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpointed event.Millis) {
 	const unknown = event.Millis(1 << 62)
 	maps.DeleteFunc(t.nodes, func(_ string, h heard) bool { return now > h.until })
@@ -133,11 +147,16 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 	counted := make([]*feedpb.Progress, t.ranges) // so that a node counts once for a range
 	checkpointed = unknown
 	for _, h := range t.nodes {
-		t.each(h.Applied, incarnation, func(r uint32, at event.Millis) {
-			readers[r]++
-			if lags[r] = min(lags[r], h.head-at); h.head-at < waitForLaggard {
+		keepFrom := func(_ uint32, at event.Millis) {
+			if h.head-at < waitForLaggard {
 				checkpointed = min(checkpointed, at)
 			}
+		}
+		t.each(h.Loading, incarnation, keepFrom)
+		t.each(h.Applied, incarnation, func(r uint32, at event.Millis) {
+			readers[r]++
+			lags[r] = min(lags[r], h.head-at)
+			keepFrom(r, at)
 		})
 		t.each(h.Saved, incarnation, func(r uint32, at event.Millis) {
 			if counted[r] != h.Progress && at > best[r][0] {

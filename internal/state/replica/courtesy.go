@@ -11,6 +11,9 @@ import (
 // first. Until it is back its ranges have one replica, and no log can be trimmed.
 const longestWithoutStandby = time.Minute
 
+// longestCourtesy is for how long a move's load does. The logs are kept for it, but not for ever.
+const longestCourtesy = 2 * time.Minute
+
 // loaders returns how many loads may be under way, one of this range included.
 // A range that nobody serves gets every core. Otherwise one stays free, or each
 // hop of a request would wait out a loader's time slice.
@@ -38,10 +41,11 @@ func (h *Host) moving(id event.Range) bool { return h.plan != nil && h.plan.Rang
 
 // courtesy returns what a load of the range calls between its steps.
 func (h *Host) courtesy(id event.Range) (giveWay func()) {
-	moving := h.moving(id)
-	return h.cfg.Courtesy.While(func() bool {
-		return h.canWait[id].Load() && (moving || h.env.Uptime()-h.startedAt < longestWithoutStandby)
-	})
+	until := h.startedAt + longestWithoutStandby
+	if h.moving(id) {
+		until = h.env.Uptime() + longestCourtesy
+	}
+	return h.cfg.Courtesy.While(func() bool { return h.canWait[id].Load() && h.env.Uptime() < until })
 }
 
 // noteWhatCanWait follows the plan. One from before a restart can't say who

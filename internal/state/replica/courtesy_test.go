@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
 
 // tellPlan gives the Host alone a plan in which every range is placed alike.
@@ -28,6 +29,11 @@ func TestARestartedNodeGivesWayOnlyForAWhile(t *testing.T) {
 		g.Run(longestWithoutStandby)
 		if giveWay(); got != (goal != nil) {
 			t.Errorf("with the goal %v, gives way is %v", goal, got)
+		}
+		got = false
+		g.Run(longestCourtesy - longestWithoutStandby)
+		if giveWay(); got {
+			t.Errorf("with the goal %v, it gives way for ever", goal)
 		}
 	}
 }
@@ -92,6 +98,22 @@ func TestStandbysThatNobodyServesAreServedBeforeTheOthersLoad(t *testing.T) {
 	}
 	if !slices.Equal(order, []event.Range{0, 2, 1}) {
 		t.Errorf("they were served in the order %v", order)
+	}
+}
+
+func TestTheLogsAreKeptForARangeWhileItLoads(t *testing.T) {
+	g := newRig(t).start().ready(5 * time.Second)
+	g.Run(2 * interval)
+	g.start().speed = 0
+	g.tellPlan(plan.Member{}, plan.Member{}, plan.Range{Replicas: []string{"a", "b"}})
+	g.host.load(checkpoint.Load{Manifest: &checkpoint.Manifest{Range: 0, At: g.at[0]}, Attempt: 99})
+	if !slices.Equal(g.loading[0], g.at[0]) || len(g.at[0]) == 0 {
+		t.Errorf("a load from %v keeps the logs from %v", g.at[0], g.loading)
+	}
+	g.host.load(checkpoint.Load{Manifest: &checkpoint.Manifest{Range: 1, At: g.at[1]}, Attempt: 99})
+	g.host.retire(1)
+	if g.Run(time.Second); len(g.loading) > 0 {
+		t.Errorf("they are still kept for %v", g.loading)
 	}
 }
 

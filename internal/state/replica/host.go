@@ -62,6 +62,7 @@ type follower interface {
 	Follow(event.Range, []feed.Position)
 	Unfollow(event.Range)
 	Saved(event.Range, []feed.Position)
+	Loading(event.Range, []feed.Position)
 }
 
 // Host is the actor.State actor. The checkpoint.Custodian beside it tells it
@@ -171,7 +172,7 @@ func (h *Host) record(reports []checkpoint.Report) {
 }
 
 func (h *Host) retire(id event.Range) {
-	delete(h.wanted, id)
+	h.endLoad(id)
 	if r := h.slots[id].Load(); r != nil && !r.retired {
 		r.retired = true
 		h.env.After(linger, func() { h.drop(r) })

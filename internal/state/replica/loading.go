@@ -55,7 +55,13 @@ type parked struct {
 
 func (h *Host) load(m checkpoint.Load) {
 	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
+	h.follower.Loading(m.Range, m.At)
 	h.loadNext()
+}
+
+func (h *Host) endLoad(id event.Range) {
+	delete(h.wanted, id)
+	h.follower.Loading(id, nil)
 }
 
 func (h *Host) loadNext() {
@@ -124,7 +130,7 @@ func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
 		}
 		return
 	}
-	delete(h.wanted, m.Range)
+	h.endLoad(m.Range)
 	if err != nil {
 		h.env.Logger().Warn("can't load a checkpoint; looking for another", "range", m.Range, "err", err)
 		h.tellCustodian(checkpoint.Lost{Range: m.Range, Attempt: m.Attempt, At: m.At})

@@ -51,6 +51,7 @@ type rig struct {
 	twinAt   event.Millis // the twin's log is merged no further than this, if it is not zero
 	speed    int          // entries a range may read from a shard at a time
 	at       map[event.Range][]feed.Position
+	loading  map[event.Range][]feed.Position
 	replayed int
 }
 
@@ -88,6 +89,7 @@ func (g *rig) start() *rig {
 		g.host.Close()
 	}
 	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
+	g.loading = map[event.Range][]feed.Position{}
 	g.Start(addr(actor.Lease), func(actor.Env) actor.Actor { return g })
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
 		return checkpoint.NewCustodian(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
@@ -154,6 +156,12 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
 func (g *rig) Unfollow(r event.Range)                     { delete(g.at, r) }
 func (g *rig) Saved(event.Range, []feed.Position)         {}
+
+func (g *rig) Loading(r event.Range, at []feed.Position) {
+	if g.loading[r] = at; at == nil {
+		delete(g.loading, r)
+	}
+}
 
 func (g *rig) Receive(_ actor.Addr, msg any) {
 	if c, ok := msg.(lease.Candidacy); ok {

@@ -310,7 +310,9 @@ type Progress struct {
 	ValidForMs uint32    `protobuf:"varint,3,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
 	Applied    []*Cursor `protobuf:"bytes,4,rep,name=applied,proto3" json:"applied,omitempty"`
 	// Verified checkpoints on this node's disk.
-	Saved         []*Cursor `protobuf:"bytes,5,rep,name=saved,proto3" json:"saved,omitempty"`
+	Saved []*Cursor `protobuf:"bytes,5,rep,name=saved,proto3" json:"saved,omitempty"`
+	// Ranges that are being loaded, and will then read on from there.
+	Loading       []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Progress) GetSaved() []*Cursor {
 	return nil
 }
 
+func (x *Progress) GetLoading() []*Cursor {
+	if x != nil {
+		return x.Loading
+	}
+	return nil
+}
+
 var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
@@ -405,14 +414,15 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06blocks\x18\x06 \x03(\fR\x06blocks\x12\x1a\n" +
 	"\bstranded\x18\a \x03(\rR\bstranded\x12!\n" +
 	"\frebuilt_from\x18\b \x01(\x03R\vrebuiltFrom\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leader\"\xb8\x01\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\"\xea\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
 	"\fvalid_for_ms\x18\x03 \x01(\rR\n" +
 	"validForMs\x120\n" +
 	"\aapplied\x18\x04 \x03(\v2\x16.twinsurge.feed.CursorR\aapplied\x12,\n" +
-	"\x05saved\x18\x05 \x03(\v2\x16.twinsurge.feed.CursorR\x05savedB9Z7github.com/twinsurge/twinsurge/internal/log/feed/feedpbb\x06proto3"
+	"\x05saved\x18\x05 \x03(\v2\x16.twinsurge.feed.CursorR\x05saved\x120\n" +
+	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloadingB9Z7github.com/twinsurge/twinsurge/internal/log/feed/feedpbb\x06proto3"
 
 var (
 	file_twinsurge_feed_feed_proto_rawDescOnce sync.Once
@@ -440,11 +450,12 @@ var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0, // 2: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
 	1, // 3: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
 	1, // 4: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 5: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }
