@@ -53,5 +53,5 @@ var Bugs = []Bug{
 	{"a standby makes its own prices", "state/replica/deputy.go",
 		"r != nil && recent &&", "r != nil && recent && false &&", "price jumped:"},
 	{"a publisher that trails keeps its prices", "state/replica/pricing.go",
-		"h.watchPublisher(r, uptime)", "", "answers were partial"},
+		"h.watchPublisher(r, now, uptime)", "", "answers were partial"},
 }

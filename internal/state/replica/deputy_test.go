@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/lease"
@@ -171,6 +172,30 @@ func TestAFormerHolderDoesNotBringBackPricesThatAreOnTheirWay(t *testing.T) {
 	}
 	if !g.RunUntil(2*time.Second, published) || p.Value != 10 {
 		t.Errorf("with the lease again it publishes %+v", p)
+	}
+}
+
+// A concert paused a multiplier for 2.2 s, with hundreds of needless handovers.
+func TestAMoveMakesNobodyALaggard(t *testing.T) {
+	for name, c := range map[string]struct {
+		placed plan.Range
+		want   bool
+	}{
+		"at rest":                   {plan.Range{Replicas: []string{"b", "a"}}, true},
+		"in a move":                 {plan.Range{Replicas: []string{"c", "a", "b"}, Goal: []string{"c", "a", "d"}}, false},
+		"the publisher is left out": {plan.Range{Replicas: []string{"c", "a"}}, false},
+		"this node is left out":     {plan.Range{Replicas: []string{"b", "c"}}, false},
+	} {
+		g := newStandby(t)
+		g.briefNow(func(*deputypb.Bulletin) {})
+		g.tellPlan(plan.Member{}, plan.Member{}, c.placed)
+		if g.Run(2 * time.Second); g.host.laggards.nodes["b"].shunnedUntil > 0 != c.want {
+			t.Errorf("%s: a silent publisher is %+v", name, g.host.laggards.nodes["b"])
+		}
+		g.host.laggards.nodes["b"] = laggard{shunnedUntil: time.Hour}
+		if got := g.host.overtakes(g.host.slots[stadiumRange].Load(), lease.InStep, 0); got != c.want {
+			t.Errorf("%s: it overtakes a laggard: %t", name, got)
+		}
 	}
 }
 

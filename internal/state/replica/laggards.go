@@ -46,11 +46,22 @@ func (l *laggards) trails(behind event.Millis) bool {
 
 // watchPublisher compares a deputy's prices with what it has read by now. Both marks must have
 // gained, since steps wait when the twin pauses, and its events come fast in a drain.
-func (h *Host) watchPublisher(r *running, uptime time.Duration) {
-	if r.deputy.series != 0 && uptime >= h.laggards.judgeFrom && !h.holdsLease(r) {
-		gained := min(r.at.Least()-r.succession.priced, r.leastMark()-r.pricedAt)
-		h.laggards.notePublisher(r.deputy.publisher, gained-1000, uptime)
+func (h *Host) watchPublisher(r *running, now event.Millis, uptime time.Duration) {
+	l := &h.laggards
+	if r.deputy.series == 0 || h.plan == nil || uptime < l.judgeFrom || h.holdsLease(r) || !h.atRestWith(r, r.deputy.publisher) {
+		return
 	}
+	if !l.trails(now - r.at.Least()) { // in an overload all do, and moving leases would only add to it
+		gained := min(r.at.Least()-r.succession.priced, r.leastMark()-r.pricedAt)
+		l.notePublisher(r.deputy.publisher, gained-1000, uptime)
+	}
+}
+
+// atRestWith reports whether r's replicas are this node and that one. In a move the lease
+// may pass to a third, and a publisher that has fallen silent for that is no laggard.
+func (h *Host) atRestWith(r *running, node string) bool {
+	placed := &h.plan.Ranges[r.id]
+	return placed.Goal == nil && slices.Contains(placed.Replicas, h.node) && slices.Contains(placed.Replicas, node)
 }
 
 func (l *laggards) notePublisher(node string, behind event.Millis, uptime time.Duration) {
@@ -76,10 +87,8 @@ func (l *laggards) noteDeputy(node string, behind event.Millis, uptime time.Dura
 // overtakes reports whether r, with that fitness, should be published here though
 // another node is preferred. It doesn't stand in the way of a move, or of this node's stop.
 func (h *Host) overtakes(r *running, fitness lease.Fitness, uptime time.Duration) bool {
-	if fitness != lease.InStep || len(h.laggards.nodes) == 0 || h.moving(r.id) {
-		return false
-	}
-	if !slices.ContainsFunc(h.plan.Ranges[r.id].Replicas, func(node string) bool { return uptime < h.laggards.nodes[node].shunnedUntil }) {
+	shunned := func(node string) bool { return uptime < h.laggards.nodes[node].shunnedUntil && h.atRestWith(r, node) }
+	if fitness != lease.InStep || len(h.laggards.nodes) == 0 || !slices.ContainsFunc(h.plan.Ranges[r.id].Replicas, shunned) {
 		return false
 	}
 	self, _ := h.plan.Member(h.node)

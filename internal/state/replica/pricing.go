@@ -68,7 +68,7 @@ func (h *Host) tick() {
 	var work uint64
 	for _, r := range h.running {
 		h.heedFloor(r)
-		h.watchPublisher(r, uptime)
+		h.watchPublisher(r, now, uptime)
 		if r.measure(h.heads, uptime); !h.awaitsBulletin(r, uptime) && r.takeTurn(now, uptime) {
 			h.restartIfMissed(r, uptime)
 			h.boundIdleQuotes(r)
