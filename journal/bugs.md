@@ -51,6 +51,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | log/shard | A rebuilt region was handed its twin's identities but not its count of clashes, and reported none. | the second check | 0961863 |
 | state/checkpoint | A rebuild loaded checkpoints from before its log's start, found them stranded, and loaded those ranges again. | watching a rebuild under load | 1a286e8 |
 | state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
+| log/feed, state/replica | The logs were not kept for a range that was loading. A load of over 40 s was stranded and begun again, so a removal under load might never end. | a 15-minute `concert` at the full load | b62ff96 |
 
 ## Prices
 
@@ -82,6 +83,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | Replicas stepped at their own moments, so in a fast swing a planned handover moved a price by up to 1.3. | the second check | 8df3ae6 |
 | state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | review of 8df3ae6 | 2488cae |
 | state/replica | A publisher that was short of CPU kept its lease while its multipliers were up to 3.7 s old, beside a standby that was level. | the second check | 9992185 |
+| state/replica | With that fix, a move made laggards of healthy nodes, and a multiplier paused for 2.2 s. | a full-size `concert` | 8e850c3 |
+| state/replica | **A price went back.** A former holder took the lease again with prices that were still on their way down, after another had started at the targets: 1.6, then 3.6. | chaos seed 2451679832 (`price_reset`) | d1aeeb9 |
 
 ## Gateway and client
 
@@ -108,6 +111,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway, client, node | A restarted region spent more CPU on refusing reads and their retries than on loading, which on two cores had one thread. It could take over 60 s. | the second check | e4a6708, 1a286e8 |
 | gateway | A replica that had stopped for a full disk answered `disk_full`, and the send went no further, though the other two had a leader. `chaos` didn't see it, as it judges no pause during such a fault. | the second check, by a pause in its record | 8ed78ae |
 | gateway, client | A past window of a cell with 29M riders takes 2.5 s to recount. Each layer hedged that with more recounts, and gave up when one of those was refused, so no answer came for minutes. | the final reads of a 10-minute `concert` | de99800 |
+| gateway | In a region that had restarted in a cut, a read of a multiplier that nobody could publish had reads of that range's windows refused too. | the second check | 4affaac |
 
 ## Control plane
 

@@ -60,11 +60,27 @@ Three more runs, at 35573ca, all held the whole gate, with single reads at 19.9,
 
 **The price is time.** An add takes two to four times as long on busy cores. At scale 1 on 4-core machines it took 175 s, and on one that lost much time to its host it had served 19 of 64 ranges after 170 s:
 time that the host takes looks like demand. An eighth of one core is all that a move is sure of, and a node that is half idle can be down to that, as a rebuild showed.
-That is probably why an add at scale 1 took over 250 s, and a removal 218. A smaller generosity would shorten them at the cost of reads, and has not been tried.
+We took that to be why an add at scale 1 took over 250 s, and a removal 218. [It was only part of it](#a-load-that-outlasts-the-log).
 
 Seven minutes of `chaos` at 75d4752 (seed 3107387722), with 6 adds and 6 removals among kills, freezes and flipped bits, had no violation, and a longest pause of 386 ms while rescaling.
 
 A region's restart did not slow. At scale 0.1 on 3 cores under load, every range was served 10.3 and 11.6 s after the start, and 13.3 and 11.4 s with courtesy taken out. Scale 1 was not timed again.
+
+## A load that outlasts the log
+
+In a longer concert at the full load, the removal stood at its last two ranges for five minutes, until the run ended. One was the concert's, with a checkpoint of 290 MB. Status always showed it as loading, but from a checkpoint that was never more than a minute old.
+
+The logs were kept for ranges that were reading them, and for 20 s behind the checkpoints, which is about 38 s in all. **Nothing kept them for a range that was still loading.** A load that gave way for longer than that was stranded as soon as it ended,
+fetched the next checkpoint, and began again. The same held for a batch of small ranges, as they wait for each other, and for a slow node's standbys after a restart. It ended only when a quiet moment let one load through.
+
+| | why not, or why |
+|---|---|
+| Keep more log | It costs every disk all the time, and only moves the edge. |
+| Stop giving way after a stranding | A large range on a slow machine may outlast the log at full speed too. |
+| **Report a range's position from when its load is queued** | The leader already keeps the log for a reader that lags, for up to five minutes. |
+
+The last was built (b62ff96), and a move's load now gives way for two minutes at most, so that it stays within those five.
+No test had caught this, as every load in them is quick, and nothing was logged. We had seen the slow moves for a long time, and had an explanation that fitted.
 
 ## Left
 

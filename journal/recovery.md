@@ -47,6 +47,9 @@ So there is a turn between the preferred ranges and the standbys, for those whos
 The plan says which nodes those are. *Warming* couldn't: a node is that until its own standbys are loaded too, and by then so are everyone's.
 The other choice was to start each standby as soon as it is loaded, which is what took 121 s above.
 
+Another restart, in a cut, had every range served by 34 s and yet refused a sixth of its reads for 25 s more. A fruitless search marks a loading range as vacant for half a second, and one mark stood for both its windows and its prices.
+A region that waits for its twin has no prices, so each read of a multiplier shut out the reads of windows. They now have a mark each (4affaac).
+
 ## A rebuild under load
 
 A rebuilt log opens when every range has a checkpoint of its own on three disks, so it waits for the standbys. Those [gave way](giving-way.md) as soon as one node had loaded everything and was no longer warming.
