@@ -43,7 +43,7 @@ func (h *Host) moving(id event.Range) bool { return h.plan != nil && h.plan.Rang
 func (h *Host) courtesy(id event.Range) (giveWay func()) {
 	until := h.startedAt + longestWithoutStandby
 	if h.moving(id) {
-		until = h.env.Uptime() + longestCourtesy
+		until = h.queuedAt[id] + longestCourtesy // a batch loads one by one, and starts together
 	}
 	return h.cfg.Courtesy.While(func() bool { return h.canWait[id].Load() && h.env.Uptime() < until })
 }

@@ -38,6 +38,16 @@ func TestARestartedNodeGivesWayOnlyForAWhile(t *testing.T) {
 	}
 }
 
+func TestTheLastOfABatchOfMovesGivesWayNoLongerThanTheFirst(t *testing.T) {
+	g, got := newRig(t).start().ready(5*time.Second), false
+	g.host.cfg.Courtesy = func() func() { return func() { got = true } }
+	g.tellPlan(plan.Member{}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}, Goal: []string{"a", "b", "c"}})
+	g.Run(longestCourtesy)
+	if g.host.courtesy(0)(); got {
+		t.Error("a load that had waited its turn so long still gave way")
+	}
+}
+
 func TestOnlyRangesThatNobodyServesLoadOnEveryCore(t *testing.T) {
 	warming, first, second := plan.Member{Warming: true}, []string{"a", "b"}, []string{"b", "a"}
 	for name, c := range map[string]struct {

@@ -153,7 +153,11 @@ func TestADeputyThatHearsNothingPricesByItself(t *testing.T) {
 
 // Another holder had started at the target, far below. Chaos seed 2451679832 saw 1.6 go back to 3.6.
 func TestAFormerHolderDoesNotBringBackPricesThatAreOnTheirWay(t *testing.T) {
-	g := newRig(t).quiet().start().ready(5 * time.Second)
+	t.Run("just loaded", func(t *testing.T) { regainLease(t, newRig(t).quiet().start().ready(5*time.Second)) })
+	t.Run("long in step", func(t *testing.T) { regainLease(t, newStandby(t)) })
+}
+
+func regainLease(t *testing.T, g *rig) {
 	g.leases.term.Store(0)
 	g.briefNow(func(b *deputypb.Bulletin) { b.Quotes[0].Value = 50 })
 	g.leases.term.Store(3)
@@ -172,6 +176,22 @@ func TestAFormerHolderDoesNotBringBackPricesThatAreOnTheirWay(t *testing.T) {
 	}
 	if !g.RunUntil(2*time.Second, published) || p.Value != 10 {
 		t.Errorf("with the lease again it publishes %+v", p)
+	}
+}
+
+// The lease has already taken 2 s to run out, of the 3 that a multiplier may be missing.
+func TestADeputyThatMissedADeadPublishersLastStepsRestartsAtOnce(t *testing.T) {
+	for phase := range time.Duration(10) {
+		g := newStandby(t)
+		g.briefNow(func(*deputypb.Bulletin) {})
+		floor := g.TrueTime() + 2000
+		g.Run(4*time.Second + phase*slot)
+		g.leases.floor.Store(int64(floor))
+		g.leases.term.Store(3)
+		g.Run(2 * slot)
+		if p, err := g.host.Multiplier(stadium); err != nil || p.Value != 10 || p.Published > g.Now() {
+			t.Errorf("at %d it gives %+v, %v", g.Now(), p, err)
+		}
 	}
 }
 

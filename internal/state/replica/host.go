@@ -84,6 +84,7 @@ type Host struct {
 	heads    []event.Millis            // the latest commit time heard of, by shard
 	queued   []checkpoint.Load
 	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
+	queuedAt []time.Duration        // by range: when its last load was asked for
 	loading  [turns]int
 	canWait  []atomic.Bool // by range: others serve it, so a load of it gives way to live work
 	parked   []parked
@@ -109,7 +110,8 @@ func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, session: env.Rand().Uint64(), startedAt: env.Uptime(),
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
-		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
+		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.laggards.nodes = map[string]laggard{}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
 	return h

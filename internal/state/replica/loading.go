@@ -55,6 +55,7 @@ type parked struct {
 
 func (h *Host) load(m checkpoint.Load) {
 	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
+	h.queuedAt[m.Range] = h.env.Uptime()
 	h.follower.Loading(m.Range, m.At)
 	h.loadNext()
 }

@@ -98,6 +98,7 @@ func (r *running) takeTurn(now event.Millis, uptime time.Duration) bool {
 	case r.board == nil:
 		p.turn = now
 		return r.mayStart(now, uptime)
+	case r.succession.owed != 0 && r.at.Least() >= r.succession.owed: // nobody publishes until it has restarted, under a new epoch
 	case uptime < due || early > event.Millis(slot.Milliseconds()) && early < clockJump:
 		return false
 	case passed < 2*slots-2 && r.awaitsInputs(now):

@@ -48,8 +48,8 @@ type succession struct {
 
 	missed, outdated bool
 	slept            bool          // it has skipped seconds since its prices were last started or confirmed
-	held             bool          // the last step was under the lease
-	heldAt           time.Duration // when one last was
+	held, adopted    bool          // the last step was under the lease, or a publisher's
+	heldAt           time.Duration // the last under the lease
 	levelAt          event.Millis  // how far the region's logs had been read at the last step that was level
 
 	priced event.Millis // how far they had been read at the last step
@@ -89,7 +89,10 @@ func (s *succession) noteTurn(f footing, gap time.Duration) {
 // noteLease records whether the step is under the lease. A publisher whose lease
 // lapses for no longer than grace is not outdated by that.
 func (s *succession) noteLease(holds bool, uptime, grace time.Duration) {
-	if s.held = holds; holds {
+	if !holds && (s.held || s.adopted) { // only steps of its own make it agree with whoever publishes next
+		s.inStep = min(s.inStep, 1)
+	}
+	if s.held, s.adopted = holds, false; holds {
 		s.heldAt = uptime
 	}
 	s.outdated = s.outdated || s.missed && uptime-s.heldAt > grace
@@ -146,7 +149,7 @@ func (s *succession) adopt(f footing, priced event.Millis, steady int) {
 	if f.withoutTwin {
 		steady = 0
 	}
-	*s = succession{inStep: s.calm + 1, calm: s.calm + 1, steady: steady, heldAt: s.heldAt, levelAt: f.read,
+	*s = succession{inStep: s.calm + 1, calm: s.calm + 1, steady: steady, adopted: true, heldAt: s.heldAt, levelAt: f.read,
 		priced: priced, sure: priced + stepApart, reach: min(priced, f.read) + stepApart}
 	if !s.reaches(priced) { // it would only have to give the lease back
 		s.inStep, s.calm = 0, 0
