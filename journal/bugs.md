@@ -84,7 +84,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | review of 8df3ae6 | 2488cae |
 | state/replica | A publisher that was short of CPU kept its lease while its multipliers were up to 3.7 s old, beside a standby that was level. | the second check | 9992185 |
 | state/replica | With that fix, a move made laggards of healthy nodes, and a multiplier paused for 2.2 s. | a full-size `concert` | 8e850c3 |
-| state/replica | **A price went back.** A former holder took the lease again with prices that were still on their way down, after another had started at the targets: 1.6, then 3.6. | chaos seed 2451679832 (`price_reset`) | d1aeeb9 |
+| state/replica | **A price went back.** A former holder took the lease again with prices that were still on their way down, after another had started at the targets: 1.6, then 3.6. | chaos seed 2451679832 (`price_reset`) | d1aeeb9, 16a0b70 |
 
 ## Gateway and client
 

@@ -56,7 +56,7 @@ Times are in ms, misses are bold, and every run had `wrong` = 0 ([reports](../do
 The old run's acks, freshness and pause include a stall of the shared disk; before it they were 106, 350 and 304. Five of the six new runs held the whole gate, and **one missed single reads**, with 22.7.
 Without the fourth change (bc6bfcd), reads took 28.7 on a busy host and 8.5 on a quiet one, and 16.3 on 2 cores. With it, on 2 cores of a busier host, they took 21.7.
 
-Three more runs, at 35573ca, all held the whole gate, with single reads at 19.9, 18.9 and 15.2 and pauses of at most 229.
+Three more runs, at 35573ca, all held the whole gate, with single reads at 19.9, 18.9 and 15.2 and pauses of at most 229. So did three at 51e2a40, with 16.9, 12.6 and 15.3, though acks took up to 98.
 
 **The price is time.** An add takes two to four times as long on busy cores. At scale 1 on 4-core machines it took 175 s, and on one that lost much time to its host it had served 19 of 64 ranges after 170 s:
 time that the host takes looks like demand. An eighth of one core is all that a move is sure of, and a node that is half idle can be down to that, as a rebuild showed.
@@ -79,7 +79,8 @@ fetched the next checkpoint, and began again. The same held for a batch of small
 | Stop giving way after a stranding | A large range on a slow machine may outlast the log at full speed too. |
 | **Report a range's position from when its load is queued** | The leader already keeps the log for a reader that lags, for up to five minutes. |
 
-The last was built (b62ff96), and a move's load now gives way for two minutes at most, so that it stays within those five.
+The last was built (b62ff96), and a move's load gives way for two minutes at most from when it is queued, so that a whole batch stays within those five.
+In the next concert the removal ended after 161 s. The add still had not ended after 220, so giving way is slow in itself too.
 No test had caught this, as every load in them is quick, and nothing was logged. We had seen the slow moves for a long time, and had an explanation that fitted.
 
 ## Left
