@@ -105,14 +105,21 @@ func TestAnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped(t *testing.T) {
 	})
 }
 
-// Each replica used to step at its own moments, and in a swing they were a few steps apart.
-func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
+// oneCell plays a script in calm weather, in the region that owns a cell, with its plan left to the script.
+func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id event.Range)) {
 	scenario(t, 3, func(s *shape) {
 		s.wildClocks, s.weather, s.cluster.Lease, s.cluster.MaxAge = false, world.Weather{}, 2*time.Second, time.Hour
 	}, func(r *run, _, _ *region) {
 		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
-		g, id := r.regions[r.shape.cluster.Home(cell.Zone())], cell.Range(r.shape.cluster.Ranges)
+		g := r.regions[r.shape.cluster.Home(cell.Zone())]
 		defer stopCoordinator(g, 0)()
+		script(r, g, cell, cell.Range(r.shape.cluster.Ranges))
+	})
+}
+
+// Each replica used to step at its own moments, and in a swing they were a few steps apart.
+func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
 		var last replica.Publication
 		handovers, surged := 0, 0
 		for tick := range 20_000 {
@@ -174,12 +181,7 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 
 // It is never so far behind as to count as lagging, yet its moving prices are often partial.
 func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
-	scenario(t, 3, func(s *shape) {
-		s.wildClocks, s.weather, s.cluster.Lease, s.cluster.MaxAge = false, world.Weather{}, 2*time.Second, time.Hour
-	}, func(r *run, _, _ *region) {
-		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
-		g, id := r.regions[r.shape.cluster.Home(cell.Zone())], cell.Range(r.shape.cluster.Ranges)
-		defer stopCoordinator(g, 0)()
+	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
 		r.pass(15 * time.Second)
 		preferred := g.find(g.plan.Ranges[id].Replicas[0])
 		var answers, partial int

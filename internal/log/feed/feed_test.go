@@ -179,7 +179,7 @@ func TestTheLogIsNeededUntilThreeNodesHaveSavedEveryRange(t *testing.T) {
 func TestTheLogIsKeptForALoadThatOutlastsItsCheckpointButNotForEver(t *testing.T) {
 	const from = 1000
 	at := func(closed event.Millis) []*feedpb.Cursor {
-		return cursorsOf(map[event.Range][]Position{0: {{Incarnation: incarnation, Closed: closed}}}, 0)
+		return bookmarks{0: {{Incarnation: incarnation, Closed: closed}}}.cursors(0)
 	}
 	for head, want := range map[event.Millis]event.Millis{from + 5000: from, from + 200_000: from, from + waitForLaggard: from + waitForLaggard} {
 		tracker := NewTracker(&settings.Cluster{Ranges: 1})

@@ -31,8 +31,8 @@ const (
 type reporter struct {
 	session uint64
 	seq     uint64
-	saved   map[event.Range][]Position
-	loading map[event.Range][]Position
+	saved   bookmarks
+	loading bookmarks
 	last    []report // by shard
 }
 
@@ -44,30 +44,30 @@ type report struct {
 }
 
 func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
-	return reporter{session: env.Rand().Uint64(), saved: map[event.Range][]Position{}, loading: map[event.Range][]Position{},
-		last: make([]report, cluster.Shards)}
+	return reporter{session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards)}
 }
 
 // Saved records that this node's disk holds a whole, verified checkpoint of r
 // at those positions, or with nil that it no longer does. Logs are trimmed on
 // the strength of it.
-func (f *Follower) Saved(r event.Range, at []Position) {
-	if f.saved[r] = slices.Clone(at); at == nil {
-		delete(f.saved, r)
-	}
-}
+func (f *Follower) Saved(r event.Range, at []Position) { f.saved.set(r, at) }
 
 // Loading has the logs kept from those positions, or with nil no longer. Otherwise
 // a load that outlasts a few checkpoints would be stranded, and so would the next.
-func (f *Follower) Loading(r event.Range, at []Position) {
-	if f.loading[r] = slices.Clone(at); at == nil {
-		delete(f.loading, r)
+func (f *Follower) Loading(r event.Range, at []Position) { f.loading.set(r, at) }
+
+// bookmarks has some ranges' positions, one for each shard.
+type bookmarks map[event.Range][]Position
+
+func (b bookmarks) set(r event.Range, at []Position) {
+	if b[r] = slices.Clone(at); at == nil {
+		delete(b, r)
 	}
 }
 
-func cursorsOf(positions map[event.Range][]Position, s event.Shard) (list cursors) {
-	for _, r := range slices.Sorted(maps.Keys(positions)) {
-		list.add(r, positions[r][s])
+func (b bookmarks) cursors(s event.Shard) (list cursors) {
+	for _, r := range slices.Sorted(maps.Keys(b)) {
+		list.add(r, b[r][s])
 	}
 	return list
 }
@@ -93,7 +93,7 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 		applied.add(r.id, r.at[s])
 	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
-		Applied: applied, Saved: cursorsOf(f.saved, s), Loading: cursorsOf(f.loading, s)}
+		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s)}
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas
