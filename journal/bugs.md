@@ -57,28 +57,28 @@ Each was in committed code. "Review" is reading by someone who had not written i
 
 | where | what was wrong | found by | fix |
 |---|---|---|---|
-| pricing/zone | Each takeover ran the terms ahead of the clock, so a later one by the other region came out lower, and an epoch went back. | simulator | f9f0b1e |
-| pricing/lease | After an override, a holder still in the stale table kept a term below one given out in the lost entries. | review | 238a74a |
-| pricing/lease | A holder asked to yield a range bid for it again at once, kept it and was asked again, so nobody published it for minutes. | simulator, 4 of 3,000 | dd8ac6f |
-| pricing/lease | After that fix, a holder that was yielding when its shard changed leader renewed at the old one for ever. | simulator, 1 of 3,000 | 0bfb6ed |
+| ownership/zone | Each takeover ran the terms ahead of the clock, so a later one by the other region came out lower, and an epoch went back. | simulator | f9f0b1e |
+| ownership/lease | After an override, a holder still in the stale table kept a term below one given out in the lost entries. | review | 238a74a |
+| ownership/lease | A holder asked to yield a range bid for it again at once, kept it and was asked again, so nobody published it for minutes. | simulator, 4 of 3,000 | dd8ac6f |
+| ownership/lease | After that fix, a holder that was yielding when its shard changed leader renewed at the old one for ever. | simulator, 1 of 3,000 | 0bfb6ed |
 | state/replica | A node that woke from a freeze took its leases back at once, with its own old prices: 5.0, 2.0, 5.0. | chaos, `price_reset` | d04d8b1 |
 | state/replica | A first or late step was stamped with its slot's time, so a quote had inputs newer than its `published_ms`. | chaos, `price_inputs` | 6e57d1b |
 | pricing/price | A read vouched for 1.0 in a cell whose first events were still waiting to be counted. | chaos, `price_stale` | 8bbc1c2 |
 | pricing/price | Once an idle cell was forgotten, every unpriced cell of its range showed a higher version with no publication. | chaos, `price_step`, beside the full load | 9308841 |
-| pricing/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | d65e7aa |
+| ownership/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | d65e7aa |
 | state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | a58c78b |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
 | state/replica | A standby that was frozen while the log stood still woke with old prices that no floor ruled out, so 5.0 fell to 3.7. | chaos seed 2839648188, `price_reset` | 0824cb4 |
 | state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
-| pricing/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
+| ownership/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
 | log/feed, state/checkpoint | **Totals lost.** A keeper came back on a disk from before a rebuild. For a moment its log replica told both replicas of a range that their positions were of another log, and each replaced its checkpoint by the keeper's old one. Now a log that ends before a position can't strand it, and a checkpoint isn't given up for an earlier one that nobody runs. Either is enough. | simulator seed 303573, at cae0c41 | `TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns` |
-| pricing/lease | A dead holder's last bid still counted as steady, so a zone could move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | d37626d |
+| ownership/lease | A dead holder's last bid still counted as steady, so a zone could move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | d37626d |
 | log/shard | A leader's clock went back for a moment, and commit time waited 2 s before following it forward again. A takeover given in that wait took its term from the old time, below the twin's earlier takeover. | simulator seed 406203, at 419de34 | d7fb33d |
 | pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
 | state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
 | state/replica | A step late in a pause of a log left a moving price with that old watermark for a whole second: 2.08 s during an add. That cause is inferred; a test shows the same figure. | an outside check | 04a4bb1 |
-| pricing/lease | A range with a new load was released only once every voucher of its shard had run out, and nobody published it meanwhile: 1.09 s in the package's test. | review of 7cdb16b | `TestANewLoadWaitsForNoOtherRangesVoucher` |
+| ownership/lease | A range with a new load was released only once every voucher of its shard had run out, and nobody published it meanwhile: 1.09 s in the package's test. | review of 7cdb16b | `TestANewLoadWaitsForNoOtherRangesVoucher` |
 | state/replica | A range that came with a floor beyond its prices was vouched for all the same. The voucher was never sent, but put off the release by up to a second. | review of 7cdb16b | `TestARangeThatOwesAFloorIsNotVouchedFor` |
 | state/replica | Replicas stepped at their own moments, so in a fast swing a planned handover moved a price by up to 1.3. | the second check | 8df3ae6 |
 | state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | review of 8df3ae6 | 2488cae |

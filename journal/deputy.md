@@ -21,7 +21,7 @@ Only the last was built. The others were weighed on paper.
 ## How it works
 
 A standby asks to be the publisher's *deputy*. The publisher sends it all the range's quotes once, and then each step's, with a *voucher*.
-The deputy counts the voucher from before its own last request, as a lease is counted, and gives up a twentieth for drift. See `internal/state/replica/deputy.go` and `internal/pricing/lease/voucher.go`.
+The deputy counts the voucher from before its own last request, as a lease is counted, and gives up a twentieth for drift. See `internal/state/replica/deputy.go` and `internal/ownership/lease/voucher.go`.
 
 The earlier worry was that every handover would have to wait a voucher out. It does, but the old holder goes on publishing meanwhile, so nothing pauses. Two things kept it small:
 

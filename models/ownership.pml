@@ -1,5 +1,5 @@
 /*
- * Who may publish one cell's multiplier (internal/pricing/lease and zone):
+ * Who may publish one cell's multiplier (internal/ownership/lease and zone):
  * an epoch has one owner, and a read never returns a lower epoch than one that
  * returned before it began.
  *

@@ -1,5 +1,5 @@
 /*
- * A standby that repeats one cell's multiplier (internal/pricing/lease/voucher.go,
+ * A standby that repeats one cell's multiplier (internal/ownership/lease/voucher.go,
  * and the deputy of internal/state/replica): no read returns a lower
  * (epoch, version) than one that returned before it began.
  *

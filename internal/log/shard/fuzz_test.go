@@ -12,8 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 

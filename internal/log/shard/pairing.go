@@ -9,8 +9,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 )
 
 // A log draws an incarnation when it starts from nothing, and takes no events

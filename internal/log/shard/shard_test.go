@@ -15,10 +15,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/pricing/zone"
 )
 
 // Clients send overlapping batches to either region while the link flaps, and

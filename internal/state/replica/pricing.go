@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 )
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 )
 
 // stepApart is how much later than a replica in step another may have taken its step.

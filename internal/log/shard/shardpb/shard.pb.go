@@ -7,7 +7,7 @@
 package shardpb
 
 import (
-	leasepb "github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
+	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"

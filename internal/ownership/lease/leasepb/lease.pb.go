@@ -793,7 +793,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06floors\x18\x06 \x03(\v2\x16.twinsurge.lease.FloorR\x06floors\"5\n" +
 	"\x05Floor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
-	"\x06priced\x18\x02 \x01(\x03R\x06pricedB?Z=github.com/twinsurge/twinsurge/internal/pricing/lease/leasepbb\x06proto3"
+	"\x06priced\x18\x02 \x01(\x03R\x06pricedBAZ?github.com/twinsurge/twinsurge/internal/ownership/lease/leasepbb\x06proto3"
 
 var (
 	file_twinsurge_lease_lease_proto_rawDescOnce sync.Once

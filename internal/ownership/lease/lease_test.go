@@ -9,10 +9,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
-	"github.com/twinsurge/twinsurge/internal/pricing/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/pricing/zone"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 

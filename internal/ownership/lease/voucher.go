@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/pricing/zone"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
 // Voucher is a holder's promise that a range's epochs will stand for a while, so
