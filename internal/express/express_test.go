@@ -139,7 +139,7 @@ func TestASlowSenderIsDropped(t *testing.T) {
 	defer near.Close()
 	go near.Write(appendHead(nil, byte(ReadCells), 100))
 	go io.Copy(io.Discard, near)
-	newRig(t, 50*time.Millisecond).server.serve(far, "") // returns, or the test hangs for IdleLimit
+	newRig(t, 50*time.Millisecond).server.serve(far, "", "") // returns, or the test hangs for IdleLimit
 }
 
 // script is a connection that says what it was given, and ends.
@@ -169,6 +169,6 @@ func FuzzFrames(f *testing.F) {
 			call.Method = GetCell + call.Method%2 // never held
 			new(rig).handle(ctx, call)
 		}
-		(&Server{Life: t.Context(), Handle: handle, MaxDiscard: 100}).serve(script{in: bytes.NewReader(data)}, "")
+		(&Server{Life: t.Context(), Handle: handle, MaxDiscard: 100}).serve(script{in: bytes.NewReader(data)}, "", "")
 	})
 }

@@ -38,6 +38,7 @@ type Call struct {
 	Method        Method
 	Size          int64  // of the body, as announced
 	Authorization string // the upgrade's header, to be checked anew for each call
+	RemoteAddr    string
 
 	*Server
 	conn     net.Conn
@@ -58,10 +59,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	s.serve(conn, r.Header.Get("Authorization"))
+	s.serve(conn, r.RemoteAddr, r.Header.Get("Authorization"))
 }
 
-func (s *Server) serve(conn net.Conn, authorization string) {
+func (s *Server) serve(conn net.Conn, remote, authorization string) {
 	ctx, cancel := context.WithCancel(s.Life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -85,7 +86,7 @@ func (s *Server) serve(conn net.Conn, authorization string) {
 		if body.left > int64(in.Buffered()) {
 			conn.SetReadDeadline(time.Now().Add(s.SlowLimit))
 		}
-		*call = Call{Method: Method(method), Size: body.left, Authorization: authorization, Server: s, conn: conn, body: body, watch: watch}
+		*call = Call{Method: Method(method), Size: body.left, Authorization: authorization, RemoteAddr: remote, Server: s, conn: conn, body: body, watch: watch}
 		s.Handle(ctx, call)
 	}
 }

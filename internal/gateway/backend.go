@@ -5,6 +5,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -17,7 +18,7 @@ type Log interface {
 	// Append hands spans to a shard without blocking, and later calls done
 	// once, on another goroutine that done must not block. The spans are
 	// valid, and belong to the log from then on.
-	Append(s event.Shard, spans []event.Span, done func(shard.Ack, error))
+	Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error))
 }
 
 // State is this node's range replicas. Errors are refusals; Elsewhere means

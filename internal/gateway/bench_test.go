@@ -10,13 +10,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 )
 
 type instantLog struct{}
 
-func (instantLog) Append(_ event.Shard, _ []event.Span, done func(shard.Ack, error)) {
+func (instantLog) Append(_ event.Shard, _ admission.Client, _ []event.Span, done func(shard.Ack, error)) {
 	go done(shard.Ack{Commit: testNow}, nil)
 }
 

@@ -32,7 +32,7 @@ func (r *router) mountExpress() {
 // its limits, the budget, the line and the metrics.
 func overExpress[Req, Res any](d *door, answer func(context.Context, *Req) (*Res, error)) expressHandler {
 	return func(ctx context.Context, call *express.Call) {
-		v, err := d.enter(ctx, call.Authorization, call, call.Size)
+		v, err := d.enter(ctx, call.RemoteAddr, call.Authorization, call, call.Size)
 		defer v.end()
 		req := new(Req)
 		if err == nil {

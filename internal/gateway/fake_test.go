@@ -19,6 +19,7 @@ import (
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -190,7 +191,7 @@ func (w *world) events() (stored map[identity]event.Event) {
 
 var errElsewhere = refusal.New(refusal.Elsewhere, "not here")
 
-func (n *node) Append(s event.Shard, spans []event.Span, done func(shard.Ack, error)) {
+func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
 	go func() { done(n.commit(s, spans)) }()
 }
 

@@ -74,7 +74,7 @@ type Gateway struct {
 	self    *peer
 	routing atomic.Pointer[routing] // nil until the first view
 	viewing sync.Mutex              // orders calls to SetView
-	admission
+	gate
 	watches *hub
 	handler http.Handler
 }
@@ -89,7 +89,7 @@ func New(c Config) *Gateway {
 	if c.Admin == nil {
 		c.Admin = apiv1connect.UnimplementedAdminHandler{}
 	}
-	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, admission: newAdmission(c.MaxBytesInFlight, c.Cores)}
+	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, gate: newGate(c.MaxBytesInFlight, c.Cores)}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
 	g.handler = g.newHandler()

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -155,9 +156,9 @@ type countedLog struct {
 	appends *atomic.Int64
 }
 
-func (l countedLog) Append(s event.Shard, spans []event.Span, done func(shard.Ack, error)) {
+func (l countedLog) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
 	l.appends.Add(1)
-	l.Log.Append(s, spans, done)
+	l.Log.Append(s, from, spans, done)
 }
 
 func countedWorld(t *testing.T) (*world, *atomic.Int64) {

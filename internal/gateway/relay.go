@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
@@ -73,7 +74,7 @@ func (r relay) parts(req *relaypb.AppendRequest) (parts []part, size int, ok boo
 	defer scratchEvents.Put(scratch)
 	total := 0
 	for _, in := range req.Parts {
-		var p part
+		p := part{client: admission.Client(req.Client)}
 		for i, span := range in.Spans {
 			events, refused := unpack((*scratch)[:0], span.Block)
 			if refused != nil || checkSource(span.Source) != nil {

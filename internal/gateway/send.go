@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -26,8 +27,9 @@ const (
 
 // part is the spans of one request that belong to one shard.
 type part struct {
-	shard event.Shard
-	spans []event.Span
+	client admission.Client
+	shard  event.Shard
+	spans  []event.Span
 }
 
 // receipt is a shard's answer to a part.
@@ -61,7 +63,7 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if err := g.placed(); err != nil {
 		return nil, err
 	}
-	return g.store(ctx, g.partsOf(spans))
+	return g.store(ctx, g.partsOf(v.client, spans))
 }
 
 // foreseeOverload refuses a request, still packed, if a shard would refuse its
@@ -79,13 +81,13 @@ func (g *Gateway) foreseeOverload(req *apiv1.SendRequest) *refusal.Error {
 	return nil
 }
 
-func (g *Gateway) partsOf(spans []event.Span) []part {
+func (g *Gateway) partsOf(client admission.Client, spans []event.Span) []part {
 	var parts []part
 	for _, span := range spans {
 		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
 		i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
 		if i < 0 {
-			i, parts = len(parts), append(parts, part{shard: s})
+			i, parts = len(parts), append(parts, part{client: client, shard: s})
 		}
 		parts[i].spans = append(parts[i].spans, span)
 	}
@@ -202,7 +204,7 @@ func (g *Gateway) appendHere(parts []part, done func([]receipt)) {
 	var answered atomic.Int32
 	for i, p := range parts {
 		// The log keeps the slice, and we may need ours for another node.
-		g.Log.Append(p.shard, slices.Clone(p.spans), func(ack shard.Ack, err error) {
+		g.Log.Append(p.shard, p.client, slices.Clone(p.spans), func(ack shard.Ack, err error) {
 			receipts[i] = receipt{ack, refusalOf(err)}
 			if int(answered.Add(1)) == len(parts) {
 				done(receipts)

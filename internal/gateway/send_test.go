@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -117,7 +118,7 @@ func TestSendOutlastsTheLossOfALeader(t *testing.T) {
 // fullLog is a replica that has stopped for want of room.
 type fullLog struct{ Log }
 
-func (fullLog) Append(_ event.Shard, _ []event.Span, done func(shard.Ack, error)) {
+func (fullLog) Append(_ event.Shard, _ admission.Client, _ []event.Span, done func(shard.Ack, error)) {
 	done(shard.Ack{}, &refusal.Error{Reason: refusal.Elsewhere, NoRoom: true})
 }
 
@@ -166,8 +167,8 @@ type slowLog struct {
 	delay time.Duration
 }
 
-func (l slowLog) Append(s event.Shard, spans []event.Span, done func(shard.Ack, error)) {
-	time.AfterFunc(l.delay, func() { l.Log.Append(s, spans, done) })
+func (l slowLog) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
+	time.AfterFunc(l.delay, func() { l.Log.Append(s, from, spans, done) })
 }
 
 func TestASlowLeaderDoesNotMultiplyTheLoad(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
@@ -40,6 +41,7 @@ type visit struct {
 	writer        http.ResponseWriter
 	authorization string
 	grant         *security.Grant
+	client        admission.Client
 	start         time.Time
 	held          int
 	bodyBytes     int
@@ -62,14 +64,14 @@ type door struct {
 // admit starts a visit, which must be ended even if it is refused, and returns
 // the request as its handler should see it. A stranger's body is never decoded.
 func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Request, error) {
-	v, err := d.enter(r.Context(), r.Header.Get("Authorization"), r.Body, r.ContentLength)
+	v, err := d.enter(r.Context(), r.RemoteAddr, r.Header.Get("Authorization"), r.Body, r.ContentLength)
 	v.writer, r = w, r.WithContext(v)
 	r.Body = v
 	return v, r, err
 }
 
 // enter is admit for any protocol.
-func (d *door) enter(ctx context.Context, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
+func (d *door) enter(ctx context.Context, remote, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
 	v := &visit{Context: ctx, ReadCloser: body, door: d, authorization: authorization, start: time.Now()}
 	if d.line != nil {
 		d.gateway.damper.inFlight.Add(1)
@@ -77,6 +79,7 @@ func (d *door) enter(ctx context.Context, authorization string, body io.ReadClos
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
+	v.client = clientOf(v.grant, remote)
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
@@ -91,6 +94,14 @@ func (d *door) enter(ctx context.Context, authorization string, body io.ReadClos
 func (v *visit) authorize() (err error) {
 	v.grant, err = v.gateway.Credentials.Authorize(v.authorization, v.need)
 	return err
+}
+
+// clientOf names who is asking. Without credentials there are no tokens.
+func clientOf(grant *security.Grant, remote string) admission.Client {
+	if grant == nil {
+		return admission.Address(remote)
+	}
+	return admission.Token(grant.Subject, grant.ID)
 }
 
 // ownLine is known once the body has been read.

@@ -22,7 +22,7 @@ import (
 // encoding of its answer.
 
 func (p *peer) append(parts []part) ([]receipt, error) {
-	req := &relaypb.AppendRequest{}
+	req := &relaypb.AppendRequest{Client: string(parts[0].client)}
 	for _, from := range parts {
 		to := &relaypb.AppendRequest_Part{}
 		for _, span := range from.spans {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -232,8 +233,8 @@ func (n *node) dial(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
 // Append implements gateway.Log.
-func (n *node) Append(s event.Shard, spans []event.Span, done func(shard.Ack, error)) {
-	n.runtime.Post(n.Addr(actor.Log, s), &shard.Append{Spans: spans, Done: done})
+func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
+	n.runtime.Post(n.Addr(actor.Log, s), &shard.Append{Client: from, Spans: spans, Done: done})
 }
 
 // ready is strict, so that a rolling restart that waits for it never takes a

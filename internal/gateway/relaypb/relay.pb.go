@@ -163,8 +163,10 @@ func (*PingResponse) Descriptor() ([]byte, []int) {
 }
 
 type AppendRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*AppendRequest_Part  `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*AppendRequest_Part  `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Who sent the events: an admission.Client.
+	Client        string `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *AppendRequest) GetParts() []*AppendRequest_Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
 }
 
 type AppendResponse struct {
@@ -871,9 +880,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\btry_node\x18\x03 \x01(\tR\atryNode\x12\x17\n" +
 	"\ano_room\x18\x04 \x01(\bR\x06noRoom\"\r\n" +
 	"\vPingRequest\"\x0e\n" +
-	"\fPingResponse\"\xe0\x01\n" +
+	"\fPingResponse\"\xf8\x01\n" +
 	"\rAppendRequest\x129\n" +
-	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x1aQ\n" +
+	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\x1aQ\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -58,8 +59,9 @@ type Config struct {
 // Append is the message that asks a shard to store valid spans. Done is called
 // once, as the shard's actor.
 type Append struct {
-	Spans []event.Span
-	Done  func(Ack, error)
+	Client admission.Client // who sent them, by way of whichever node
+	Spans  []event.Span
+	Done   func(Ack, error)
 }
 
 // Ack says that some spans are on a majority's disks.
