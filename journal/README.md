@@ -41,9 +41,14 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [wake-ups](wake-ups.md) | Why the cost was in waking threads, and how it was cut |
 | [link](link.md) | How one machine gets an 80 ms link that can be cut |
+| **Runs** | |
+| [faults](runs/faults.md) | Every long fault run, and what it found |
+| [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
+| [full-load](runs/full-load.md) | The full load and its failures, on eight machines |
+| [scaling](runs/scaling.md) | Clusters of 20 to 100 machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
-the [gatherers of streams](../internal/gateway/gatherers.go), and [certificates and tokens](../docs/security.md).
+the [gatherers of streams](../internal/gateway/gatherers.go), and [certificates and tokens](../docs/guides/security.md).
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
 [link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary.

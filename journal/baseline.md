@@ -2,7 +2,7 @@
 
 The first commit that does the whole main job, events in and exact windows and multipliers out in both regions, is
 
-    1fcd89400258309c8cec850eeb1c9f398c947af8    (tag: baseline)
+    1fcd89400258309c8cec850eeb1c9f398c947af8
 
 Its parent wires the node, but doesn't build until this commit's change to go.mod.
 

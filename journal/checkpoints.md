@@ -90,7 +90,7 @@ trimmed to between 33 and 125 s behind the present.
 
 ## Forty minutes
 
-![Memory and disk over 40 minutes at scale 0.1](../docs/results/level-off.svg)
+![Memory and disk over 40 minutes at scale 0.1](runs/results/level-off.svg)
 
     twinsurge bench --scale 0.1 --duration 40m --json > level-off.json
     scripts/plot level-off.json rss_bytes disk_bytes
@@ -106,7 +106,7 @@ against the benchmark's 5. The recount of 680M events was right.
 
 ### What used to grow
 
-![Eighty minutes, before](../docs/results/level-off-80m.svg)
+![Eighty minutes, before](runs/results/level-off-80m.svg)
 
 At commit 0e187e9 memory grew from 8 to 14.9 GiB for the first hour, and disk failed the test by 6%. It was all identities: 4,000 batches a second on each of six nodes, at about 80 bytes where the table counted 28.
 

@@ -51,7 +51,7 @@ More shards help twice: they take nodes away from reading, and each leader has f
 
 On separate one-core machines a shard gave out between 750,000 and a million events a second, with its busiest node at 0.4 of a core. We suspected the link's window, the throttle and the size of entries.
 It is none of them. **One shard held 3M a second** on three nodes a region, each pinned to one faster core and holding ranges too, with 80 ms between them. It gave out only as the cores filled.
-So what is left is the machine: its speed, and the tunnel that shares its core. That was not measured apart. The remedy either way is shards in proportion to nodes ([sizing](../docs/sizing.md)).
+So what is left is the machine: its speed, and the tunnel that shares its core. That was not measured apart. The remedy either way is shards in proportion to nodes ([sizing](../docs/guides/sizing.md)).
 
 With roles apart, at 700,000 events a second, the three log nodes used 0.37 of a core together and the five range nodes 0.45. The planner had guessed half as much for logs, and now counts them as [more still](placement.md#rating-the-machines).
 

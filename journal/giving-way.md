@@ -41,7 +41,7 @@ The fixed sleep also halves the speed on a machine with cores to spare, so we to
     taskset -c 0-5 scripts/on-cores 3 /tmp/run --scale 0.1 --scenario concert
 
 Full windows, on a shared machine. The cores that the nodes used in the ten calm seconds show how slow its other tenants made it. These are all the runs on 3 cores with all four changes, and one from before, run between the first two.
-Times are in ms, misses are bold, and every run had `wrong` = 0 ([reports](../docs/results/one-machine/concert-3-cores.json)).
+Times are in ms, misses are bold, and every run had `wrong` = 0 ([reports](runs/results/one-machine/concert-3-cores.json)).
 
 | commit | cores when calm | read p99 | 300-cell p99 | ack p99 | fresh p99 | longest pause | the add, s |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In the [second check](../docs/guarantees.md#a-second-check-from-the-documents-alone), one two-core machine was far slower than the rest. For half a minute at a time its multipliers had watermarks of 2 to 3.7 s, with no fault under way.
+In the [second check](runs/faults.md#a-second-check-from-the-documents-alone), one two-core machine was far slower than the rest. For half a minute at a time its multipliers had watermarks of 2 to 3.7 s, with no fault under way.
 Its standbys were 0.2 s behind the log all the while, and reads of windows went to them. But a holder kept its lease until it was 3 s behind, and a moving price is [a second older than its inputs](watermarks.md#a-multipliers-watermark).
 
 ## The options

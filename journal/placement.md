@@ -115,7 +115,7 @@ At 15.5M a second the busiest machine was 98% busy and the median 54%. The five 
 - **Bulky ranges go first**, as if there were no others. The hottest then lands on a node with no log.
 - **A leader is left slack** of a quarter of a replica's cost.
 
-These are all the runs, in order, over an hour on one set of 100 machines ([reports](../docs/results/scaling/trials)). "Held" is the last step before the watermark or acks passed 2 s.
+These are all the runs, in order, over an hour on one set of 100 machines ([reports](runs/results/scaling/trials)). "Held" is the last step before the watermark or acks passed 2 s.
 
 | | | logs : ranges | leader : follower | held | then failed at |
 |---|---|---|---|---|---|

@@ -17,7 +17,7 @@ One run each. Our first guess was the order of loading, and that step made thing
 
 ## Two cores, and readers that keep asking
 
-The [second check](../docs/guarantees.md#a-second-check-from-the-documents-alone) saw three two-core nodes at 400,000 events a second take 43 s, 48 s and over 68. On one machine, with two cores for each node and a cold page cache, the same took 14.
+The [second check](runs/faults.md#a-second-check-from-the-documents-alone) saw three two-core nodes at 400,000 events a second take 43 s, 48 s and over 68. On one machine, with two cores for each node and a cold page cache, the same took 14.
 It came back when we added the check's recorder to the benchmark's load, and had a real-time process take half of every millisecond on the region's cores, as a busy host does.
 
 The logs had leaders within seconds, the checkpoints were verified in 4 to 10, and the twin's backlog was merged long before any range wanted it. The time went to loading, which had **23% of the CPU**.

@@ -62,7 +62,7 @@ every node that has written to the candidate about the log in the last 30 s. A s
 
 The first two are scripts in `scenario_test.go` now, which fail on 9233f05. For the third we found no cure. In a cut the watermark must keep moving without
 the twin's knowledge, so only the time of day can tell a rebuilt region where it had got to. Starting some margin later would have passed these two seeds, and not
-one whose clocks jump during the cut. [The guarantees](../docs/guarantees.md#one-limit-of-the-watermark) state the limit, and just what the checker lets through.
+one whose clocks jump during the cut. [The guarantees](../docs/reference/edge-cases.md#one-limit-of-the-watermark) state the limit, and just what the checker lets through.
 
 A second reading of the faults found one more. The override that gives up data strikes only a healthy region. With that rule taken out, a disk from just after an override,
 which named no voter but itself, came back and elected itself unasked. A script (`TestSoleVoterOnAnOldDiskAsksTheOthers`) then lost acknowledged events

@@ -1,6 +1,6 @@
 # A subscriber that reads slowly
 
-The [second check](../docs/guarantees.md#a-second-check-from-the-documents-alone) had three subscribers to all zones that read 60 KB a second, and lost their streams. Only one that takes nothing for 30 s should.
+The [second check](runs/faults.md#a-second-check-from-the-documents-alone) had three subscribers to all zones that read 60 KB a second, and lost their streams. Only one that takes nothing for 30 s should.
 
 **The cause was in the kernel.** `ss -tm` showed 2.8 to 4.1 MB waiting in each such socket. Linux lets a blocked writer on only once about a third of its buffer is free, which at these
 rates takes about as long as the write deadline. Renewing the deadline every hundred lines could not help, as no write returned. And what did arrive was a minute old.

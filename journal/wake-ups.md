@@ -2,7 +2,7 @@
 
 The baseline did about 85,000 events per CPU-second at scale 0.1, against a target of 200,000. The first guess was that the work for each event was
 too slow. It was wrong: a cluster with no load used 0.45 of a core, nearly half of the whole budget. Most of the cost was threads waking up on cold caches to do very little.
-[docs/performance.md](../docs/performance.md) has the final figures.
+[journal/runs/one-machine.md](runs/one-machine.md) have the final figures.
 
 ## Fewer occasions to wake
 

@@ -32,7 +32,7 @@ func newBenchCommand() *cobra.Command {
 
 Without addresses it starts a cluster of its own, and causes the scenario's
 faults. With addresses, you cause them. It exits non-zero on a wrong answer;
-a missed gate is only reported. docs/bench.md says how each measure is taken.`,
+a missed gate is only reported. docs/reference/bench.md says how each measure is taken.`,
 		Example: `  twinsurge bench --scale 0.1
   twinsurge bench --scenario long-cut --cut 1m --json
 

@@ -31,7 +31,7 @@ func newKafkaSourceCommand() *cobra.Command {
 		Long: `Sends each record of TOPIC as one event, until Ctrl-C. Its topic, partition and
 offset are its identity, so a crash, a rebalance, or a connector in each region
 counts nothing twice. A bad record goes to the dead-letter topic with its reason.
-Both topics must exist. See docs/kafka.md.`,
+Both topics must exist. See docs/guides/kafka.md.`,
 		Example: `  twinsurge kafka source rides --brokers kafka-1:9092 --addr east-1.example.com:7600`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -57,7 +57,7 @@ func newKafkaSinkCommand() *cobra.Command {
 		Use:   "sink TOPIC",
 		Short: "Write multipliers to a topic as they are published",
 		Long: `Writes publications to TOPIC, keyed by cell and with their epoch and version, until
-Ctrl-C. The topic must exist, and is best compacted. See docs/kafka.md.`,
+Ctrl-C. The topic must exist, and is best compacted. See docs/guides/kafka.md.`,
 		Example: `  twinsurge kafka sink prices --brokers kafka-1:9092 --addr east-1.example.com:7600`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -51,7 +51,7 @@ type Call struct {
 // ServeHTTP upgrades a connection, and returns when that has ended.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Upgrade") != protocol || r.ProtoMajor != 1 {
-		http.Error(w, "this path is for the Go client: docs/api.md lists the calls", http.StatusUpgradeRequired)
+		http.Error(w, "this path is for the Go client: docs/reference/api.md lists the calls", http.StatusUpgradeRequired)
 		return
 	}
 	conn, err := socket.AcceptUpgrade(w, protocol, s.SlowLimit)

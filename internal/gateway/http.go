@@ -91,7 +91,7 @@ func (g *Gateway) newHandler() http.Handler {
 }
 
 func noSuchCall(r *http.Request) *refusal.Error {
-	return refusal.New(refusal.Invalid, "there is no call %s %.100q: docs/api.md lists them", r.Method, r.URL.Path)
+	return refusal.New(refusal.Invalid, "there is no call %s %.100q: docs/reference/api.md lists them", r.Method, r.URL.Path)
 }
 
 // plain strips a Connect method of its envelopes.

@@ -1,5 +1,5 @@
 // Package kafka connects topics to a cluster, through the Go client: a Source
-// brings events in, and a Sink writes multipliers out. See docs/kafka.md.
+// brings events in, and a Sink writes multipliers out. See docs/guides/kafka.md.
 package kafka
 
 import (

@@ -1,5 +1,5 @@
 // Package security says who may talk to a node: other nodes by their
-// certificates, and clients by their tokens. docs/security.md is the guide.
+// certificates, and clients by their tokens. docs/guides/security.md is the guide.
 package security
 
 import (

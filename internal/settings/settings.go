@@ -29,7 +29,7 @@ type Cluster struct {
 	ZoneHomes map[event.Cell]event.Region // zones not named here are homed by hash
 }
 
-// Default returns the settings of a cluster of up to about 12 one-core nodes a region; see docs/sizing.md.
+// Default returns the settings of a cluster of up to about 12 one-core nodes a region; see docs/guides/sizing.md.
 func Default() Cluster {
 	return Cluster{Shards: 4, Ranges: 128, MaxAge: time.Hour, MaxAhead: time.Minute,
 		History: 15 * time.Minute, Lease: 2 * time.Second}

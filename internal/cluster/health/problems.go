@@ -93,7 +93,7 @@ func (a *assessment) checkLogs() {
 			fmt.Sprintf("grow this region's disks by three times the backlog that %s reports, in all; waiting won't help, as logs are trimmed only once all of it is merged", a.Region.Twin()))
 	}
 	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Refusing != "" && s.Pairing == "paired" }); refusing != nil {
-		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/runbook.md")
+		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/guides/runbook.md")
 	}
 	if short, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.Voters) < len(a.Plan.Shards[s.Shard].Nodes) }); short != nil {
 		a.add(degraded, named+": fewer than three replicas vote", "a replica that has restarted votes again once it has caught up")

@@ -2,7 +2,7 @@
 //
 // Run sends one machine's share of the load and returns a Record of what it
 // saw. Merge joins the Records of all machines, recounts, and gives a Report.
-// docs/bench.md says how each measure is taken.
+// docs/reference/bench.md says how each measure is taken.
 package bench
 
 import (

@@ -15,7 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
-// A Rule is one thing that is checked. docs/guarantees.md maps promises to rules.
+// A Rule is one thing that is checked. docs/reference/chaos.md maps promises to rules.
 type Rule string
 
 // The rules.

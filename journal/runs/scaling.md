@@ -47,7 +47,7 @@ can lose a third of its speed to a neighbour for some seconds, and a watermark i
 ### How sure the ratio is
 
 - **The machines' speed drifts.** Half an hour earlier, trial builds held 20M on these 100, and 4M, 5M, 5M and 5M on the same clusters of 20. Only runs close in time can be compared: 16M against that 5M would be 3.2.
-- **Runs differ.** The same planner held 18M a second at c92d382. With other weights it held from 14M to 19M. [Every trial is listed](../journal/placement.md#rating-the-machines). There was only one set of 100 machines.
+- **Runs differ.** The same planner held 18M a second at c92d382. With other weights it held from 14M to 19M. [Every trial is listed](../placement.md#rating-the-machines). There was only one set of 100 machines.
 - **The 20 machines were not slowed.** The earlier planner (ef5984d), run on (b) and (d) four minutes after the rows above, held the same 4.5M and 4M.
 - **Acks count too.** Going only by the watermark, and by what was taken while senders queued, the runs gave 16M and 19M against 4.0M to 4.9M: 3.3 at the worst.
 - **It was 2.8 before**: 14M twice at fae987a, against 4M, 5M and 5M. That was on other machines, and with 14 senders for the 100, so not all of the gain need be the code's.
@@ -71,7 +71,7 @@ Runs of 230 s, with 2M events a second and a concert, and `twinsurge chaos` chec
 The pauses are those of the probed cells, which a dead node need not have priced. In the last run the checker's machine was shut down by mistake before it had given its verdict.
 That run also lost a machine for good as the load began, and the planner was replacing it when the tenth were removed.
 
-The moves made a region [thrifty](../journal/fan-out.md#a-busy-region), and it stayed so, with a fresh p99 of 0.64 s where it had been 0.46. Nodes that gathered the checker's four streams of all zones were often 90 to 100% busy.
+The moves made a region [thrifty](../fan-out.md#a-busy-region), and it stayed so, with a fresh p99 of 0.64 s where it had been 0.46. Nodes that gathered the checker's four streams of all zones were often 90 to 100% busy.
 
 ## The same faults on 66 machines
 
@@ -81,13 +81,13 @@ One run at 35573ca, with 10 shards and the same load. **No answer was wrong**, o
 
 | at | what | fix |
 |---|---|---|
-| 200 processes | Reports and plans grew with the region | [Paced, and sent as differences](../journal/control-plane.md) |
-| 958 nodes, simulated | A log's follower answered 2,023 messages a second | [Pulls are paced by a budget](../journal/fan-out.md) |
-| 100 machines | Two slow machines led logs, and the watermark missed 2 s at any load from 4M a second | [A slow node is given less](../journal/placement.md#machines-that-only-look-alike) |
+| 200 processes | Reports and plans grew with the region | [Paced, and sent as differences](../control-plane.md) |
+| 958 nodes, simulated | A log's follower answered 2,023 messages a second | [Pulls are paced by a budget](../fan-out.md) |
+| 100 machines | Two slow machines led logs, and the watermark missed 2 s at any load from 4M a second | [A slow node is given less](../placement.md#machines-that-only-look-alike) |
 | 100 machines | The first such rule fed itself: copying made more nodes look strained | It acts sooner, and never during a move |
-| 100 machines | A shard for every 2.5 nodes gave some nodes two logs | [One log each](sizing.md) |
-| 100 machines | Each moving range had every log's follower unpack many seconds of its log, and filled those machines | [The follower sifts out that range](../journal/fan-out.md#a-busy-region) |
-| 100 machines | Logs were weighed at half their cost, and the hottest range sat beside one while coordinators idled | [Measured weights, and bulky ranges first](../journal/placement.md#rating-the-machines) |
+| 100 machines | A shard for every 2.5 nodes gave some nodes two logs | [One log each](../../docs/guides/sizing.md) |
+| 100 machines | Each moving range had every log's follower unpack many seconds of its log, and filled those machines | [The follower sifts out that range](../fan-out.md#a-busy-region) |
+| 100 machines | Logs were weighed at half their cost, and the hottest range sat beside one while coordinators idled | [Measured weights, and bulky ranges first](../placement.md#rating-the-machines) |
 | 100 machines | Pulls ten times a second cost a busy follower up to 1,200 messages | A busy region pulls every 400 ms |
 | 100 machines | Streams were gathered on the planner's node, from every publisher every second | Other nodes gather, and heartbeats are spread out |
 
@@ -106,9 +106,9 @@ An earlier run of 270 s at commit 6d5c751: 2M events a second and a concert, wit
 
 ## Beyond that, not on real machines
 
-- **200 processes on one machine**, at 4,000 events a second: the planner took 0.06 to 0.10 core, and the busiest log node 610 messages a second ([control-plane](../journal/control-plane.md)).
+- **200 processes on one machine**, at 4,000 events a second: the planner took 0.06 to 0.10 core, and the busiest log node 610 messages a second ([control-plane](../control-plane.md)).
 - **958 nodes, simulated**, with 64 shards and 512 ranges: right through kills, rescales and a cut. At c92d382 the busiest node handled 577 messages a second, 814 with 2% of its region down, and 875 while a tenth were removed.
-  The oldest watermark was 0.95 s, 1.57 s and 1.67 s ([fan-out](../journal/fan-out.md)).
+  The oldest watermark was 0.95 s, 1.57 s and 1.67 s ([fan-out](../fan-out.md)).
 
 ## What would break at 10,000
 

@@ -1,7 +1,7 @@
 # The full load, on separate machines
 
 2M events a second over 3M cells, with full windows and 100,000 cells read a second. Each region is four virtual machines of 4 cores and 16 GiB, 80 ms from the other;
-two more machines send. [performance.md](performance.md) has the one-machine figures, and [results/full-load](results/full-load) each run's report.
+two more machines send. [performance.md](one-machine.md) has the one-machine figures, and [results/full-load](results/full-load) each run's report.
 
 **Every recount was right, and the load needs 6.7 of the 32 cores. The failures held their gates. The steady run missed its gates for reads and acks**, in 7 of its 181 intervals.
 The machines share their hosts, and in each of those 7 the host had taken a third or more of a sender's time.
@@ -24,7 +24,7 @@ The machines share their hosts, and in each of those 7 the host had taken a thir
 | Memory for each event and copy | 12 bytes | 5.7 | held |
 | Between regions, for each event | 16 bytes | 10.2 | held |
 
-Times are the p99 of the worst 10 s, and each row is the latest run of its kind. **None is of the last commit**, 16a0b70; the commits between changed how leases pass and ranges load, and [the fault checks](guarantees.md#runs) cover those.
+Times are the p99 of the worst 10 s, and each row is the latest run of its kind. **None is of the last commit**, 16a0b70; the commits between changed how leases pass and ranges load, and [the fault checks](faults.md#runs) cover those.
 The machines' traffic goes through a tunnel that takes about a quarter of a core on each, which is not counted as the servers'.
 Each region's senders and readers share one client, and so share requests. The machines were the quietest 20 of 30, by 45 s of idle probing. That didn't last.
 
@@ -36,7 +36,7 @@ The nodes used 6.67 cores: 300,000 events per CPU-second, reads included. 5.4 bi
 
 **The tail follows the senders' machines.** Beside the load, each sender timed a bare UDP echo from its region's servers, and every machine logged the time that its host took (`echo_p99_ms` and `most_stolen_percent`, added to the report).
 In all 7 intervals that missed, a sender had lost 32 to 45%, and the echo took 15 to 31 ms. The run before missed in 9 intervals before it lost a machine, each time with a sender at 29% or more.
-[A standby answers](../journal/deputy.md) for a server that stalls briefly, but nothing can help a read that is begun late. On [one quiet machine](performance.md#the-fewest-cores) the gate held,
+[A standby answers](../deputy.md) for a server that stalls briefly, but nothing can help a read that is begun late. On [one quiet machine](one-machine.md#the-fewest-cores) the gate held,
 as it did through the 15 minutes of the long cut and of a concert here. **It has never held for 30 minutes on separate machines**, nor been tried on any that have their cores to themselves.
 
 Disk grows until the checkpoints hold 30 minutes, to 41 GiB over all eight nodes, and ends at 34. Memory ends at 45 GiB.
@@ -45,17 +45,17 @@ Disk grows until the checkpoints hold 30 minutes, to 41 GiB over all eight nodes
 
 ![A ten-minute cut and its drain](results/full-load/long-cut.svg)
 
-The backlog merges at 3.3 times real time and doubles the CPU. It used to go at 3.9 and end in 208 s, but [reads then stood in line on the slower machines](../journal/read-tail.md), for up to 300 ms.
+The backlog merges at 3.3 times real time and doubles the CPU. It used to go at 3.9 and end in 208 s, but [reads then stood in line on the slower machines](../read-tail.md), for up to 300 ms.
 The cut was a loss of every packet, and began with full windows. Disk peaks at 114 GiB, because neither log can be trimmed until all of the other is merged.
 
 ## The other failures
 
-- **`concert`** went from three nodes a region to four, and then lost the concert's own node. [Moves give way to live work](../journal/giving-way.md), so they are slow:
+- **`concert`** went from three nodes a region to four, and then lost the concert's own node. [Moves give way to live work](../giving-way.md), so they are slow:
   the adds had not ended after 220 s, when the removal began, and that took 161 s.
 - **The kill and the freeze** ran on seven machines, as the east had lost one for good, so the kill left it two.
 - **A machine that is lost for good** is replaced after a minute, and that copying doesn't give way. For half a minute of it, acks had a p99 of up to 1.1 s, and freshness 1.4 s.
 - **While a region is down**, its senders go to the other. That took their events, in bursts, with acks of up to 4.3 s.
-- The restart in the table was a kill of every node with the page cache dropped, but no unsynced writes, so it shows only the time. [Other runs](guarantees.md#runs) dropped them.
+- The restart in the table was a kill of every node with the page cache dropped, but no unsynced writes, so it shows only the time. [Other runs](faults.md#runs) dropped them.
 
 ## Every run, in order
 
@@ -80,13 +80,13 @@ The cut was a loss of every packet, and began with full windows. Disk peaks at 1
 | concert 10 | 852d76a | a pause of 0.31 s; only single reads missed, with 30 ms |
 | long cut 5 | f0327b8 | drained in 274 s, with read 37 and ack 100.3 ms. The planner moved ranges during the drain, which it no longer does in a small region. |
 | steady 5, kill 6, freeze 5, paused-owner 4, long cut 6, concert 11 | 43e9c38 | ack 90, read 35 and fresh 454 ms; fresh 0.78 and 0.62 s; as above; drained in 271 s, with read 22.9 ms; a pause of 0.31 s, with read 35 and ack 110 ms |
-| several, of which no report was kept | 3c5ceec to 2488cae | Their machines were lost with the records. One concert's final reads [never ended](../journal/bugs.md#gateway-and-client). |
+| several, of which no report was kept | 3c5ceec to 2488cae | Their machines were lost with the records. One concert's final reads [never ended](../bugs.md#gateway-and-client). |
 | long cut 7 | 51e2a40 | as above. A concert after it was given up at 2 minutes: one server had lost half its time, and the west's single reads took 26 to 243 ms. |
 | steady 6, power 6, kill 7, freeze 6 | 51e2a40 | A machine was taken away after 21 minutes. Until then read 162, ack 130 and 300 cells 168 ms; then as above. |
-| concert 12 | 9992185 | The steady gate held for 15 minutes, but a multiplier [paused for 2.2 s](../journal/laggards.md), and the removal [never ended](../journal/giving-way.md#a-load-that-outlasts-the-log). |
+| concert 12 | 9992185 | The steady gate held for 15 minutes, but a multiplier [paused for 2.2 s](../laggards.md), and the removal [never ended](../giving-way.md#a-load-that-outlasts-the-log). |
 | steady 7; concert 13 | b62ff96; 8e850c3 | as above |
 
-Two earlier starts were given up: [the client opened a connection for each slow read](../journal/bugs.md). Most fault runs followed each other on one cluster, so their windows were filled partly by
+Two earlier starts were given up: [the client opened a connection for each slow read](../bugs.md). Most fault runs followed each other on one cluster, so their windows were filled partly by
 the runs before.
 
 ## To repeat it
@@ -99,4 +99,4 @@ the runs before.
     twinsurge bench merge part*.gz --json > report.json
     scripts/plot report.json server_cores ack_p99_ms:100 read_p99_ms:20 fresh_p99_ms:500 rss_bytes disk_bytes > steady.svg
 
-For a failure, add its `--scenario` and cause the fault yourself; see [bench.md](bench.md).
+For a failure, add its `--scenario` and cause the fault yourself; see [bench.md](../../docs/reference/bench.md).
