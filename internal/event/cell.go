@@ -54,12 +54,14 @@ func (c Cell) Valid() bool {
 	return !pentagons[base] || bits.Len64(uint64(digits))%digitBits != 1
 }
 
-// Zone returns the resolution-3 cell that c lies in; for a coarser cell, the
-// one at its centre.
-func (c Cell) Zone() Cell {
+// Parent returns the cell of that resolution that c lies in; for a coarser c, the one at its centre.
+func (c Cell) Parent(resolution int) Cell {
 	c &^= unusedDigits(c.Resolution()) | 15<<resolutionShift
-	return c | zoneResolution<<resolutionShift | unusedDigits(zoneResolution)
+	return c | Cell(resolution)<<resolutionShift | unusedDigits(resolution)
 }
+
+// Zone returns c's Parent of resolution 3.
+func (c Cell) Zone() Cell { return c.Parent(zoneResolution) }
 
 // Range numbers one of the equal parts into which cells are hashed.
 type Range uint32

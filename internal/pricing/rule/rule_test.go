@@ -1,0 +1,101 @@
+package rule
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// drawCell returns a cell of resolution 9 in one zone.
+func drawCell(random *rand.Rand) event.Cell {
+	cell := event.Cell(0x892a1000003ffff)
+	for digit := range 6 {
+		cell |= event.Cell(random.IntN(7)) << (18 + 3*digit)
+	}
+	return cell
+}
+
+func drawAreas(random *rand.Rand, n, coarsest int) (areas []event.Cell) {
+	for range n {
+		areas = append(areas, drawCell(random).Parent(coarsest+random.IntN(10-coarsest)))
+	}
+	return areas
+}
+
+func holds(areas []event.Cell, cell event.Cell) bool {
+	return len(areas) == 0 || slices.ContainsFunc(areas, func(area event.Cell) bool { return cell.Parent(area.Resolution()) == area })
+}
+
+func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var policy Policy
+		var caps []Cap
+		for i := range random.IntN(12) {
+			policy.Clauses = append(policy.Clauses, Clause{drawAreas(random, random.IntN(20), 4), Rule{Cushion: uint64(i), Max: Par + Tenths(random.IntN(50))}})
+			caps = append(caps, Cap{uint64(i + 1), drawAreas(random, random.IntN(20), 4), Par + Tenths(random.IntN(50))})
+		}
+		book := NewBook(Default(), policy, caps)
+		for range 200 {
+			cell, want := drawCell(random), Default()
+			if i := slices.IndexFunc(policy.Clauses, func(c Clause) bool { return holds(c.Areas, cell) }); i >= 0 {
+				want = policy.Clauses[i].Rule
+			}
+			ceiling := want.Max
+			for _, c := range caps {
+				if holds(c.Areas, cell) {
+					ceiling = min(ceiling, c.Max)
+				}
+			}
+			got := book.For(cell)
+			if *got.Rule != want || got.Ceiling != ceiling || (got.Cap != 0) != (ceiling < want.Max) {
+				t.Fatalf("%v: got %+v under %v, want %+v under %v", cell, got.Rule, got.Ceiling, want, ceiling)
+			}
+			if got.Cap != 0 && (caps[got.Cap-1].Max != ceiling || !holds(caps[got.Cap-1].Areas, cell)) {
+				t.Fatalf("%v: cap %d is not what holds it at %v", cell, got.Cap, ceiling)
+			}
+		}
+	}
+}
+
+func TestTargetNamesOnlyACapThatHoldsItDown(t *testing.T) {
+	terms := NewBook(Default(), Policy{}, []Cap{{ID: 7, Max: 20}}).For(0x892a100d2c3ffff)
+	for _, c := range []struct {
+		demand, supply uint64
+		target         Tenths
+		heldBy         uint64
+	}{{0, 0, Par, 0}, {0, 900, Par, 0}, {54, 30, 14, 0}, {30, 0, 20, 0}, {33, 0, 20, 7}, {1 << 50, 0, 20, 7}} {
+		if target, heldBy := terms.Target(c.demand, c.supply); target != c.target || heldBy != c.heldBy {
+			t.Errorf("%+v: got %v, held by %d", c, target, heldBy)
+		}
+	}
+}
+
+func TestTenthsAreNeverRounded(t *testing.T) {
+	for _, bad := range []float64{1.25, -1, 1e9, math.NaN(), math.Inf(1)} {
+		if got, err := TenthsOf(bad); err == nil {
+			t.Errorf("%v was taken for %v", bad, got)
+		}
+	}
+	if got, err := TenthsOf(float64(float32(2.3))); got != 23 {
+		t.Errorf("2.3 was taken for %v: %v", got, err)
+	}
+}
+
+// BenchmarkFor has a thousand rules and a thousand caps, over six resolutions.
+func BenchmarkFor(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var policy Policy
+	var caps []Cap
+	for i := range 1000 {
+		policy.Clauses = append(policy.Clauses, Clause{drawAreas(random, 3, 4), Default()})
+		caps = append(caps, Cap{uint64(i + 1), drawAreas(random, 3, 4), 20})
+	}
+	book, cells := NewBook(Default(), policy, caps), drawAreas(random, 1<<16, 9)
+	for i := 0; b.Loop(); i++ {
+		book.For(cells[i%len(cells)])
+	}
+}

@@ -1,0 +1,36 @@
+package rule
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Source is the latest Book that a node knows. It may be read from any goroutine.
+type Source struct{ current atomic.Pointer[known] }
+
+type known struct {
+	book    *Book
+	through event.Millis
+}
+
+// Fixed returns a Source whose one rule holds everywhere and for ever.
+func Fixed(r Rule) *Source {
+	s := new(Source)
+	s.Set(NewBook(r, Policy{}, nil), math.MaxInt64)
+	return s
+}
+
+// Current returns a Book that has every cap and policy which either region
+// committed up to through, so a price made from it may claim no later watermark.
+// It is another Book whenever any cell's Terms may have changed, and nil until one is known.
+func (s *Source) Current() (book *Book, through event.Millis) {
+	if k := s.current.Load(); k != nil {
+		return k.book, k.through
+	}
+	return nil, 0
+}
+
+// Set replaces what Current returns.
+func (s *Source) Set(book *Book, through event.Millis) { s.current.Store(&known{book, through}) }
