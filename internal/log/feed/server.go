@@ -53,7 +53,8 @@ func (e *Extent) continues(p Position) bool {
 		p.Incarnation == e.Borrowed.Incarnation && (e.Rebuilding || p.Closed <= e.Borrowed.Closed))
 }
 
-// Batch is a block of events with one origin.
+// Batch is a block of events that one region took in. Unless Origin says that all
+// are echoes, the block may mark some as such.
 type Batch struct {
 	Origin     event.Origin
 	TwinClosed event.Millis // of the twin's entry that it came in; zero for our own
@@ -293,7 +294,7 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 		}
 		for i := start; i < len(decoded); i++ {
 			r := decoded[i].Cell.Range(s.cluster.Ranges)
-			decoded[i].Origin, ranges = b.Origin, append(ranges, r)
+			decoded[i].Origin, ranges = decoded[i].Origin|b.Origin, append(ranges, r)
 			starts[r+2]++
 		}
 		entry.firstTwin = cmp.Or(entry.firstTwin, b.TwinClosed)

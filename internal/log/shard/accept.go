@@ -148,6 +148,9 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, ack *pendingAck) {
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from
 		case dedupe.Reused:
+			if ack.err != nil {
+				continue
+			}
 			ack.err = refusal.New(refusal.IdentityReused, "source %q already sent other events as seq %d to %d; "+
 				"use new seqs, or a new source", s.Source, first, first+uint64(to-from-1))
 		}

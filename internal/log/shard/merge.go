@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
@@ -53,6 +53,7 @@ type inbox struct {
 	enough    event.Millis // where drainSpeed has got to; entries are whole, and the next makes up for an overshoot
 	allowance int
 	own       copies
+	contests  []contest // of the twin's entry that is being merged
 }
 
 func (l *leader) backlogged() bool { return l.queuedBytes > 0 && l.allowance > minAllowance }
@@ -147,7 +148,7 @@ func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 	p.Merged = append(p.Merged, merged)
 	// The twin knew of our entries up to Saw, and would have turned a copy away.
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
-	return eachSpan(theirs.Spans, func(s *event.Span) error {
+	err := eachSpan(theirs.Spans, func(s *event.Span) error {
 		key := dedupe.KeyOf(s.Source, s.FirstSeq)
 		overlaps := l.ledger.dedupe.Overlaps(key, s)
 		if slices.ContainsFunc(overlaps, l.fromTwin) {
@@ -155,6 +156,7 @@ func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 		}
 		return l.mergeSpan(p, merged, key, s, overlaps, known)
 	})
+	return errors.Join(err, l.settleContests(p, merged))
 }
 
 func (l *leader) fromTwin(r dedupe.Record) bool { return r.Region != l.ledger.region }
@@ -164,7 +166,8 @@ func (l *leader) fromTwin(r dedupe.Record) bool { return r.Region != l.ledger.re
 func (l *leader) mergeSpan(p *proposal, merged *shardpb.Merged, key dedupe.Key, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
 	ours := slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return l.fromTwin(r) || r.Stamp <= known })
 	if len(ours) > 0 {
-		return l.mergeContested(p, merged, s, ours)
+		l.contests = append(l.contests, contest{*s, ours})
+		return nil
 	}
 	merged.Fresh = appendSpan(merged.Fresh, s)
 	l.ledger.add(key, s, l.ledger.region.Twin(), event.Millis(p.Closed))
@@ -185,33 +188,6 @@ func (l *leader) mergeRepeated(p *proposal, merged *shardpb.Merged, s *event.Spa
 		part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
 		if err := l.mergeSpan(p, merged, key, part, l.ledger.dedupe.Overlaps(key, part), known); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// mergeContested merges a span whose seqs we had accepted too. Each event that
-// equals our own is an echo. One that differs was acknowledged like ours, so it
-// counts as well, and the clash is reported.
-func (l *leader) mergeContested(p *proposal, merged *shardpb.Merged, s *event.Span, ours []dedupe.Record) error {
-	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := make([]dedupe.Verdict, len(events))
-	for _, r := range ours {
-		if err := l.compare(s, events, r, verdicts); err != nil {
-			return err
-		}
-	}
-	for from, to := range dedupe.Runs(verdicts) {
-		part := event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])
-		l.ledger.add(dedupe.KeyOf(s.Source, s.FirstSeq), &part, l.ledger.region.Twin(), event.Millis(p.Closed))
-		if verdicts[from] == dedupe.Duplicate {
-			merged.Echoes = appendSpan(merged.Echoes, &part)
-			continue
-		}
-		merged.Fresh = appendSpan(merged.Fresh, &part)
-		if verdicts[from] == dedupe.Reused {
-			p.Clashes += uint64(part.Count)
-			p.LastClash = fmt.Sprintf("source %q, seq %d to %d", s.Source, part.FirstSeq, part.FirstSeq+uint64(part.Count-1))
 		}
 	}
 	return nil

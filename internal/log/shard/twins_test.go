@@ -159,7 +159,7 @@ func (w *twins) entries(region event.Region, after event.Millis, fn func([]event
 				w.t.Fatal(err)
 			}
 			for i := first; i < len(events); i++ {
-				events[i].Origin = b.Origin
+				events[i].Origin |= b.Origin
 			}
 		}
 		fn(events)

@@ -221,10 +221,11 @@ func (x *Entry) GetSeed() *Seed {
 
 // One entry of the twin's, split by whether we had accepted the same events.
 type Merged struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Closed        int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	Fresh         []byte                 `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	Echoes        []byte                 `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Closed int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	// A span of which we had accepted only some events is whole in here, with those marked as echoes in its block.
+	Fresh         []byte `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Echoes        []byte `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+)
+
+// version returns a full batch whose i-th event has actor(i).
+func version(source string, actor func(i int) uint64) event.Span {
+	events := make([]event.Event, 50_000)
+	for i := range events {
+		events[i] = event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: actor(i)}
+	}
+	return event.NewSpan(source, 0, events)
+}
+
+func TestVersionsThatDifferInEveryOtherEventStayOneSpanEach(t *testing.T) {
+	source := strings.Repeat("s", event.MaxSourceBytes)
+	versions := [2]event.Span{version(source, func(int) uint64 { return 0 }), version(source, func(i int) uint64 { return uint64(i % 2) })}
+	w := newTwins(t, 1)
+	w.cut = true
+	w.send(east, []event.Span{versions[east]})
+	w.send(west, []event.Span{versions[west]})
+	w.cut = false
+	w.settle()
+	for _, region := range []event.Region{east, west} {
+		// A resend of either version is a duplicate.
+		w.send(region, []event.Span{versions[east]}, []event.Span{versions[west]})
+		counts, l := w.recount(region, 0), w.leader(region)
+		if counts[0] != (taken{east: 50_000, west: 25_000, both: 25_000}) || counts[1] != (taken{west: 25_000}) || l.ledger.clashes != 25_000 {
+			t.Errorf("%v counts %+v, and %d clashes", region, counts, l.ledger.clashes)
+		}
+		if logBytes, _, _ := l.log.Bytes(0); logBytes > 256<<10 || l.ledger.dedupe.Bytes() > 4<<10 {
+			t.Errorf("%v holds %d bytes of log and %d of identities", region, logBytes, l.ledger.dedupe.Bytes())
+		}
+	}
+}
+
+// Together the batches are more than the cache of copies holds unpacked.
+func TestAResendThatHopsBetweenManyLargeBatchesUnpacksEachOnce(t *testing.T) {
+	const batches, hops = 48, 2000
+	large := slices.Repeat([]event.Span{version("", func(int) uint64 { return 0 })}, batches)
+	for i := range large {
+		large[i].Source = fmt.Sprint("s", i)
+	}
+	var small []event.Span
+	for i := range hops {
+		small = append(small, span(large[i%batches].Source, i, i+1))
+	}
+	w := newTwins(t, 1)
+	w.cut = true
+	w.send(east, large)
+	w.send(west, small)
+	w.cut = false
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	w.settle()
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 1<<30 {
+		t.Errorf("merging allocated %d MiB", allocated>>20)
+	}
+}
