@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,7 +34,8 @@ type cluster struct {
 	*local.Cluster
 	t      *testing.T
 	dir    string
-	faults bool // the nodes obey fault files
+	binary string // if not the one under test
+	faults bool   // the nodes obey fault files
 }
 
 // newCluster runs the test in parallel with others, on a cluster of its own.
@@ -50,7 +52,7 @@ func startCluster(t *testing.T, nodeFlags ...string) *cluster {
 
 // launch starts the cluster, or resumes it with the flags that it had.
 func (c *cluster) launch(nodeFlags ...string) {
-	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: binary, NodeFlags: nodeFlags, Faults: c.faults})
+	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), NodeFlags: nodeFlags, Faults: c.faults})
 	must(c.t, err)
 	c.Cluster = launched
 	c.t.Cleanup(func() {

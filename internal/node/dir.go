@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
@@ -19,8 +20,14 @@ const (
 	coordinatorDir = "coordinator"
 )
 
-// claimDir locks the data directory, makes sure that it is this node's, and makes all of it durable.
+const ownerPrefix = "owner."
+
+// claimDir locks the data directory, makes sure that it is this node's and that this
+// program can read it, and makes all of it durable.
 func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
+	if err := checkVersions(disk, c.Dir); err != nil { // first, since even the lock is a write
+		return nil, err
+	}
 	if err := durable.MakeDir(disk, c.Dir); err != nil {
 		return nil, err
 	}
@@ -29,6 +36,9 @@ func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 		return nil, fmt.Errorf("%s is in use by another process: %w", c.Dir, err)
 	}
 	if err = markOwner(disk, c); err == nil {
+		err = raiseVersion(disk, c.Dir, format.Base)
+	}
+	if err == nil {
 		err = syncFound(disk, c.Dir)
 	}
 	if err != nil {
@@ -41,23 +51,29 @@ func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 // markOwner refuses a directory that was made for another region or number of ranges, whose
 // contents would be misread. The mark is a file's name, which a flipped bit or a torn write can't spoil.
 func markOwner(disk vfs.FS, c *Core) error {
-	const prefix = "owner."
-	want := fmt.Sprintf("%s%s.%s.%d-shards.%d-ranges", prefix, c.Region, c.Name, c.Cluster.Shards, c.Cluster.Ranges)
+	want := fmt.Sprintf("%s%s.%s.%d-shards.%d-ranges", ownerPrefix, c.Region, c.Name, c.Cluster.Shards, c.Cluster.Ranges)
 	names, err := disk.List(c.Dir)
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) && name != want }); i >= 0 {
+	another := func(name string) bool {
+		return strings.HasPrefix(name, ownerPrefix) && !strings.HasPrefix(name, versionPrefix) && name != want
+	}
+	if i := slices.IndexFunc(names, another); i >= 0 {
 		return fmt.Errorf("%s was made as %s, not %s; use the same settings as then, or an empty directory", c.Dir, names[i], want)
 	}
 	if slices.Contains(names, want) {
 		return nil
 	}
-	mark, err := disk.Create(disk.PathJoin(c.Dir, want), vfs.WriteCategoryUnspecified)
+	return touch(disk, disk.PathJoin(c.Dir, want))
+}
+
+func touch(disk vfs.FS, path string) error {
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return mark.Close()
+	return file.Close()
 }
 
 // syncFound comes before anything is read. The node will tell others that it holds these

@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
@@ -36,12 +37,27 @@ func encodeView(owner *pb.Sender, local, twin edition) ([]byte, error) {
 }
 
 func decodeView(data []byte) (*pb.CachedView, error) {
-	end := len(data) - sumBytes
-	if end < len(cacheMagic) || !bytes.HasPrefix(data, []byte(cacheMagic)) || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
+	if !sound(data) || !bytes.HasPrefix(data, []byte(cacheMagic)) {
 		return nil, errDamaged
 	}
 	view := &pb.CachedView{}
-	return view, proto.Unmarshal(data[len(cacheMagic):end], view)
+	return view, proto.Unmarshal(data[len(cacheMagic):len(data)-sumBytes], view)
+}
+
+func sound(view []byte) bool {
+	end := len(view) - sumBytes
+	return end >= len(cacheMagic) && xxhash.Sum64(view[:end]) == binary.LittleEndian.Uint64(view[end:])
+}
+
+// Labels returns the version of the view cached in dir, if there is one and it has one.
+func Labels(disk vfs.FS, dir string) []format.Label {
+	const versionAt = len(cacheMagic) - 2
+	path := disk.PathJoin(dir, cacheFile)
+	data, _ := readFile(disk, path)
+	if len(data) < len(cacheMagic) || string(data[:versionAt]) != cacheMagic[:versionAt] {
+		return nil
+	}
+	return []format.Label{{Path: path, Format: format.View, Version: format.Version(binary.BigEndian.Uint16(data[versionAt:])), Proven: sound(data)}}
 }
 
 // loadCache shelves the cached plans. One that can't be read is as good as
@@ -64,16 +80,20 @@ func (c *Coordinator) loadCache() error {
 }
 
 func (c *Coordinator) readCache() (*pb.CachedView, error) {
-	f, err := c.cfg.FS.Open(c.cfg.FS.PathJoin(c.cfg.Dir, cacheFile))
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, maxMessageBytes))
+	data, err := readFile(c.cfg.FS, c.cfg.FS.PathJoin(c.cfg.Dir, cacheFile))
 	if err != nil {
 		return nil, err
 	}
 	return decodeView(data)
+}
+
+func readFile(disk vfs.FS, path string) ([]byte, error) {
+	f, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, maxMessageBytes))
 }
 
 func (c *Coordinator) saveCache(local, twin edition) error {

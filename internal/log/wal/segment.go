@@ -25,8 +25,9 @@ const (
 	kindState  = 3
 	kindEnd    = 4 // the log goes on in the next segment
 
-	segmentMagic = "TSWAL\x00\x00\x01"
-	category     = vfs.WriteCategoryUnspecified
+	segmentSuffix = ".wal"
+	segmentMagic  = "TSWAL\x00\x00\x01"
+	category      = vfs.WriteCategoryUnspecified
 )
 
 // ErrDamaged means that stored bytes fail their checksum.
@@ -46,7 +47,7 @@ type segment struct {
 }
 
 func (l *Log) segmentPath(number uint64) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x.wal", number))
+	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", number, segmentSuffix))
 }
 
 func (s *segment) close() {

@@ -137,17 +137,25 @@ func (l *Log) readSnapshot() (snapshotFile, []byte, error) {
 	if err != nil {
 		return snapshotFile{}, nil, err
 	}
-	file, end := snapshotFile{size: int64(len(buf))}, len(buf)-4
-	if end < len(snapshotMagic) || !bytes.HasPrefix(buf, []byte(snapshotMagic)) ||
-		crc32.Checksum(buf[:end], castagnoli) != le.Uint32(buf[end:]) {
+	body, sound := unsealSnapshot(buf)
+	if !sound || !bytes.HasPrefix(buf, []byte(snapshotMagic)) {
 		return snapshotFile{}, nil, ErrDamaged
 	}
-	body := buf[len(snapshotMagic):end]
+	file := snapshotFile{size: int64(len(buf))}
 	n, err := binary.Decode(body, le, &file.snapshotHead)
 	if err != nil {
 		return snapshotFile{}, nil, ErrDamaged
 	}
 	return file, body[n:], nil
+}
+
+// unsealSnapshot returns what lies between a snapshot's magic and its checksum, if that is right.
+func unsealSnapshot(file []byte) (body []byte, sound bool) {
+	end := len(file) - 4
+	if end < len(snapshotMagic) || crc32.Checksum(file[:end], castagnoli) != le.Uint32(file[end:]) {
+		return nil, false
+	}
+	return file[len(snapshotMagic):end], true
 }
 
 func (l *Log) readFile(path string) ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -57,17 +58,28 @@ func seal(body []byte, magic string) []byte {
 	return le.AppendUint32(sealed, crc32.Checksum(sealed, castagnoli))
 }
 
+type trailer [trailerBytes]byte
+
+func (t trailer) version() format.Version { return format.Version(le.Uint32(t[8:])) }
+
+func readTrailer(file io.ReaderAt, size int64, magic string) (t trailer, err error) {
+	if size < trailerBytes {
+		return t, errDamaged
+	}
+	if err = readFull(file, t[:], size-trailerBytes); err == nil && string(t[4:8]) != magic {
+		err = errDamaged
+	}
+	return t, err
+}
+
 // unseal returns the sealed body at the end of a file of that size.
 func unseal(file io.ReaderAt, size int64, magic string) ([]byte, error) {
-	var trailer [trailerBytes]byte
-	if size < trailerBytes {
-		return nil, errDamaged
-	}
-	if err := readFull(file, trailer[:], size-trailerBytes); err != nil {
+	trailer, err := readTrailer(file, size, magic)
+	if err != nil {
 		return nil, err
 	}
 	length := int64(le.Uint32(trailer[:]))
-	if string(trailer[4:8]) != magic || length > size-trailerBytes {
+	if length > size-trailerBytes {
 		return nil, errDamaged
 	}
 	body := make([]byte, length)
@@ -77,8 +89,8 @@ func unseal(file io.ReaderAt, size int64, magic string) ([]byte, error) {
 	if crc32.Update(crc32.Checksum(body, castagnoli), castagnoli, trailer[:12]) != le.Uint32(trailer[12:]) {
 		return nil, errDamaged
 	}
-	if version := le.Uint32(trailer[8:]); version != formatVersion {
-		return nil, fmt.Errorf("format %d: %w", version, errFormat)
+	if !format.Checkpoint.Knows(trailer.version()) {
+		return nil, fmt.Errorf("format %d: %w", trailer.version(), errFormat)
 	}
 	return body, nil
 }

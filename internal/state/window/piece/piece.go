@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 )
 
 const (
@@ -111,6 +112,12 @@ func (m *Meta) Note() []byte {
 	}
 	return appendUvarints(nil, version, m.Sequence, base, uint64(m.Closed), uint64(m.Floor),
 		uint64(m.Earliest), uint64(m.Latest), uint64(m.footer))
+}
+
+// VersionOf returns the version of the piece that a Note describes.
+func VersionOf(note []byte) format.Version {
+	r := byteReader{rest: note}
+	return format.Version(r.upTo(math.MaxUint32))
 }
 
 // ParseMeta reads a Note.

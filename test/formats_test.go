@@ -1,0 +1,175 @@
+package test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/harness/local"
+)
+
+// versionOne is the last commit whose data directories have version 1.
+const versionOne = "c3c671e"
+
+// buildCommit builds twinsurge as it was at a commit of this repository.
+func buildCommit(t *testing.T, commit string) string {
+	dir := t.TempDir()
+	archive := filepath.Join(dir, "source.tar")
+	if exec.Command(tool(t, "git"), "-C", "..", "archive", "-o", archive, commit).Run() != nil {
+		lacking(t, "the repository's history")
+	}
+	for _, args := range [][]string{{"tar", "xf", archive}, {"go", "build", "-buildvcs=false", "./cmd/twinsurge"}} {
+		cmd := exec.Command(args[0], args[1:]...)
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", cmd, err, out)
+		}
+	}
+	return filepath.Join(dir, "twinsurge")
+}
+
+// crashAll kills every node at one instant, and takes the cluster down.
+func (c *cluster) crashAll() {
+	c.kill(slices.Concat(c.names(east), c.names(west))...)
+	c.Down()
+}
+
+// disks returns a hash of every file of every node, by its path.
+func (c *cluster) disks() map[string][sha256.Size]byte {
+	files := map[string][sha256.Size]byte{}
+	must(c.t, filepath.WalkDir(filepath.Join(c.dir, "data"), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		files[path] = sha256.Sum256(data)
+		return err
+	}))
+	return files
+}
+
+// refusesToStart requires every node of a cluster that is down to exit, say those words, and change no file.
+func (c *cluster) refusesToStart(program string, words ...string) {
+	c.t.Helper()
+	before := c.disks()
+	must(c.t, os.RemoveAll(filepath.Join(c.dir, "logs")))
+	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: program})
+	must(c.t, err)
+	defer launched.Down()
+	for _, n := range launched.Nodes() {
+		eventually(c.t, n.Name+" exits", func() error {
+			if get(n.URL+"/v1/status", new(status)) == nil {
+				c.t.Fatalf("%s has started", n.Name)
+			}
+			return unless(!launched.Node(n.Name).Running, "it runs")
+		})
+		log, err := os.ReadFile(n.Log)
+		must(c.t, errors.Join(err, unless(!launched.Node(n.Name).Retired, "%s exited with success", n.Name)))
+		contains(c.t, string(log), append(words, n.DataDir)...)
+	}
+	must(c.t, unless(maps.Equal(before, c.disks()), "the nodes changed their disks"))
+}
+
+// edit changes the files that match a pattern, in every node's data directory.
+func (c *cluster) edit(pattern string, change func(data []byte)) {
+	c.t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(c.dir, "data", "*", pattern))
+	must(c.t, unless(len(paths) > 0, "no file matches %s", pattern))
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		must(c.t, err)
+		change(data)
+		must(c.t, os.WriteFile(path, data, 0o644))
+	}
+}
+
+// fillUntilTrimmed sends more than a segment to each of two log shards, and waits for their snapshots.
+func (c *cluster) fillUntilTrimmed(l *ledger) {
+	for range 26 {
+		batches := make([]batch, 5000)
+		for i := range batches {
+			batches[i] = randomBatch(1, cells...)
+			batches[i].Source += strings.Repeat(".", 100)
+		}
+		c.send(l, east, batches...)
+	}
+	eventually(c.t, "east's logs are trimmed", func() error {
+		snapshots, _ := filepath.Glob(filepath.Join(c.dir, "data", "east-*", "log", "*", "snapshot"))
+		return unless(len(snapshots) == 2*len(c.names(east)), "there are %d snapshots", len(snapshots))
+	})
+}
+
+// This guards every change to a stored format. The old disks hold checkpoints, snapshots,
+// the log after them, a zone that has moved, and a backlog that never crossed the link.
+func TestDataOfVersionOneUpgradesAndCannotGoBack(t *testing.T) {
+	t.Parallel()
+	c, l := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionOne)}, new(ledger)
+	old := c.binary
+	c.launch("--zone-home", zone+"=east", "--shards", "2", "--checkpoint-every", "1s")
+	fromEast, fromWest, fromBoth := randomBatch(2000, cells...), randomBatch(2000, cells...), randomBatch(2000, cells...)
+	c.send(l, east, fromEast)
+	c.send(l, west, fromWest)
+	c.race(l, fromBoth)
+	if out, err := exec.Command(old, "zone", "move", zone, "--to", west, "--dir", c.dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	c.fillUntilTrimmed(l)
+	prices := c.startReaders()
+	prices.awaitOwner(west, regions...)
+	c.Cut()
+	stranded := randomBatch(2000, cells...)
+	c.send(l, east, stranded)
+	c.send(l, west, randomBatch(2000, cells...))
+	prices.stop()
+	c.crashAll()
+
+	c.binary = ""
+	c.launch()
+	c.verify(l)
+	for _, region := range regions {
+		for _, b := range []batch{fromEast, fromWest, fromBoth, stranded} {
+			c.resend(region, b)
+		}
+	}
+	prices.awaitOwner(west, regions...)
+	prices.check()
+	c.send(l, east, everyday())
+	c.waitUntilHealthy()
+	c.crashAll()
+
+	c.refusesToStart(old, "version-2")
+	c.launch()
+	c.verify(l)
+}
+
+func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {
+	t.Parallel()
+	c, l := startCluster(t, "--checkpoint-every", "1s"), new(ledger)
+	c.send(l, east, randomBatch(2000, cells...))
+	c.waitForStatus(east, "every range has a checkpoint", status.checkpointed)
+	c.waitForStatus(west, "every range has a checkpoint", status.checkpointed)
+	c.crashAll()
+
+	for _, file := range []struct {
+		pattern, format string
+		versionAt       func(data []byte) int
+	}{
+		{"log/*/*.wal", "log segment", func([]byte) int { return 7 }},
+		{"checkpoints/*.catalog", "checkpoint", func(data []byte) int { return len(data) - 8 }},
+		{"coordinator/view", "cached view", func([]byte) int { return 7 }},
+	} {
+		swapOneAndTwo := func(data []byte) { data[file.versionAt(data)] ^= 3 }
+		c.edit(file.pattern, swapOneAndTwo)
+		c.refusesToStart(binary, filepath.Ext(file.pattern), "unknown version 2 of the "+file.format, "reads version 1")
+		c.edit(file.pattern, swapOneAndTwo)
+	}
+	c.launch()
+	c.verify(l)
+}
