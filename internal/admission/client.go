@@ -1,7 +1,7 @@
-// Package admission decides whose work a node does when it can't do everyone's.
 package admission
 
 import (
+	"cmp"
 	"net/netip"
 	"strings"
 )
@@ -34,3 +34,6 @@ func Address(remote string) Client {
 	}
 	return Client("address " + ip.String())
 }
+
+// String is how a refusal names the client.
+func (c Client) String() string { return cmp.Or(string(c), "the region's other nodes") }

@@ -33,16 +33,22 @@ const Elsewhere Reason = "elsewhere"
 
 // Error is a refusal. Its message says what is wrong and what to do.
 type Error struct {
-	Reason  Reason
-	Message string
-	TryNode string        // with Elsewhere: the node to ask instead, if known
-	NoRoom  bool          // with Elsewhere: this log replica has stopped because its disk is full
-	Wait    time.Duration // with Overloaded or Unavailable: how long to stay away, if more than a moment
+	Reason   Reason
+	Message  string
+	TryNode  string        // with Elsewhere: the node to ask instead, if known
+	NoRoom   bool          // with Elsewhere: this log replica has stopped because its disk is full
+	Wait     time.Duration // with Overloaded or Unavailable: how long to stay away, if more than a moment
+	Resource string        // with Overloaded: what ran out, in a word or two that can label a metric
 }
 
 // New formats a refusal.
 func New(reason Reason, format string, args ...any) *Error {
 	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+// Exhausted formats the refusal of a client that has used up its share of a resource.
+func Exhausted(resource, format string, args ...any) *Error {
+	return &Error{Reason: Overloaded, Message: fmt.Sprintf(format, args...), Resource: resource}
 }
 
 func (e *Error) Error() string { return e.Message }
