@@ -405,7 +405,7 @@ components:
                     description: When it happened, in Unix milliseconds.
                 cell:
                     type: string
-                    description: An H3 index in hex. Or give lat and lng.
+                    description: An H3 index in hex, of the cluster's resolution. Or give lat and lng.
                 kind:
                     enum:
                         - KIND_UNSPECIFIED
@@ -417,6 +417,7 @@ components:
                     format: enum
                 actor:
                     type: string
+                    description: The driver or rider. It is declared optional only so that 0 can be told from left out.
                 fare_cents:
                     type: integer
                     format: uint32
@@ -426,6 +427,7 @@ components:
                 lng:
                     type: number
                     format: double
+            description: time_ms, kind, actor and a place must be given.
         MoveZoneRequest:
             type: object
             properties:
@@ -647,6 +649,10 @@ components:
                     items:
                         $ref: '#/components/schemas/Routes_Region'
                     description: The answering node's region comes first.
+                resolution:
+                    type: integer
+                    description: The H3 resolution of the cluster's cells.
+                    format: uint32
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
             type: object

@@ -166,6 +166,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 // Region returns the region that the Client prefers.
 func (c *Client) Region() string { return c.table.Load().own.name }
 
+// Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
+func (c *Client) Resolution() int { return c.table.Load().resolution }
+
 // Close ends every call in progress with ErrClosed. Flush producers first.
 func (c *Client) Close() {
 	c.end()

@@ -28,6 +28,8 @@ const (
 type table struct {
 	own  *region
 	twin *region // nil if it is unknown, or the Client is pinned
+
+	resolution int
 }
 
 type region struct {
@@ -138,7 +140,7 @@ func (c *Client) informants() []target {
 
 // adopt replaces the table, and reports false if routes lacks the own region.
 func (c *Client) adopt(routes *apiv1.Routes) bool {
-	var next table
+	next := table{resolution: int(routes.Resolution)}
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin

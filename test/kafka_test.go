@@ -62,10 +62,18 @@ func (p *pipeline) produce(b batch) {
 	dated := func(shift time.Duration) event {
 		return event{TimeMs: time.Now().Add(shift).UnixMilli(), Cell: cells[0], Kind: "RIDE_REQUEST"}
 	}
-	for reason, value := range map[string]any{"invalid": "no event", "too_old": dated(-2 * time.Hour), "too_new": dated(time.Hour)} {
+	coarse := dated(0)
+	coarse.Cell = coarseCell
+	for _, bad := range []struct {
+		reason string
+		value  any
+	}{
+		{"invalid", "no event"}, {"too_old", dated(-2 * time.Hour)}, {"too_new", dated(time.Hour)}, {"invalid", coarse},
+		{"invalid", map[string]any{"time_ms": coarse.TimeMs, "cell": cells[0], "kind": "RIDE_REQUEST", "rider_id": 7}},
+	} {
 		if rand.IntN(20) == 0 || len(p.bad) == 0 {
-			r := jsonRecord(value)
-			records, reasons[r] = slices.Insert(records, rand.IntN(len(records)), r), reason
+			r := jsonRecord(bad.value)
+			records, reasons[r] = slices.Insert(records, rand.IntN(len(records)), r), bad.reason
 		}
 	}
 	must(p.t, p.producer.ProduceSync(p.t.Context(), records...).FirstErr())
@@ -153,7 +161,7 @@ func (p *pipeline) aProtobufSourceSkipsAbortedRecords() {
 		b := randomBatch(100, cells...)
 		var records []*kgo.Record
 		for _, e := range b.Events {
-			value, _ := proto.Marshal(&apiv1.Event{TimeMs: e.TimeMs, Cell: e.Cell, Kind: apiv1.Kind(apiv1.Kind_value[e.Kind]), Actor: e.Actor, FareCents: e.FareCents})
+			value, _ := proto.Marshal(&apiv1.Event{TimeMs: e.TimeMs, Cell: e.Cell, Kind: apiv1.Kind(apiv1.Kind_value[e.Kind]), Actor: &e.Actor, FareCents: e.FareCents})
 			records = append(records, &kgo.Record{Value: value})
 		}
 		must(p.t, producer.BeginTransaction())

@@ -122,7 +122,7 @@ func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func oneEventFrom(source string) string {
-	return fmt.Sprintf(`{"batches":[{"source":%q,"events":[{"time_ms":%d,"cell":%q,"kind":"RIDE_REQUEST"}]}]}`, source, time.Now().UnixMilli(), cells[0])
+	return fmt.Sprintf(`{"batches":[{"source":%q,"events":[{"time_ms":%d,"cell":%q,"kind":"RIDE_REQUEST","actor":0}]}]}`, source, time.Now().UnixMilli(), cells[0])
 }
 
 func TestSecuredCluster(t *testing.T) {
@@ -246,7 +246,7 @@ func TestSecuredCluster(t *testing.T) {
 		defer pool.CloseIdle()
 		sendAs := func(source string) error {
 			return pool.Call(t.Context(), express.Send, &apiv1.SendRequest{Batches: []*apiv1.Batch{{Source: source,
-				Events: []*apiv1.Event{{TimeMs: time.Now().UnixMilli(), Cell: cells[1], Kind: apiv1.Kind_RIDE_REQUEST}}}}}, new(apiv1.SendResponse))
+				Events: []*apiv1.Event{{TimeMs: time.Now().UnixMilli(), Cell: cells[1], Kind: apiv1.Kind_RIDE_REQUEST, Actor: new(uint64)}}}}}, new(apiv1.SendResponse))
 		}
 		eventually(t, "a write is taken", func() error { return sendAs("app/" + rand.Text()) })
 		for _, err := range []error{sendAs("other/x"), pool.Call(t.Context(), express.GetCell, &apiv1.GetCellRequest{Cell: cells[1]}, new(apiv1.Cell))} {

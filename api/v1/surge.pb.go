@@ -77,14 +77,16 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{0}
 }
 
+// time_ms, kind, actor and a place must be given.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When it happened, in Unix milliseconds.
 	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// An H3 index in hex. Or give lat and lng.
-	Cell          string   `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Kind          Kind     `protobuf:"varint,3,opt,name=kind,proto3,enum=twinsurge.v1.Kind" json:"kind,omitempty"`
-	Actor         uint64   `protobuf:"varint,4,opt,name=actor,proto3" json:"actor,omitempty"`
+	// An H3 index in hex, of the cluster's resolution. Or give lat and lng.
+	Cell string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Kind Kind   `protobuf:"varint,3,opt,name=kind,proto3,enum=twinsurge.v1.Kind" json:"kind,omitempty"`
+	// The driver or rider. It is declared optional only so that 0 can be told from left out.
+	Actor         *uint64  `protobuf:"varint,4,opt,name=actor,proto3,oneof" json:"actor,omitempty"`
 	FareCents     uint32   `protobuf:"varint,5,opt,name=fare_cents,json=fareCents,proto3" json:"fare_cents,omitempty"`
 	Lat           *float64 `protobuf:"fixed64,6,opt,name=lat,proto3,oneof" json:"lat,omitempty"`
 	Lng           *float64 `protobuf:"fixed64,7,opt,name=lng,proto3,oneof" json:"lng,omitempty"`
@@ -144,8 +146,8 @@ func (x *Event) GetKind() Kind {
 }
 
 func (x *Event) GetActor() uint64 {
-	if x != nil {
-		return x.Actor
+	if x != nil && x.Actor != nil {
+		return *x.Actor
 	}
 	return 0
 }
@@ -1309,7 +1311,9 @@ func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
 type Routes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answering node's region comes first.
-	Regions       []*Routes_Region `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	Regions []*Routes_Region `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The H3 resolution of the cluster's cells.
+	Resolution    uint32 `protobuf:"varint,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1353,13 @@ func (x *Routes) GetRegions() []*Routes_Region {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *Routes) GetResolution() uint32 {
+	if x != nil {
+		return x.Resolution
+	}
+	return 0
 }
 
 type Routes_Node struct {
@@ -1536,16 +1547,17 @@ var File_twinsurge_v1_surge_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsurge/v1/surge.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"\xcf\x01\n" +
+	"\x18twinsurge/v1/surge.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"\xde\x01\n" +
 	"\x05Event\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x12.twinsurge.v1.KindR\x04kind\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\x04R\x05actor\x12\x1d\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x12.twinsurge.v1.KindR\x04kind\x12\x19\n" +
+	"\x05actor\x18\x04 \x01(\x04H\x00R\x05actor\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"fare_cents\x18\x05 \x01(\rR\tfareCents\x12\x15\n" +
-	"\x03lat\x18\x06 \x01(\x01H\x00R\x03lat\x88\x01\x01\x12\x15\n" +
-	"\x03lng\x18\a \x01(\x01H\x01R\x03lng\x88\x01\x01B\x06\n" +
+	"\x03lat\x18\x06 \x01(\x01H\x01R\x03lat\x88\x01\x01\x12\x15\n" +
+	"\x03lng\x18\a \x01(\x01H\x02R\x03lng\x88\x01\x01B\b\n" +
+	"\x06_actorB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lng\"\x81\x01\n" +
 	"\x05Batch\x12\x16\n" +
@@ -1637,9 +1649,12 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\apartial\x18\f \x01(\bR\apartial\"-\n" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"\x12\n" +
-	"\x10GetRoutesRequest\"\xf5\x02\n" +
+	"\x10GetRoutesRequest\"\x95\x03\n" +
 	"\x06Routes\x125\n" +
-	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x1a@\n" +
+	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
+	"\n" +
+	"resolution\x18\x02 \x01(\rR\n" +
+	"resolution\x1a@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

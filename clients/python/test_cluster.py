@@ -116,6 +116,11 @@ class ClusterTest(unittest.TestCase):
         self.eventually(lambda: attempt(producer.flush))
         self.assert_counted(OTHER, producer.flush(), 3)
 
+    def test_a_misspelt_field_is_refused_by_name(self):
+        event = request(OTHER, 1)
+        event["rider_id"] = event.pop("actor")
+        self.assertRaisesRegex(Error, r"^invalid: .*events\[0\]\.rider_id", self.connect("east").send, "misspelt", 0, [event])
+
     def test_the_readme_s_example(self):
         here = pathlib.Path(__file__).parent
         example = re.search("```python(.*?)```", (here / "README.md").read_text(), re.S)[1]

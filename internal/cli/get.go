@@ -14,14 +14,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/trace"
 )
 
-const defaultResolution = 9
+// usualResolution serves for a point of which only the zone matters.
+const usualResolution = 9
 
 func newGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get CELL...",
 		Short: "Show a cell's windows, totals and multiplier",
 		Long: `Shows the windows, totals and multiplier of each CELL: an H3 index in hex, or
-LAT,LNG for the cell of resolution 9 around that point. With --json each cell is
+LAT,LNG for the cell around that point. With --json each cell is
 one line, as the API gives it, under "cell" and "multiplier".`,
 		Example: `  twinsurge get 892a100d2c3ffff --dir /tmp/surge
   twinsurge get 40.7505,-73.9934 --ago 10m --region west --dir /tmp/surge
@@ -32,17 +33,17 @@ one line, as the API gives it, under "cell" and "multiplier".`,
 	region := regionFlag(cmd, "region", "ask only this region")
 	ago := cmd.Flags().Duration("ago", 0, "show the windows that ended this long ago")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		cells := make([]client.Cell, len(args))
-		for i, arg := range args {
-			if cells[i], err = parsePlace(arg); err != nil {
-				return err
-			}
-		}
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		cells := make([]client.Cell, len(args))
+		for i, arg := range args {
+			if cells[i], err = parsePlace(arg, c.Resolution()); err != nil {
+				return err
+			}
+		}
 		var options client.ReadOptions
 		if *ago != 0 {
 			options.WindowEnd = client.Millis(time.Now().Add(-*ago).Unix() * 1000)
@@ -53,9 +54,9 @@ one line, as the API gives it, under "cell" and "multiplier".`,
 }
 
 // parsePlace reads a cell in hex, or as LAT,LNG.
-func parsePlace(s string) (client.Cell, error) {
+func parsePlace(s string, resolution int) (client.Cell, error) {
 	if lat, lng, ok := strings.Cut(s, ","); ok {
-		return trace.CellAt(lat, lng, defaultResolution)
+		return trace.CellAt(lat, lng, resolution)
 	}
 	return client.ParseCell(s)
 }

@@ -40,13 +40,12 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags.StringVar(&source.DeadLetters, "dead-letters", "", "the `topic` for bad records (default: TOPIC.dead)")
 	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-REGION)")
 	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "goes before TOPIC/PARTITION in the events' source; the same wherever this topic is read")
-	flags.IntVar(&source.Resolution, "resolution", defaultResolution, "the H3 resolution of the cells for lat and lng")
 	return runConnector(cmd, func(ctx context.Context, c connector) error {
 		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger = c.kafka, c.cluster, c.topic, c.format, c.logger
 		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
 		source.Group = cmp.Or(source.Group, "twinsurge-"+c.cluster.Region())
-		if source.Resolution < 0 || source.Resolution > 15 || source.DeadLetters == c.topic {
-			return errors.New("--resolution must be from 0 to 15, and --dead-letters another topic")
+		if source.DeadLetters == c.topic {
+			return errors.New("--dead-letters must be another topic")
 		}
 		return source.Run(ctx)
 	})
@@ -66,7 +65,7 @@ Ctrl-C. The topic must exist, and is best compacted. See docs/guides/kafka.md.`,
 	return runConnector(cmd, func(ctx context.Context, c connector) error {
 		sink := kafka.Sink{Kafka: c.kafka, Cluster: c.cluster, Topic: c.topic, Format: c.format, Refresh: *refresh, Logger: c.logger}
 		if *place != "" {
-			cell, err := parsePlace(*place)
+			cell, err := parsePlace(*place, usualResolution)
 			if err != nil {
 				return err
 			}

@@ -14,7 +14,7 @@ import (
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
 object a line, or is CSV with headings. The fields are time_ms (or time, in RFC 3339),
-cell (or lat and lng), kind, actor and fare_cents; others are ignored.
+cell (or lat and lng), kind, actor and fare_cents. Any other is an error.
 
 The whole file is checked first, so a malformed record stops it before anything is sent.
 
@@ -37,7 +37,6 @@ func newSendCommand() *cobra.Command {
 	region := regionFlag(cmd, "region", "send only to this region")
 	load := trace.Load{}
 	flags.StringVar(&load.Source, "source", "", "the events' source (default: from the file's content)")
-	flags.IntVar(&load.Resolution, "resolution", defaultResolution, "the H3 resolution of the cells for lat and lng")
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
 	replay := flags.Bool("replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
@@ -51,15 +50,16 @@ func newSendCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		survey, err := trace.Check(file, load.Resolution)
-		if err != nil {
-			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
-		}
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		load.Resolution = c.Resolution()
+		survey, err := trace.Check(file, load.Resolution)
+		if err != nil {
+			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
+		}
 		if *replay && load.Start.IsZero() {
 			load.Start = time.Now().UTC().Truncate(time.Second)
 			fmt.Fprintf(cmd.ErrOrStderr(), "Replaying with --start %s\n", load.Start.Format(time.RFC3339))

@@ -25,7 +25,7 @@ resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var zone client.Cell
 		if len(args) > 0 {
-			cell, err := parsePlace(args[0])
+			cell, err := parsePlace(args[0], usualResolution)
 			if err != nil {
 				return err
 			}

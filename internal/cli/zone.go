@@ -35,7 +35,7 @@ that are at home there.`,
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, args []string) error {
 		zone, what := args[0], "every zone at home in "+args[0]
 		if !slices.Contains(regionNames, zone) {
-			cell, err := parsePlace(zone)
+			cell, err := parsePlace(zone, usualResolution)
 			if err != nil {
 				return err
 			}

@@ -7,11 +7,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/uber/h3-go/v4"
-
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/schema"
 )
 
 var scratchEvents = sync.Pool{New: func() any { return new([]event.Event) }}
@@ -73,12 +72,12 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 			return nil, invalid("packed", "give either events or packed, not both")
 		}
 		var err *refusal.Error
-		if dst, err = unpack(dst, batch.Packed); err != nil {
+		if dst, err = g.unpack(dst, batch.Packed); err != nil {
 			return nil, err
 		}
 	}
 	for i, in := range batch.Events {
-		e, err := g.eventOf(in)
+		e, err := schema.Event(in, g.Resolution)
 		if err != nil {
 			return nil, within(err, "events[%d]", i)
 		}
@@ -98,50 +97,17 @@ func checkSource(source string) *refusal.Error {
 }
 
 // unpack appends a block's events to dst, and checks what the format can't.
-func unpack(dst []event.Event, block []byte) ([]event.Event, *refusal.Error) {
+func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refusal.Error) {
 	dst, err := event.DecodeBlock(dst, block)
 	if err != nil {
 		return nil, invalid("packed", "%v", err)
 	}
 	for i := range dst {
-		switch e := &dst[i]; {
-		case !e.Cell.Valid():
-			return nil, within(invalid("cell", "%v is not an H3 cell index", e.Cell), "events[%d]", i)
-		case e.Origin != 0:
-			return nil, within(invalid("origin", "only the log sets it: leave it zero"), "events[%d]", i)
+		if err := schema.Packed(&dst[i], g.Resolution); err != nil {
+			return nil, within(err, "events[%d]", i)
 		}
 	}
 	return dst, nil
-}
-
-func (g *Gateway) eventOf(in *apiv1.Event) (event.Event, *refusal.Error) {
-	if kind := in.GetKind(); kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED {
-		return event.Event{}, invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
-	}
-	if in.TimeMs == 0 {
-		return event.Event{}, invalid("time_ms", "it is missing: say when the event happened, in Unix milliseconds")
-	}
-	cell, err := g.cellOf(in)
-	return event.Event{Time: event.Millis(in.TimeMs), Cell: cell, Actor: in.Actor, FareCents: in.FareCents,
-		Kind: event.Kind(in.Kind - apiv1.Kind_DRIVER_AVAILABLE)}, err
-}
-
-func (g *Gateway) cellOf(in *apiv1.Event) (event.Cell, *refusal.Error) {
-	switch {
-	case in.Cell != "":
-		return parseCell("cell", in.Cell)
-	case in.Lat == nil && in.Lng == nil:
-		return 0, invalid("cell", "it is missing: give an H3 index in hex, or lat and lng")
-	case in.Lat == nil || !(math.Abs(*in.Lat) <= 90):
-		return 0, invalid("lat", "give degrees from -90 to 90")
-	case in.Lng == nil || !(math.Abs(*in.Lng) <= 180):
-		return 0, invalid("lng", "give degrees from -180 to 180")
-	}
-	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(*in.Lat, *in.Lng), g.Resolution))
-	if !cell.Valid() {
-		return 0, invalid("lat", "no cell of resolution %d lies there", g.Resolution)
-	}
-	return cell, nil
 }
 
 func (g *Gateway) checkAges(events []event.Event, now event.Millis) *refusal.Error {
@@ -161,23 +127,15 @@ func mistimed(reason refusal.Reason, i int, t event.Millis, limit time.Duration,
 		i, t, limit, side, now)
 }
 
-func parseCell(field, hex string) (event.Cell, *refusal.Error) {
-	cell, err := event.ParseCell(hex)
-	if err != nil {
-		return 0, invalid(field, "%v", err)
-	}
-	return cell, nil
-}
-
-func parseCells(hexes []string) ([]event.Cell, error) {
+func (g *Gateway) parseCells(hexes []string) ([]event.Cell, error) {
 	if len(hexes) > maxCells {
 		return nil, refusal.New(refusal.TooLarge, "cells: a request may name at most %d, and this one has %d: split it", maxCells, len(hexes))
 	}
 	cells := make([]event.Cell, len(hexes))
 	for i, hex := range hexes {
-		var err error
-		if cells[i], err = event.ParseCell(hex); err != nil {
-			return nil, invalid(fmt.Sprintf("cells[%d]", i), "%v", err)
+		var err *refusal.Error
+		if cells[i], err = schema.Cell("", hex, g.Resolution); err != nil {
+			return nil, refusal.New(err.Reason, "cells[%d]%v", i, err)
 		}
 	}
 	return cells, nil

@@ -2,21 +2,27 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/schema"
 )
 
 // Packed events and counters hardly compress, and a small compressed body
@@ -29,10 +35,19 @@ var withoutGzip = connect.WithCompression("gzip", nil, nil)
 var codecs = connect.WithHandlerOptions(connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec{"json"}),
 	connect.WithCodec(jsonCodec{"json; charset=utf-8"}))
 
-// standInForOversized makes req the smallest request that is refused as too
-// large. A codec's own error would reach the client without its reason.
-func standInForOversized(req *apiv1.SendRequest) {
-	req.Batches = []*apiv1.Batch{{Packed: binary.AppendUvarint(nil, maxEvents+1)}}
+// decoded is a request, or the reason why it isn't one. The codecs fill it in and
+// never fail, as Connect would pass their errors on without a Twinsurge-Reason.
+type decoded[Req any] struct {
+	request Req
+	err     error
+}
+
+func (d *decoded[Req]) decode(data []byte, by func([]byte, proto.Message) error) {
+	d.err = by(data, any(&d.request).(proto.Message))
+}
+
+type decodable interface {
+	decode(data []byte, by func([]byte, proto.Message) error)
 }
 
 type protoCodec struct{}
@@ -45,12 +60,22 @@ func (protoCodec) MarshalAppend(dst []byte, m any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(dst, m.(proto.Message))
 }
 
-func (protoCodec) Unmarshal(data []byte, m any) error {
-	if req, ok := m.(*apiv1.SendRequest); ok && oversizedProto(data) {
-		standInForOversized(req)
-		return nil
+func (protoCodec) Unmarshal(data []byte, into any) error {
+	into.(decodable).decode(data, decodeProto)
+	return nil
+}
+
+func decodeProto(data []byte, m proto.Message) error {
+	if _, isSend := m.(*apiv1.SendRequest); isSend && oversizedProto(data) {
+		return errTooManyEvents
 	}
-	return proto.Unmarshal(data, m.(proto.Message))
+	if proto.Unmarshal(data, m) != nil {
+		return errUndecodable
+	}
+	if refused := schema.KnownFields(m.ProtoReflect()); refused != nil {
+		return refused
+	}
+	return nil
 }
 
 func oversizedProto(request []byte) bool {
@@ -86,7 +111,10 @@ func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(m any) ([]byte, error) { return appendJSON(nil, m.(proto.Message)) }
 
-func (jsonCodec) Unmarshal(data []byte, m any) error { return decodeJSON(data, m.(proto.Message)) }
+func (jsonCodec) Unmarshal(data []byte, into any) error {
+	into.(decodable).decode(data, decodeJSON)
+	return nil
+}
 
 func appendJSON(dst []byte, m proto.Message) ([]byte, error) {
 	switch m := m.(type) {
@@ -113,8 +141,7 @@ func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 func decodeJSON(data []byte, m proto.Message) error {
 	req, isSend := m.(*apiv1.SendRequest)
 	if isSend && oversizedJSON(data) {
-		standInForOversized(req)
-		return nil
+		return errTooManyEvents
 	}
 	if len(bytes.TrimSpace(data)) == 0 || isSend && quickDecode(data, req) {
 		return nil
@@ -130,6 +157,52 @@ func decodeJSON(data []byte, m proto.Message) error {
 		return refused
 	}
 	return invalid("body", "%s", complaint(err, true))
+}
+
+// decodeREST fills a request from its body, query and path. The body is JSON
+// whatever its content type, as curl calls everything a form.
+func decodeREST(r *http.Request, path map[string]string, req proto.Message) error {
+	if r.Method == http.MethodPost || r.Method == http.MethodPut {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return err
+		}
+		if err := decodeJSON(body, req); err != nil {
+			return err
+		}
+	}
+	if r.URL.RawQuery != "" {
+		if err := decodeQuery(r.URL.RawQuery, path, req); err != nil {
+			return err
+		}
+	}
+	for field, value := range path {
+		if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
+			return invalid(field, "%v", err)
+		}
+	}
+	return nil
+}
+
+// decodeQuery refuses the parameters that the library would pass over in silence.
+func decodeQuery(raw string, path map[string]string, req proto.Message) error {
+	query, err := url.ParseQuery(raw)
+	if err != nil {
+		return invalid("query", "%v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		field := schema.Field(name, req.ProtoReflect().Descriptor())
+		if field == nil {
+			return schema.Unknown(name, req.ProtoReflect().Descriptor())
+		}
+		if _, inPath := path[field.TextName()]; inPath || req.ProtoReflect().Has(field) {
+			return invalid(name, "it is given twice")
+		}
+		if err := runtime.PopulateQueryParameters(req, url.Values{name: query[name]}, &utilities.DoubleArray{}); err != nil {
+			return invalid(name, "%v", err)
+		}
+	}
+	return nil
 }
 
 // oversizedJSON reports whether there are more objects than a request within the limits can have.
@@ -169,26 +242,26 @@ func blame(object []byte, m proto.Message) *refusal.Error {
 		fields[fmt.Sprint(name)] = value
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		field := schema.Field(name, m.ProtoReflect().Descriptor())
+		if field == nil {
+			return schema.Unknown(name, m.ProtoReflect().Descriptor())
+		}
 		alone, _ := json.Marshal(map[string]json.RawMessage{name: fields[name]})
 		if err := protojson.Unmarshal(alone, m); err != nil {
-			if refused := blameElement(name, fields[name], m); refused != nil {
+			if refused := blameElement(field, fields[name], m); refused != nil {
 				return refused
 			}
-			text := complaint(err, false)
-			if field := m.ProtoReflect().Descriptor().Fields().ByTextName(name); field != nil { // protojson spells it in camel case
-				text = strings.Replace(text, "field "+field.JSONName(), "field "+name, 1)
-			}
-			return invalid(fmt.Sprintf("%.64s", name), "%s", text)
+			// protojson spells it in camel case.
+			return invalid(name, "%s", strings.Replace(complaint(err, false), "field "+field.JSONName(), "field "+name, 1))
 		}
 	}
 	return nil
 }
 
 // blameElement looks inside a field of m, if that is a list of messages.
-func blameElement(name string, list []byte, m proto.Message) *refusal.Error {
-	field := m.ProtoReflect().Descriptor().Fields().ByTextName(name)
-	reader := json.NewDecoder(bytes.NewReader(list))
-	if open, _ := reader.Token(); open != json.Delim('[') || field == nil || !field.IsList() || field.Message() == nil {
+func blameElement(field protoreflect.FieldDescriptor, list []byte, m proto.Message) *refusal.Error {
+	name, reader := field.TextName(), json.NewDecoder(bytes.NewReader(list))
+	if open, _ := reader.Token(); open != json.Delim('[') || !field.IsList() || field.Message() == nil {
 		return nil
 	}
 	element := m.ProtoReflect().NewField(field).List().NewElement().Message().Interface()

@@ -36,12 +36,7 @@ func overExpress[Req, Res any](d *door, answer func(context.Context, *Req) (*Res
 		defer v.end()
 		req := new(Req)
 		if err == nil {
-			err = express.ReadAll(v, func(body []byte) error {
-				if (protoCodec{}).Unmarshal(body, req) != nil {
-					return errUndecodable
-				}
-				return nil
-			})
+			err = express.ReadAll(v, func(body []byte) error { return decodeProto(body, any(req).(proto.Message)) })
 		}
 		var res *Res
 		if err == nil {

@@ -40,7 +40,7 @@ type Config struct {
 	Credentials *security.Credentials
 	// Metrics is served at /metrics, with the gateway's own added. It may be nil.
 	Metrics *prometheus.Registry
-	// Resolution is that of the cells that lat and lng stand in for; 9 if zero.
+	// Resolution is that of the cluster's cells; 9 if zero.
 	Resolution int
 	// MaxBytesInFlight bounds the memory that requests may hold, and again that
 	// which slow subscribers may; 256 MiB if zero.

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/schema"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
@@ -42,7 +43,7 @@ func cutOff(owner event.Region) *refusal.Error {
 }
 
 func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierRequest) (*apiv1.Multiplier, error) {
-	cell, refused := parseCell("cell", req.Cell)
+	cell, refused := schema.Cell("cell", req.Cell, g.Resolution)
 	if refused != nil {
 		return nil, refused
 	}
@@ -60,7 +61,7 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 }
 
 func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultipliersRequest) (*apiv1.ReadMultipliersResponse, error) {
-	cells, err := parseCells(req.Cells)
+	cells, err := g.parseCells(req.Cells)
 	if err != nil {
 		return nil, err
 	}

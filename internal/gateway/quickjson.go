@@ -79,7 +79,7 @@ func decodeEvent(d *jx.Decoder, e *apiv1.Event) error {
 			field, e.Kind = 3, apiv1.Kind(apiv1.Kind_value[string(v.text())])
 			v.unusual = v.unusual || e.Kind == 0
 		case "actor":
-			field, e.Actor = 4, v.whole(64)
+			field, e.Actor = 4, new(v.whole(64))
 		case "fare_cents":
 			field, e.FareCents = 5, uint32(v.whole(32))
 		case "lat":

@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/schema"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -48,7 +49,7 @@ type reading struct {
 }
 
 func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
-	cell, refused := parseCell("cell", req.Cell)
+	cell, refused := schema.Cell("cell", req.Cell, g.Resolution)
 	if refused != nil {
 		return nil, refused
 	}
@@ -60,7 +61,7 @@ func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv
 }
 
 func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*apiv1.ReadCellsResponse, error) {
-	cells, err := parseCells(req.Cells)
+	cells, err := g.parseCells(req.Cells)
 	if err != nil {
 		return nil, err
 	}

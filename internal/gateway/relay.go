@@ -76,7 +76,7 @@ func (r relay) parts(req *relaypb.AppendRequest) (parts []part, size int, ok boo
 	for _, in := range req.Parts {
 		p := part{client: admission.Client(req.Client)}
 		for i, span := range in.Spans {
-			events, refused := unpack((*scratch)[:0], span.Block)
+			events, refused := r.g.unpack((*scratch)[:0], span.Block)
 			if refused != nil || checkSource(span.Source) != nil {
 				return nil, 0, false
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -12,14 +11,12 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/express"
-	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
 
@@ -42,13 +39,13 @@ type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]st
 // serve mounts a method that has one answer. Its requests take turns in a line,
 // unless that is nil: routes and an operator's calls are most wanted in an overload.
 func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, in *line, answer func(context.Context, *Req) (*Res, error)) {
-	overConnect := func(ctx context.Context, req *connect.Request[Req]) (*connect.Response[Res], error) {
+	overConnect := func(ctx context.Context, req *connect.Request[decoded[Req]]) (*connect.Response[Res], error) {
 		v := visitOf(ctx)
 		defer v.turn.end()
-		if err := v.awaitTurn(); err != nil {
+		if err := cmp.Or(v.awaitTurn(), req.Msg.err); err != nil {
 			return nil, connectError(v.refuse(err))
 		}
-		res, err := answer(ctx, req.Msg)
+		res, err := answer(ctx, &req.Msg.request)
 		if err != nil {
 			return nil, connectError(v.refuse(err))
 		}
@@ -77,9 +74,12 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 }
 
 func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
-	overConnect := func(ctx context.Context, req *connect.Request[apiv1.WatchMultipliersRequest], stream *connect.ServerStream[apiv1.Multiplier]) error {
+	overConnect := func(ctx context.Context, req *connect.Request[decoded[apiv1.WatchMultipliersRequest]], stream *connect.ServerStream[apiv1.Multiplier]) error {
+		if req.Msg.err != nil {
+			return connectError(visitOf(ctx).refuse(req.Msg.err))
+		}
 		started := false
-		err := r.gateway.watch(ctx, req.Msg, func(messages []*apiv1.Multiplier) error {
+		err := r.gateway.watch(ctx, &req.Msg.request, func(messages []*apiv1.Multiplier) error {
 			if !started {
 				started, messages = true, slices.Insert(messages, 0, nil) // nil sends the headers
 			}
@@ -189,31 +189,6 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 	if err != nil {
 		panic(fmt.Sprintf("the schema gives %s a bad path: %v", method.FullName(), err))
 	}
-}
-
-// decodeREST fills a request from its body, query and path. The body is JSON
-// whatever its content type, as curl calls everything a form.
-func decodeREST(r *http.Request, path map[string]string, req proto.Message) error {
-	if r.Method == http.MethodPost {
-		body, err := io.ReadAll(r.Body)
-		if err != nil {
-			return err
-		}
-		if err := decodeJSON(body, req); err != nil {
-			return err
-		}
-	}
-	if r.URL.RawQuery != "" {
-		if err := runtime.PopulateQueryParameters(req, r.URL.Query(), &utilities.DoubleArray{}); err != nil {
-			return refusal.New(refusal.Invalid, "query: %v", err)
-		}
-	}
-	for field, value := range path {
-		if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
-			return invalid(field, "%v", err)
-		}
-	}
-	return nil
 }
 
 func writeJSON(v *visit, m proto.Message) error {

@@ -37,7 +37,7 @@ func packed(source string, firstSeq uint64, events []event.Event) *apiv1.Batch {
 func unpacked(source string, firstSeq uint64, events []event.Event) *apiv1.Batch {
 	batch := &apiv1.Batch{Source: source, FirstSeq: firstSeq}
 	for _, e := range events {
-		batch.Events = append(batch.Events, &apiv1.Event{TimeMs: int64(e.Time), Cell: e.Cell.String(), Kind: apiv1.Kind(e.Kind + 1), Actor: e.Actor, FareCents: e.FareCents})
+		batch.Events = append(batch.Events, &apiv1.Event{TimeMs: int64(e.Time), Cell: e.Cell.String(), Kind: apiv1.Kind(e.Kind + 1), Actor: &e.Actor, FareCents: e.FareCents})
 	}
 	return batch
 }

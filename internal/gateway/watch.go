@@ -77,9 +77,9 @@ func parseZone(hex string) (event.Cell, error) {
 	if hex == "" {
 		return 0, nil
 	}
-	zone, err := parseCell("zone", hex)
+	zone, err := event.ParseCell(hex)
 	if err != nil {
-		return 0, err
+		return 0, invalid("zone", "%v", err)
 	}
 	if zone.Zone() != zone {
 		return 0, invalid("zone", "%v has resolution %d, and a zone has 3: try %v", zone, zone.Resolution(), zone.Zone())

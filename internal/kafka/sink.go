@@ -81,7 +81,7 @@ func (s *Sink) close() {
 
 func (s *Sink) recall(record *kgo.Record) {
 	var m apiv1.Multiplier
-	if s.Format.unmarshal(record.Value, &m) == nil {
+	if s.Format.unmarshal(record.Value, &m, true) == nil { // a later release may have written it
 		s.advance(&m)
 	}
 }
@@ -90,7 +90,7 @@ func (s *Sink) recall(record *kgo.Record) {
 func (s *Sink) advance(m *apiv1.Multiplier) bool {
 	cell, err := client.ParseCell(m.Cell)
 	last := s.written[cell]
-	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
+	if err != nil || cell.Resolution() != s.Cluster.Resolution() || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
 		return false
 	}
 	s.written[cell] = stamp{m.Epoch, m.Version}

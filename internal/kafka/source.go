@@ -38,7 +38,6 @@ type Source struct {
 	Group       string
 	Prefix      string // of the events' sources
 	Format      Format
-	Resolution  int
 	Logger      *slog.Logger
 }
 
@@ -116,7 +115,7 @@ func (s *Source) deliver(ctx context.Context, kafka *kgo.Client, records []*kgo.
 func (s *Source) decode(records []*kgo.Record) (runs []run, dead []*kgo.Record) {
 	var last *kgo.Record
 	for _, record := range records {
-		e, err := s.Format.decodeEvent(record.Value, s.Resolution)
+		e, err := s.Format.decodeEvent(record.Value, s.Cluster.Resolution())
 		if err != nil {
 			dead = append(dead, s.deadLetter(record, client.Invalid, err.Error()))
 			continue

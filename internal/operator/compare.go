@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -95,6 +96,12 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 }
 
 func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, result *Comparison) error {
+	routes, err := ask(ctx, c[event.East], node.GetRoutes, new(apiv1.GetRoutesRequest))
+	if err != nil {
+		return fmt.Errorf("east: %w", err)
+	}
+	// Early releases took cells of any resolution. Those keep their totals, but can't be read.
+	cells = slices.DeleteFunc(cells, func(cell event.Cell) bool { return cell.Resolution() != int(routes.Resolution) })
 	if len(cells) == 0 {
 		return nil
 	}

@@ -35,6 +35,10 @@ func (f *fakeRegion) GetStatus(context.Context, *connect.Request[apiv1.GetStatus
 	return connect.NewResponse(&apiv1.Status{NowMs: time.Now().UnixMilli(), Ranges: []*apiv1.RangeStatus{{}}}), nil
 }
 
+func (f *fakeRegion) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {
+	return connect.NewResponse(&apiv1.Routes{Resolution: 9}), nil
+}
+
 // ScanRange gives one cell a page.
 func (f *fakeRegion) ScanRange(_ context.Context, request *connect.Request[apiv1.ScanRangeRequest]) (*connect.Response[apiv1.ScanRangeResponse], error) {
 	watermark := f.watermark()

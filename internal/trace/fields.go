@@ -3,6 +3,7 @@ package trace
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -12,11 +13,23 @@ import (
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/schema"
 )
 
 var kindNames = []string{
 	event.DriverAvailable: "DRIVER_AVAILABLE", event.DriverBusy: "DRIVER_BUSY",
 	event.RideRequest: "RIDE_REQUEST", event.TripCompleted: "TRIP_COMPLETED",
+}
+
+var fieldNames = []string{"time_ms", "time", "cell", "lat", "lng", "kind", "actor", "fare_cents"}
+
+func checkNames(names iter.Seq[string]) error {
+	for name := range names {
+		if !slices.Contains(fieldNames, name) {
+			return fmt.Errorf("%.64s: unknown field: the fields are %s", name, strings.Join(fieldNames, ", "))
+		}
+	}
+	return nil
 }
 
 func parse(get fields, resolution int) (e event.Event, err error) {
@@ -63,8 +76,12 @@ func parseTime(get fields) (event.Millis, error) {
 }
 
 func parsePlace(get fields, resolution int) (event.Cell, error) {
-	if cell := get("cell"); cell != "" {
-		return event.ParseCell(cell)
+	if hex := get("cell"); hex != "" {
+		cell, refused := schema.Cell("cell", hex, resolution)
+		if refused != nil {
+			return 0, refused
+		}
+		return cell, nil
 	}
 	if get("lat") == "" || get("lng") == "" {
 		return 0, errors.New("there is neither a cell, nor a lat and a lng")

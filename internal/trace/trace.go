@@ -2,19 +2,21 @@
 // JSON object a line, or CSV under a row of headings.
 //
 // The fields are those of the API: time_ms, cell or lat and lng, kind, actor
-// and fare_cents. A time in RFC 3339 may stand in for time_ms. Other fields
-// are ignored.
+// and fare_cents. A time in RFC 3339 may stand in for time_ms. Any other
+// field is an error: it may be one of these, misspelt.
 package trace
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -82,7 +84,7 @@ func splitJSON(r io.Reader) func() (fields, int, error) {
 			if err := json.Unmarshal(lines.Bytes(), &object); err != nil {
 				return nil, line, fmt.Errorf("not a JSON object: %w", err)
 			}
-			return func(name string) string { return text(object[name]) }, line, nil
+			return func(name string) string { return text(object[name]) }, line, checkNames(maps.Keys(object))
 		}
 		if err := lines.Err(); err != nil {
 			return nil, line, err
@@ -124,6 +126,10 @@ func splitCSV(r io.Reader) func() (fields, int, error) {
 	if _, ok := columns["kind"]; err == nil && !ok {
 		err = errors.New("expected a JSON object, or CSV headings such as time_ms,lat,lng,kind,actor")
 	}
+	if err == nil && len(columns) < len(headings) {
+		err = errors.New("two columns have the same heading")
+	}
+	err = cmp.Or(err, checkNames(maps.Keys(columns)))
 	return func() (fields, int, error) {
 		if err != nil {
 			return nil, line, err

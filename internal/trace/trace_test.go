@@ -22,12 +22,12 @@ const (
 	asJSON = `
 {"time_ms": 1798761600123, "cell": "892a100d2c3ffff", "kind": "RIDE_REQUEST", "actor": "18446744073709551615", "fare_cents": null}
 
-{"time": "2027-01-01T01:00:01+01:00", "lat": 37.775938728915946, "lng": -122.41795063018799, "kind": "trip_completed", "actor": 7, "fare_cents": 1250, "note": {}}
+{"time": "2027-01-01T01:00:01+01:00", "lat": 37.775938728915946, "lng": -122.41795063018799, "kind": "trip_completed", "actor": 7, "fare_cents": 1250}
 `
-	asCSV = "\ufeff" + `Kind,actor,time_ms,cell,lat,lng,fare_cents,note
-RIDE_REQUEST,18446744073709551615,1798761600123,892a100d2c3ffff,,,,"two
-lines"
-TRIP_COMPLETED, 7,1798761601000,,37.775938728915946,-122.41795063018799,1250,`
+	asCSV = "\ufeff" + `Kind,actor,time_ms,cell,lat,lng,fare_cents
+RIDE_REQUEST,18446744073709551615,1798761600123,892a100d2c3ffff,,,"
+"
+TRIP_COMPLETED, 7,1798761601000,,37.775938728915946,-122.41795063018799,1250`
 )
 
 func TestBothFormatsGiveTheSameRecords(t *testing.T) {
@@ -52,9 +52,13 @@ func TestBadRecordIsNamedByLine(t *testing.T) {
 		headings + "1,0,0,DRIVER_BUSY,1,4294967296":       "line 2: fare_cents",
 		headings + good + good + "1,0":                    "line 4: wrong number of fields",
 		headings + good + `"` + strings.Repeat(good, 1e5): "line 3: a record is over",
+		"kind,actor,time_ms,cell,fare\n":                  "line 1: fare: unknown field",
+		"kind,actor,actor\n":                              "line 1: two columns have the same heading",
+		`{"time_ms": 1, "rider_id": 1}`:                   "line 1: rider_id: unknown field",
+		`{"time_ms": 1, "cell": "882a100d2dfffff"}`:       "line 1: cell: 882a100d2dfffff has resolution 8",
 		good:                           "line 1: expected a JSON object, or CSV headings",
 		asJSON + `{"time_ms": 1`:       "line 5: not a JSON object",
-		`{"time_ms": 1, "cell": "12"}`: `line 1: "12" is not an H3 cell`,
+		`{"time_ms": 1, "cell": "12"}`: `line 1: cell: "12" is not an H3 cell`,
 		`{"time": "yesterday"}`:        `line 1: time is "yesterday"`,
 	} {
 		if _, err := readAll(input); err == nil || !strings.Contains(err.Error(), want) {

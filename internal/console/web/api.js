@@ -41,17 +41,19 @@ async function firstAnswer(nodes, path, body) {
 
 // Seeds stay on as a last resort for their own region: behind a load balancer
 // or a tunnel, the nodes' own addresses may be out of the browser's reach.
+// Returns the resolution of the cluster's cells.
 export async function learnRoutes(seeds) {
   const answers = await Promise.any(seeds.map(async (seed) => [seed, await call(`${seed}/v1/routes`)])).catch(async (all) => {
     const refused = all.errors.find((error) => error.needsToken);
     if (refused) throw refused;
     return [null, await firstAnswer([...urls.east, ...urls.west], "/v1/routes")];
   });
-  const [seed, { regions }] = answers;
+  const [seed, { regions, resolution }] = answers;
   regions.forEach((region, i) => {
     const now = [...(i === 0 && seed ? [seed] : []), ...region.nodes.map((node) => node.url)];
     if (now.length) urls[region.name] = [...new Set([...urls[region.name].filter((url) => now.includes(url)), ...now])];
   });
+  return resolution;
 }
 
 export const ask = (region, path, body) => firstAnswer(urls[region], path, body);

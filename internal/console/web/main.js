@@ -1,5 +1,5 @@
 // The console: two regions side by side, looking at the same place.
-import { getResolution, gridDisk, latLngToCell } from "h3-js";
+import { gridDisk, latLngToCell } from "h3-js";
 import { ask, eventsIn, learnRoutes, readCells, readPrices, regionNames } from "./api.js";
 import { cellPanel } from "./cell.js";
 import { Trend, clusterPanel, linkState, titleBar } from "./cluster.js";
@@ -121,7 +121,6 @@ function select(cell) {
 }
 
 function goTo(cell) {
-  place.resolution = getResolution(cell);
   moveTo(viewOf(cell));
   select(cell);
 }
@@ -162,8 +161,9 @@ $("#legend").replaceChildren(...legend());
 $("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
 if (config.demo) showDemo();
 
-await learnRoutes(seeds).catch(failed());
-every(3000, () => learnRoutes(seeds), failed());
+const learn = async () => (place.resolution = await learnRoutes(seeds));
+await learn().catch(failed());
+every(3000, learn, failed());
 for (const region of regions) region.start();
 every(1000, offerPlaces, failed());
 const first = parsePlace(location.hash.slice(1), place.resolution) ?? config.cell;

@@ -196,9 +196,14 @@ func (r *Range) countEvents(b *batch, events []event.Event) {
 			continue
 		}
 		l.record(event.Second(at), t)
-		state.windows[0].counts[kind]++
-		state.windows[1].counts[kind]++
-		state.windows[2].counts[kind]++
+		short, middle, long := &state.windows[0].counts[kind], &state.windows[1].counts[kind], &state.windows[2].counts[kind]
+		if *short == math.MaxUint32 || *middle == math.MaxUint32 || *long == math.MaxUint32 {
+			for w := range Lengths {
+				l.add(w, t.events(), 1)
+			}
+			continue
+		}
+		*short, *middle, *long = *short+1, *middle+1, *long+1
 	}
 	r.unsaved.commit(log)
 	b.sightings[event.DriverBusy].n, b.sightings[event.TripCompleted].n = 0, 0

@@ -22,13 +22,20 @@ const (
 	riders
 )
 
-// sums is one window of one cell. Its numbers wrap, so parts of a change may
-// be applied in any order.
-type sums struct {
-	counts   [event.Kinds]uint32
+// sumsOf is one window of one cell. Its numbers wrap, so parts of a change may
+// be applied in any order. Distinct actors need no more than 32 bits, as each
+// has a place in memory.
+type sumsOf[Count uint32 | uint64] struct {
+	counts   [event.Kinds]Count
 	distinct [piece.Roles]uint32
 	fare     uint64
 }
+
+type (
+	sums = sumsOf[uint64]
+	// lowSums is what fits in a cellState. The rest of its counts is in live.carries.
+	lowSums = sumsOf[uint32]
+)
 
 // cellState is all that a usual event touches: two cache lines.
 type cellState struct {
@@ -37,7 +44,7 @@ type cellState struct {
 	cut     uint32                 // the number of the cut that covers its last event
 	partial bool                   // its totals lack those in the base piece
 	_       [7]byte
-	windows [len(Lengths)]sums // ending with the present second
+	windows [len(Lengths)]lowSums // ending with the present second
 }
 
 // wideTotals is the rest of a cell's totals.

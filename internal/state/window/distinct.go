@@ -32,7 +32,7 @@ type edge struct {
 	change [len(Lengths)]int8
 }
 
-func (e edge) apply(windows *[len(Lengths)]sums, sign int32) {
+func applyEdge[Count uint32 | uint64](e edge, windows *[len(Lengths)]sumsOf[Count], sign int32) {
 	for w, n := range e.change {
 		windows[w].distinct[e.role&1] += uint32(sign * int32(n))
 	}
@@ -64,7 +64,7 @@ func (l *live) edgesAt(at event.Second) *[]edge { return &l.edges[uint64(at)%edg
 
 // cross applies an edge to the running sums.
 func (l *live) cross(e edge) {
-	e.apply(&l.cells.state(e.slot).windows, 1)
+	applyEdge(e, &l.cells.state(e.slot).windows, 1)
 	l.cells.changed.add(e.slot)
 }
 

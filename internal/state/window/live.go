@@ -36,6 +36,7 @@ type live struct {
 	present event.Second
 	cells   cellTable
 	actors  [piece.Roles]actorTable
+	carries map[counter]uint64 // the multiple of 2^32 in each window count that has one
 
 	wheel      *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
 	sheetBytes int64
@@ -72,10 +73,9 @@ func (l *live) count(at event.Second, t tally) {
 		w.tallies = append(w.tallies, t)
 	case age < kept:
 		l.record(at, t)
-		state := l.cells.state(t.slot())
 		for w, length := range Lengths {
 			if 0 <= age && age < length {
-				state.windows[w].add(t.events(), 1)
+				l.add(w, t.events(), 1)
 			}
 		}
 	}
@@ -142,7 +142,9 @@ func (l *live) step() {
 			arena.PrefetchLines(unsafe.Pointer(l.cells.state(t.slot())), 2)
 		}
 		for _, t := range tallies {
-			enter(&l.cells.state(t.slot()).windows, t, 1)
+			for w := range Lengths {
+				l.add(w, t.events(), 1)
+			}
 		}
 	}
 	for _, e := range *l.edgesAt(l.present) {
@@ -174,16 +176,20 @@ func (l *live) expire(w int, s *sheet) {
 			next[i] = unsafe.Pointer(&l.cells.state(t.slot()).windows[w])
 		}
 		arena.Prefetch(next[:len(tallies)])
-		l.takeOff(aimed, now)
+		l.takeOff(w, aimed, now)
 		aimed, now, next = tallies, next, now
 	}
-	l.takeOff(aimed, now)
+	l.takeOff(w, aimed, now)
 }
 
-func (l *live) takeOff(tallies []tally, targets *[arena.BlockWords]unsafe.Pointer) {
+func (l *live) takeOff(w int, tallies []tally, targets *[arena.BlockWords]unsafe.Pointer) {
 	changed := l.cells.changed
 	for i, t := range tallies {
-		(*sums)(targets[i]).add(t, -1)
+		if len(l.carries) == 0 { // so there is nothing to borrow
+			(*lowSums)(targets[i]).add(t, -1)
+		} else {
+			l.add(w, t, -1)
+		}
 		changed[t.slot()/64] |= oneIf[uint64](t&actorFields != 0) << (t.slot() % 64)
 	}
 }
@@ -206,7 +212,7 @@ func (l *live) reaches(slot Slot, last event.Second) bool {
 
 // windows returns a cell's windows with a last second that memory reaches.
 func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
-	windows := l.cells.state(slot).windows
+	windows := l.wholeSums(slot)
 	for at := l.present + 1; at <= last; at++ {
 		l.shift(slot, &windows, at, 1)
 	}
@@ -223,7 +229,7 @@ func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, si
 		l.search(at, slot, func(t tally) { enter(windows, t, sign) })
 		for _, e := range *l.edgesAt(at) {
 			if e.slot == slot {
-				e.apply(windows, sign)
+				applyEdge(e, windows, sign)
 			}
 		}
 	}

@@ -131,10 +131,7 @@ func (l *loader) put(slot Slot, record *piece.Record, withTotals bool) {
 func (l *loader) count(slot Slot, second *piece.Second) {
 	state := l.live.cells.state(slot)
 	state.latest = max(state.latest, uint32(second.At))
-	var rest sums
-	for kind := range rest.counts {
-		rest.counts[kind] = uint32(second.Counts[kind])
-	}
+	rest := sums{counts: [event.Kinds]uint64(second.Counts[:piece.Fare])}
 	for !rest.onlyFare() {
 		l.live.count(second.At, rest.takeTally(slot))
 	}

@@ -51,7 +51,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	return rest.finish
 }
 
-func (s *sums) window() Window {
+func (s *sumsOf[Count]) window() Window {
 	w := Window{Drivers: uint64(s.distinct[drivers]), Riders: uint64(s.distinct[riders])}
 	for kind, n := range s.counts {
 		w.ByKind[kind] = uint64(n)

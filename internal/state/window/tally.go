@@ -61,21 +61,21 @@ func (t tally) events() tally {
 }
 
 // add adds a tally, times sign, which is 1 or -1.
-func (s *sums) add(t tally, sign int32) {
+func (s *sumsOf[Count]) add(t tally, sign int32) {
 	if t.isFare() {
 		s.fare += uint64(sign) * t.cents()
 		return
 	}
-	s.counts[0] += uint32(sign) * t.count(0)
-	s.counts[1] += uint32(sign) * t.count(1)
-	s.counts[2] += uint32(sign) * t.count(2)
-	s.counts[3] += uint32(sign) * t.count(3)
+	s.counts[0] += Count(sign) * Count(t.count(0))
+	s.counts[1] += Count(sign) * Count(t.count(1))
+	s.counts[2] += Count(sign) * Count(t.count(2))
+	s.counts[3] += Count(sign) * Count(t.count(3))
 	s.distinct[drivers] += uint32(sign) * t.actors(drivers)
 	s.distinct[riders] += uint32(sign) * t.actors(riders)
 }
 
 // takeTally moves as many of the events and actors as fit into a tally.
-func (s *sums) takeTally(slot Slot) tally {
+func (s *sumsOf[Count]) takeTally(slot Slot) tally {
 	t := emptyTally(slot)
 	for kind := range s.counts {
 		n := min(s.counts[kind], fieldMask)
@@ -90,8 +90,8 @@ func (s *sums) takeTally(slot Slot) tally {
 	return t
 }
 
-func (s *sums) onlyFare() bool {
-	return s.counts[0]|s.counts[1]|s.counts[2]|s.counts[3]|s.distinct[drivers]|s.distinct[riders] == 0
+func (s *sumsOf[Count]) onlyFare() bool {
+	return s.counts[0]|s.counts[1]|s.counts[2]|s.counts[3]|Count(s.distinct[drivers]|s.distinct[riders]) == 0
 }
 
 // sheet holds one second's tallies, for all of a range's cells. They are

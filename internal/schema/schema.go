@@ -1,0 +1,139 @@
+// Package schema holds input to the public schema, by whichever way it comes:
+// nothing that is missing is guessed, and nothing that is unknown is dropped.
+// The message of each refusal starts with the name of the field to blame.
+package schema
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/uber/h3-go/v4"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+var errNoTime = invalid("time_ms", "it is missing: say when the event happened, in Unix milliseconds")
+
+// Event returns the event that a message describes, in a cluster of that resolution.
+func Event(in *apiv1.Event, resolution int) (event.Event, *refusal.Error) {
+	switch kind := in.GetKind(); {
+	case kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED:
+		return event.Event{}, invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
+	case in.TimeMs == 0:
+		return event.Event{}, errNoTime
+	case in.Actor == nil:
+		return event.Event{}, invalid("actor", "it is missing: give the number of the driver or rider")
+	}
+	cell, err := place(in, resolution)
+	return event.Event{Time: event.Millis(in.TimeMs), Cell: cell, Actor: *in.Actor, FareCents: in.FareCents,
+		Kind: event.Kind(in.Kind - apiv1.Kind_DRIVER_AVAILABLE)}, err
+}
+
+func place(in *apiv1.Event, resolution int) (event.Cell, *refusal.Error) {
+	switch {
+	case in.Cell != "":
+		return Cell("cell", in.Cell, resolution)
+	case in.Lat == nil && in.Lng == nil:
+		return 0, invalid("cell", "it is missing: give an H3 index in hex, or lat and lng")
+	case in.Lat == nil || !(math.Abs(*in.Lat) <= 90):
+		return 0, invalid("lat", "give degrees from -90 to 90")
+	case in.Lng == nil || !(math.Abs(*in.Lng) <= 180):
+		return 0, invalid("lng", "give degrees from -180 to 180")
+	}
+	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(*in.Lat, *in.Lng), resolution))
+	if !cell.Valid() {
+		return 0, invalid("lat", "no cell of resolution %d lies there", resolution)
+	}
+	return cell, nil
+}
+
+// Packed checks an event from a packed block for what that format can't rule out.
+func Packed(e *event.Event, resolution int) *refusal.Error {
+	switch {
+	case !e.Cell.Valid():
+		return invalid("cell", "%v is not an H3 cell index", e.Cell)
+	case e.Cell.Resolution() != resolution:
+		return otherResolution("cell", e.Cell, resolution)
+	case e.Time == 0:
+		return errNoTime
+	case e.Kind >= event.Kinds:
+		return invalid("kind", "there is no kind %d", e.Kind)
+	case e.Origin != 0:
+		return invalid("origin", "only the log sets it: leave it zero")
+	}
+	return nil
+}
+
+// Cell reads a field that holds a cell of the cluster's resolution, in hex.
+func Cell(field, hex string, resolution int) (event.Cell, *refusal.Error) {
+	cell, err := event.ParseCell(hex)
+	switch {
+	case err != nil:
+		return 0, invalid(field, "%v", err)
+	case cell.Resolution() != resolution:
+		return 0, otherResolution(field, cell, resolution)
+	}
+	return cell, nil
+}
+
+func otherResolution(field string, cell event.Cell, resolution int) *refusal.Error {
+	return invalid(field, "%v has resolution %d, and this cluster counts cells of resolution %d", cell, cell.Resolution(), resolution)
+}
+
+// KnownFields refuses the first field, at any depth, that protobuf's decoder set
+// aside because its number or its type is not in the schema.
+func KnownFields(m protoreflect.Message) *refusal.Error {
+	if unknown := m.GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		if field := m.Descriptor().Fields().ByNumber(number); field != nil {
+			return invalid(field.TextName(), "it is not encoded as a %v", field.Kind())
+		}
+		return Unknown(fmt.Sprint("field ", number), m.Descriptor())
+	}
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		switch field := fields.Get(i); {
+		case field.Message() == nil || field.IsMap() || !m.Has(field):
+		case field.IsList():
+			for list, j := m.Get(field).List(), 0; j < list.Len(); j++ {
+				if err := KnownFields(list.Get(j).Message()); err != nil {
+					return refusal.New(err.Reason, "%s[%d].%v", field.Name(), j, err)
+				}
+			}
+		default:
+			if err := KnownFields(m.Get(field).Message()); err != nil {
+				return refusal.New(err.Reason, "%s.%v", field.Name(), err)
+			}
+		}
+	}
+	return nil
+}
+
+// Unknown refuses a name that a message has no field for, and lists those that it has.
+func Unknown(name string, in protoreflect.MessageDescriptor) *refusal.Error {
+	names := make([]string, in.Fields().Len())
+	for i := range names {
+		names[i] = in.Fields().Get(i).TextName()
+	}
+	if name = fmt.Sprintf("%.64s", name); len(names) == 0 {
+		return invalid(name, "unknown field: this call takes none")
+	}
+	return invalid(name, "unknown field: the fields here are %s", strings.Join(names, ", "))
+}
+
+// Field returns the field that JSON or a query means by a name, or nil.
+func Field(name string, in protoreflect.MessageDescriptor) protoreflect.FieldDescriptor {
+	if field := in.Fields().ByTextName(name); field != nil {
+		return field
+	}
+	return in.Fields().ByJSONName(name)
+}
+
+func invalid(field, format string, args ...any) *refusal.Error {
+	return refusal.New(refusal.Invalid, "%s: %s", field, fmt.Sprintf(format, args...))
+}
