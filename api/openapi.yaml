@@ -851,6 +851,11 @@ components:
                     description: True when no move is in progress or due.
                 plan_version:
                     type: string
+                settings:
+                    type: object
+                    additionalProperties:
+                        type: string
+                    description: The settings that were fixed when the cluster was made, by the names of their flags.
         TakeOverRequest:
             type: object
             properties: {}

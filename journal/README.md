@@ -33,6 +33,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
+| [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |

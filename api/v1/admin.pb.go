@@ -81,8 +81,10 @@ type Status struct {
 	// Moves in progress, in words.
 	Moves []string `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
 	// True when no move is in progress or due.
-	Settled       bool   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"`
-	PlanVersion   uint64 `protobuf:"varint,16,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	Settled     bool   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"`
+	PlanVersion uint64 `protobuf:"varint,16,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	// The settings that were fixed when the cluster was made, by the names of their flags.
+	Settings      map[string]string `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Status) GetPlanVersion() uint64 {
 		return x.PlanVersion
 	}
 	return 0
+}
+
+func (x *Status) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type Problem struct {
@@ -1445,7 +1454,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1466,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1501,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xbc\x04\n" +
+	"\x10GetStatusRequest\"\xb9\x05\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1512,7 +1521,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10identity_clashes\x18\r \x01(\x04R\x0fidentityClashes\x12\x14\n" +
 	"\x05moves\x18\x0e \x03(\tR\x05moves\x12\x18\n" +
 	"\asettled\x18\x0f \x01(\bR\asettled\x12!\n" +
-	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\":\n" +
+	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\x12>\n" +
+	"\bsettings\x18\x11 \x03(\v2\".twinsurge.v1.Status.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xdf\x03\n" +
@@ -1635,7 +1648,7 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: twinsurge.v1.GetStatusRequest
 	(*Status)(nil),                  // 1: twinsurge.v1.Status
@@ -1658,42 +1671,44 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*AbandonReplicasResponse)(nil), // 18: twinsurge.v1.AbandonReplicasResponse
 	(*ScanRangeRequest)(nil),        // 19: twinsurge.v1.ScanRangeRequest
 	(*ScanRangeResponse)(nil),       // 20: twinsurge.v1.ScanRangeResponse
-	(*ScanRangeResponse_Row)(nil),   // 21: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 22: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 23: twinsurge.v1.Shards
+	nil,                             // 21: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 22: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 23: twinsurge.v1.Watermarks
+	(*Shards)(nil),                  // 24: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
 	3,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
 	4,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
 	5,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	22, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	6,  // 5: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	22, // 6: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	21, // 7: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	22, // 8: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	23, // 9: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	0,  // 10: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	7,  // 11: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	9,  // 12: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	11, // 13: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	13, // 14: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	15, // 15: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	17, // 16: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	19, // 17: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	1,  // 18: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	8,  // 19: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	10, // 20: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	12, // 21: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	14, // 22: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	16, // 23: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	18, // 24: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	20, // 25: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	21, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	6,  // 6: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	23, // 7: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	22, // 8: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	23, // 9: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	24, // 10: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	0,  // 11: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	7,  // 12: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	9,  // 13: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	11, // 14: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	13, // 15: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	15, // 16: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	17, // 17: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	19, // 18: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	1,  // 19: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	8,  // 20: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	10, // 21: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	12, // 22: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	14, // 23: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	16, // 24: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	18, // 25: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	20, // 26: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -1708,7 +1723,7 @@ func file_twinsurge_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

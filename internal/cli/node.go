@@ -2,9 +2,10 @@ package cli
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
-	"math"
+	"maps"
 	"os"
 	"strings"
 
@@ -14,15 +15,11 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/node"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 )
 
 // nodeOptions holds the flags that need parsing into a node.Config.
 type nodeOptions struct {
 	file, region, logLevel, logFormat string
-	zoneHomes                         map[string]string
-	weights                           []uint
-	maxPrice, maxStep                 float64
 }
 
 func newNodeCommand() *cobra.Command {
@@ -33,7 +30,9 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run one node of one region. Start at least three in each region.
 
 The first nodes of a region list each other in --join, and some of the other region's in --twin.
-A later node needs only one address to --join. Cluster settings must be the same on every node.
+A later node needs only one address to --join.
+Cluster settings seed a new cluster, which then keeps them: a node follows its cluster in those
+that it isn't given, and refuses to run with one that contradicts it.
 Any flag can go in the YAML file given by --config, under the same name; flags win.`,
 		Example: `  twinsurge node --name east-1 --region east --data-dir /var/lib/twinsurge --certs /etc/twinsurge \
     --listen :7600 --peer-listen :7601 --etcd-listen :7602 --advertise east-1.example.com \
@@ -44,7 +43,7 @@ Any flag can go in the YAML file given by --config, under the same name; flags w
 			if err := readFlagFile(cmd.Flags(), opts.file); err != nil {
 				return err
 			}
-			if err := opts.applyTo(cfg); err != nil {
+			if err := opts.applyTo(cfg, cmd.Flags()); err != nil {
 				return err
 			}
 			logger, err := opts.logger()
@@ -83,22 +82,11 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.StringVar(&cfg.Certs, "certs", "", "this node's `directory` from 'twinsurge certs': turns on TLS and tokens")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback with no TLS and no tokens")
 
-	c := cfg.Cluster
-	f.IntVar(&c.Shards, "shards", c.Shards, "cluster setting: replicated logs in each region")
-	f.IntVar(&c.Ranges, "ranges", c.Ranges, "cluster setting: parts that cells are hashed into; at least the most nodes a region will have")
-	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "cluster setting: older events are refused")
-	f.DurationVar(&c.MaxAhead, "max-ahead", c.MaxAhead, "cluster setting: events further in the future are refused")
-	f.DurationVar(&c.History, "history", c.History, "cluster setting: how far back a window may end")
-	f.DurationVar(&c.Lease, "lease", c.Lease, "cluster setting: how long a dead publisher is waited for")
-	f.StringToStringVar(&opts.zoneHomes, "zone-home", nil, "cluster setting: ZONE=REGION, for zones that shouldn't go by hash")
+	cfg.Cluster.Flags().VisitAll(func(setting *flag.Flag) {
+		setting.Usage = "cluster setting: " + setting.Usage
+		f.AddGoFlag(setting)
+	})
 
-	p := &cfg.Policy
-	f.UintSliceVar(&opts.weights, "price-weights", []uint{uint(p.Weights[0]), uint(p.Weights[1]), uint(p.Weights[2])}, "weights of the 1, 5 and 15 minute windows")
-	f.Uint64Var(&p.Cushion, "price-cushion", p.Cushion, "added to demand and to supply")
-	f.Float64Var(&opts.maxPrice, "price-max", float64(p.Max)/10, "the highest multiplier")
-	f.Float64Var(&opts.maxStep, "price-step", float64(p.MaxStep)/10, "the most that a multiplier moves in a second")
-
-	f.IntVar(&cfg.Resolution, "resolution", cfg.Resolution, "H3 resolution of the cells that lat and lng stand in for")
 	f.DurationVar(&cfg.Log.CommitEvery, "commit-every", cfg.Log.CommitEvery, "the least time between two writes to a log, on average")
 	f.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", cfg.CheckpointEvery, "time between checkpoints")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent before others take its share")
@@ -108,31 +96,15 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.MarkHidden("faults")
 }
 
-func (o *nodeOptions) applyTo(cfg *node.Config) (err error) {
+func (o *nodeOptions) applyTo(cfg *node.Config, flags *pflag.FlagSet) (err error) {
 	if o.region == "" {
 		return errors.New("--region is needed: east or west. To try both on this machine, run 'twinsurge cluster up'")
 	}
 	if cfg.Region, err = event.ParseRegion(o.region); err != nil {
 		return fmt.Errorf("--region: %w", err)
 	}
-	cfg.Cluster.ZoneHomes = map[event.Cell]event.Region{}
-	for name, region := range o.zoneHomes {
-		zone, err := event.ParseCell(name)
-		if err != nil || zone.Zone() != zone {
-			return fmt.Errorf("--zone-home: %q is not an H3 cell of resolution 3", name)
-		}
-		if cfg.Cluster.ZoneHomes[zone], err = event.ParseRegion(region); err != nil {
-			return fmt.Errorf("--zone-home: %w", err)
-		}
-	}
-	if len(o.weights) != len(cfg.Policy.Weights) {
-		return fmt.Errorf("--price-weights needs %d numbers", len(cfg.Policy.Weights))
-	}
-	for i, w := range o.weights {
-		cfg.Policy.Weights[i] = uint64(w)
-	}
-	tenths := func(v float64) price.Tenths { return price.Tenths(min(max(math.Round(v*10), 0), math.MaxUint16)) }
-	cfg.Policy.Max, cfg.Policy.MaxStep = tenths(o.maxPrice), tenths(o.maxStep)
+	cfg.Insisted = cfg.Cluster.Values()
+	maps.DeleteFunc(cfg.Insisted, func(name, _ string) bool { return !flags.Changed(name) })
 	cfg.Log.TrimSlack = cfg.CheckpointEvery * 4 / 3
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -104,11 +105,22 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 	fmt.Fprintf(out, "\n%s, as %s sees it\n", strings.ToUpper(s.Region), s.Node)
 	fmt.Fprintf(out, "watermark %s, backlog %s, %d of %d ranges served, oldest checkpoint %s, %d identity clashes\n",
 		watermark, size(s.BacklogBytes), operator.Served(s), len(s.Ranges), oldestCheckpoint(s), s.IdentityClashes)
+	printSettings(out, s.Settings)
 	for _, move := range s.Moves[:min(len(s.Moves), movesShown)] {
 		fmt.Fprintln(out, "moving:", move)
 	}
 	if more := len(s.Moves) - movesShown; more > 0 {
 		fmt.Fprintf(out, "and %d more moves\n", more)
+	}
+	fmt.Fprintln(out)
+}
+
+func printSettings(out io.Writer, settings map[string]string) {
+	fmt.Fprint(out, "settings:")
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if settings[name] != "" {
+			fmt.Fprintf(out, " --%s %s", name, settings[name])
+		}
 	}
 	fmt.Fprintln(out)
 }

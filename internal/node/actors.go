@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -23,7 +24,6 @@ type Core struct {
 	Region          event.Region
 	Name            string
 	Cluster         *settings.Cluster
-	Policy          price.Policy
 	FS              vfs.FS
 	Dir             string
 	Log             shard.Tuning
@@ -67,7 +67,9 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		return a.Checkpoints
 	})
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
-		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: c.Policy, Leases: a.Leases, Loaders: c.Loaders, Courtesy: c.Courtesy})
+		p := c.Cluster.Price
+		policy := price.Policy{Weights: p.Weights, Cushion: p.Cushion, Min: price.Tenths(rule.Par), Max: price.Tenths(p.Max), MaxStep: price.Tenths(p.Step)}
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: policy, Leases: a.Leases, Loaders: c.Loaders, Courtesy: c.Courtesy})
 		return a.State
 	})
 	return a

@@ -12,7 +12,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -20,8 +19,8 @@ import (
 // Config is everything that a node is told.
 type Config struct {
 	Core
-	Domain     string
-	Resolution int
+	Domain   string
+	Insisted settings.Values // the settings that flags have named; the others are the cluster's
 
 	Listen, PeerListen, EtcdListen string
 	Advertise                      string // the host under which others reach those
@@ -41,9 +40,9 @@ type Config struct {
 // DefaultConfig lacks only a name, a region, a directory and the addresses of others.
 func DefaultConfig() *Config {
 	return &Config{
-		Core: Core{Cluster: new(settings.Default()), Policy: price.Default(), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second,
+		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second,
 			Loaders: min(runtime.GOMAXPROCS(0), 9)},
-		Resolution: 9, Expect: plan.Copies, ReplaceAfter: time.Minute,
+		Expect: plan.Copies, ReplaceAfter: time.Minute,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
 	}
 }
@@ -64,12 +63,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--peer-listen: %w", err)
 	case host == "" || net.ParseIP(host).IsUnspecified():
 		return errors.New("--advertise is needed when listening on every address: the host name under which other nodes reach this one")
-	case c.Resolution < 1 || c.Resolution > 15:
-		return errors.New("--resolution must be from 1 to 15")
 	case c.CheckpointEvery < 100*time.Millisecond || c.Log.CommitEvery < time.Millisecond:
 		return errors.New("--checkpoint-every must be at least 100ms, and --commit-every 1ms")
 	}
-	return errors.Join(c.Cluster.Validate(), c.Policy.Validate())
+	return nil
 }
 
 // advertised returns the address under which others reach a listener.

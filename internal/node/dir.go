@@ -48,21 +48,23 @@ func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 	return lock, nil
 }
 
-// markOwner refuses a directory that was made for another region or number of ranges, whose
-// contents would be misread. The mark is a file's name, which a flipped bit or a torn write can't spoil.
+// markOwner refuses a directory that was made for another node, whose contents would be
+// misread. The mark is a file's name, which a flipped bit or a torn write can't spoil.
 func markOwner(disk vfs.FS, c *Core) error {
-	want := fmt.Sprintf("%s%s.%s.%d-shards.%d-ranges", ownerPrefix, c.Region, c.Name, c.Cluster.Shards, c.Cluster.Ranges)
+	want := fmt.Sprintf("%s%s.%s", ownerPrefix, c.Region, c.Name)
+	// Version 1 stored no settings but these two.
+	first := fmt.Sprintf("%s.%d-shards.%d-ranges", want, c.Cluster.Shards, c.Cluster.Ranges)
 	names, err := disk.List(c.Dir)
 	if err != nil {
 		return err
 	}
 	another := func(name string) bool {
-		return strings.HasPrefix(name, ownerPrefix) && !strings.HasPrefix(name, versionPrefix) && name != want
+		return strings.HasPrefix(name, ownerPrefix) && !strings.HasPrefix(name, versionPrefix) && name != want && name != first
 	}
 	if i := slices.IndexFunc(names, another); i >= 0 {
-		return fmt.Errorf("%s was made as %s, not %s; use the same settings as then, or an empty directory", c.Dir, names[i], want)
+		return fmt.Errorf("%s was made as %s, not %s; use the same flags as then, or an empty directory", c.Dir, names[i], first)
 	}
-	if slices.Contains(names, want) {
+	if slices.Contains(names, want) || slices.Contains(names, first) {
 		return nil
 	}
 	return touch(disk, disk.PathJoin(c.Dir, want))

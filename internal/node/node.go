@@ -48,6 +48,8 @@ type node struct {
 	faults      *faults.Injector      // nil outside tests
 	clock       *clock.Steady
 	cores       *cores.Governor
+	fixed       bool               // its settings were on its disk when it started
+	adopted     *coordinator.Adopt // nil unless it has taken some from another node
 	view        atomic.Pointer[plan.View]
 	wan         wanMeter
 	disk        diskMeter
@@ -69,14 +71,28 @@ func Run(ctx context.Context, cfg *Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	lock, err := claimDir(vfs.Default, &cfg.Core)
+	var adopted *coordinator.Adopt
+	for governor := cores.NewGovernor(); ; {
+		n := &node{Config: cfg, logger: logger, credentials: credentials, cores: governor, adopted: adopted}
+		if err := n.run(ctx); !errors.As(err, &adopted) {
+			return err
+		}
+		logger.Info(adopted.Error())
+	}
+}
+
+// run runs the node under one set of settings.
+func (n *node) run(ctx context.Context) (err error) {
+	if err := n.chooseSettings(); err != nil {
+		return err
+	}
+	lock, err := claimDir(vfs.Default, &n.Core)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	n := &node{Config: cfg, logger: logger, credentials: credentials, cores: cores.NewGovernor()}
-	if cfg.Faults != "" {
-		if n.faults, err = faults.Open(cfg.Faults); err != nil {
+	if n.Faults != "" {
+		if n.faults, err = faults.Open(n.Faults); err != nil {
 			return err
 		}
 		defer n.faults.Close()
@@ -100,11 +116,15 @@ func (n *node) build() (err error) {
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
-		Credentials: n.credentials, Resolution: n.Resolution, Logger: n.logger,
+		Credentials: n.credentials, Resolution: n.Cluster.Resolution, Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report})})
+	fix := n.fixSettings
+	if n.fixed {
+		fix = nil
+	}
 	n.coordinator, err = coordinator.New(coordinator.Config{
 		Region: n.Region, Self: self, Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, coordinatorDir),
-		Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter,
+		Insisted: n.Insisted, Adopted: n.adopted, FixSettings: fix, Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter,
 		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: time.Minute}},
@@ -161,7 +181,12 @@ func (n *node) serve(ctx context.Context) error {
 	peerServer := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, TLSConfig: n.credentials.ForPeers(),
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)}
 
-	n.runtime.Start()
+	if n.fixed {
+		if err := storeSettings(vfs.Default, n.Dir, n.Cluster); err != nil {
+			n.logger.Warn("could not mend the file of settings", "error", err)
+		}
+		n.runtime.Start()
+	}
 	n.logger.Info("started", "url", n.member(n.credentials.Scheme()).URL, "data", n.Dir)
 	tasks, running := errgroup.WithContext(context.Background())
 	tasks.Go(func() error { return serveOn(clientServer, clients) })

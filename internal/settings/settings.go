@@ -11,28 +11,34 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 )
 
 // SendBeat is when Go clients send: at its whole multiples in the time of day, and under a
 // heavy load half way between them too. Nodes time their own work by it.
 const SendBeat = 50 * time.Millisecond
 
-// Cluster is what every node of both regions must agree on. It is fixed when
-// the cluster is made; nodes and twins compare Fingerprints before they talk.
+// Cluster is what every node of both regions must agree on. Flags seed it when
+// the cluster is made, and then it is fixed. Nodes compare Fingerprints before they talk.
 type Cluster struct {
-	Shards    int                         // replicated logs in each region
-	Ranges    int                         // parts that the cells are hashed into
-	MaxAge    time.Duration               // older events are refused
-	MaxAhead  time.Duration               // and so are events further in the future
-	History   time.Duration               // how far back a window may end
-	Lease     time.Duration               // how long a publisher goes on without a renewal
-	ZoneHomes map[event.Cell]event.Region // zones not named here are homed by hash
+	Shards     int                         // replicated logs in each region
+	Ranges     int                         // parts that the cells are hashed into
+	Resolution int                         // of the cells
+	MaxAge     time.Duration               // older events are refused
+	MaxAhead   time.Duration               // and so are events further in the future
+	History    time.Duration               // how far back a window may end
+	Lease      time.Duration               // how long a publisher goes on without a renewal
+	ZoneHomes  map[event.Cell]event.Region // zones not named here are homed by hash
+	Price      rule.Rule                   // where the policy has no other
 }
+
+// Advice tells an operator what to do about a flag that contradicts the cluster.
+const Advice = "Settings are fixed when a cluster is made: leave the flag out, and the node follows its cluster"
 
 // Default returns the settings of a cluster of up to about 12 one-core nodes a region; see docs/guides/sizing.md.
 func Default() Cluster {
-	return Cluster{Shards: 4, Ranges: 128, MaxAge: time.Hour, MaxAhead: time.Minute,
-		History: 15 * time.Minute, Lease: 2 * time.Second}
+	return Cluster{Shards: 4, Ranges: 128, Resolution: 9, MaxAge: time.Hour, MaxAhead: time.Minute,
+		History: 15 * time.Minute, Lease: 2 * time.Second, Price: rule.Default()}
 }
 
 // Home returns the region that prices a zone until it is moved.
@@ -44,7 +50,10 @@ func (c *Cluster) Home(zone event.Cell) event.Region {
 }
 
 // Fingerprint differs whenever the settings do.
-func (c *Cluster) Fingerprint() uint64 {
+func (c *Cluster) Fingerprint() uint64 { return c.Values().Fingerprint() }
+
+// DataFingerprint covers the settings that logs and checkpoints depend on. It is stored, so it may never change.
+func (c *Cluster) DataFingerprint() uint64 {
 	h := xxhash.New()
 	fmt.Fprintln(h, c.Shards, c.Ranges, c.MaxAge, c.MaxAhead, c.History, c.Lease)
 	for _, zone := range slices.Sorted(maps.Keys(c.ZoneHomes)) {
@@ -61,6 +70,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("shards must be from 1 to %d", maxShards)
 	case c.Ranges < c.Shards || c.Ranges > maxRanges:
 		return fmt.Errorf("ranges must be from the number of shards to %d", maxRanges)
+	case c.Resolution < 1 || c.Resolution > 15:
+		return errors.New("the resolution must be from 1 to 15")
 	case c.MaxAge < time.Second || c.MaxAge > maxAge:
 		return fmt.Errorf("the age limit must be from 1s to %v", maxAge)
 	case c.MaxAhead < time.Second || c.MaxAhead > 10*time.Minute:
@@ -69,6 +80,9 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("history must be from 0s to %v", maxAge)
 	case c.Lease < 500*time.Millisecond:
 		return errors.New("a lease must last at least 500ms")
+	}
+	if err := c.Price.Validate(); err != nil {
+		return fmt.Errorf("the price's %w", err)
 	}
 	return nil
 }

@@ -22,6 +22,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The settings that a node insists on, by the names of their flags.
+type Stance struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Insisted map[string]string      `protobuf:"bytes,2,rep,name=insisted,proto3" json:"insisted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// They are the cluster's, and not just this node's flags.
+	Fixed         bool `protobuf:"varint,3,opt,name=fixed,proto3" json:"fixed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stance) Reset() {
+	*x = Stance{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stance) ProtoMessage() {}
+
+func (x *Stance) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stance.ProtoReflect.Descriptor instead.
+func (*Stance) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Stance) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Stance) GetInsisted() map[string]string {
+	if x != nil {
+		return x.Insisted
+	}
+	return nil
+}
+
+func (x *Stance) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
+	}
+	return false
+}
+
 type Sender struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -35,7 +97,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +109,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +122,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Sender) GetName() string {
@@ -102,7 +164,7 @@ type Planner struct {
 
 func (x *Planner) Reset() {
 	*x = Planner{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +176,7 @@ func (x *Planner) String() string {
 func (*Planner) ProtoMessage() {}
 
 func (x *Planner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +189,7 @@ func (x *Planner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Planner.ProtoReflect.Descriptor instead.
 func (*Planner) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Planner) GetName() string {
@@ -163,7 +225,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +237,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +250,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Generation) GetVersion() uint64 {
@@ -217,7 +279,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +291,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +304,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HelloRequest) GetFrom() *Sender {
@@ -285,7 +347,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +359,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +372,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HelloResponse) GetName() string {
@@ -377,7 +439,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +451,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +464,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetMember() *Member {
@@ -468,7 +530,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +542,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +555,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SyncRequest) GetFrom() *Sender {
@@ -575,7 +637,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +649,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +662,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncResponse) GetPlanner() *Planner {
@@ -657,7 +719,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +731,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +744,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FetchRequest) GetFrom() *Sender {
@@ -717,7 +779,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +791,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +804,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchResponse) GetDelta() *Delta {
@@ -769,7 +831,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +843,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +856,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectRequest) GetFrom() *Sender {
@@ -817,15 +879,17 @@ type InspectResponse struct {
 	// The rest is set only by the planner; this is its name.
 	Planner string `protobuf:"bytes,2,opt,name=planner,proto3" json:"planner,omitempty"`
 	// The version at which no move was in progress or due; zero if one is.
-	SettledAt     uint64        `protobuf:"varint,3,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
-	Problems      []*v1.Problem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	SettledAt uint64        `protobuf:"varint,3,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
+	Problems  []*v1.Problem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// From any node: how the settings of those that it has lately met differ, by their names.
+	Disputes      map[string]string `protobuf:"bytes,5,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +901,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +914,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InspectResponse) GetReports() []*Report {
@@ -881,6 +945,13 @@ func (x *InspectResponse) GetProblems() []*v1.Problem {
 	return nil
 }
 
+func (x *InspectResponse) GetDisputes() map[string]string {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -892,7 +963,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +975,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +988,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveRequest) GetFrom() *Sender {
@@ -950,7 +1021,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1033,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1046,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveResponse) GetDelta() *Delta {
@@ -997,7 +1068,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1080,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1093,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -1066,7 +1137,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1149,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1162,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Delta) GetBase() *Stamp {
@@ -1177,7 +1248,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1260,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1273,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetName() string {
@@ -1301,7 +1372,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1384,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1397,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -1370,7 +1441,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1453,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1466,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Range) GetIndex() uint32 {
@@ -1445,7 +1516,7 @@ type CachedView struct {
 
 func (x *CachedView) Reset() {
 	*x = CachedView{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1528,7 @@ func (x *CachedView) String() string {
 func (*CachedView) ProtoMessage() {}
 
 func (x *CachedView) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1541,7 @@ func (x *CachedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedView.ProtoReflect.Descriptor instead.
 func (*CachedView) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CachedView) GetOwner() *Sender {
@@ -1498,7 +1569,14 @@ var File_twinsurge_cluster_cluster_proto protoreflect.FileDescriptor
 
 const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"j\n" +
+	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"\xb4\x01\n" +
+	"\x06Stance\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12C\n" +
+	"\binsisted\x18\x02 \x03(\v2'.twinsurge.cluster.Stance.InsistedEntryR\binsisted\x12\x14\n" +
+	"\x05fixed\x18\x03 \x01(\bR\x05fixed\x1a;\n" +
+	"\rInsistedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"j\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12 \n" +
@@ -1563,13 +1641,17 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\xb2\x01\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\xbd\x02\n" +
 	"\x0fInspectResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.twinsurge.cluster.ReportR\areports\x12\x18\n" +
 	"\aplanner\x18\x02 \x01(\tR\aplanner\x12\x1d\n" +
 	"\n" +
 	"settled_at\x18\x03 \x01(\x04R\tsettledAt\x121\n" +
-	"\bproblems\x18\x04 \x03(\v2\x15.twinsurge.v1.ProblemR\bproblems\"\x80\x01\n" +
+	"\bproblems\x18\x04 \x03(\v2\x15.twinsurge.v1.ProblemR\bproblems\x12L\n" +
+	"\bdisputes\x18\x05 \x03(\v20.twinsurge.cluster.InspectResponse.DisputesEntryR\bdisputes\x1a;\n" +
+	"\rDisputesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +
 	"\rRemoveRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
@@ -1619,13 +1701,14 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"CachedView\x12/\n" +
 	"\x05owner\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x05owner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +
-	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.DeltaR\x04twin2\x8f\x03\n" +
+	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.DeltaR\x04twin2\xd0\x03\n" +
 	"\vCoordinator\x12J\n" +
 	"\x05Hello\x12\x1f.twinsurge.cluster.HelloRequest\x1a .twinsurge.cluster.HelloResponse\x12G\n" +
 	"\x04Sync\x12\x1e.twinsurge.cluster.SyncRequest\x1a\x1f.twinsurge.cluster.SyncResponse\x12J\n" +
 	"\x05Fetch\x12\x1f.twinsurge.cluster.FetchRequest\x1a .twinsurge.cluster.FetchResponse\x12P\n" +
 	"\aInspect\x12!.twinsurge.cluster.InspectRequest\x1a\".twinsurge.cluster.InspectResponse\x12M\n" +
-	"\x06Remove\x12 .twinsurge.cluster.RemoveRequest\x1a!.twinsurge.cluster.RemoveResponseB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
+	"\x06Remove\x12 .twinsurge.cluster.RemoveRequest\x1a!.twinsurge.cluster.RemoveResponse\x12?\n" +
+	"\aCompare\x12\x19.twinsurge.cluster.Stance\x1a\x19.twinsurge.cluster.StanceB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_twinsurge_cluster_cluster_proto_rawDescOnce sync.Once
@@ -1639,83 +1722,90 @@ func file_twinsurge_cluster_cluster_proto_rawDescGZIP() []byte {
 	return file_twinsurge_cluster_cluster_proto_rawDescData
 }
 
-var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twinsurge_cluster_cluster_proto_goTypes = []any{
-	(*Sender)(nil),          // 0: twinsurge.cluster.Sender
-	(*Planner)(nil),         // 1: twinsurge.cluster.Planner
-	(*Generation)(nil),      // 2: twinsurge.cluster.Generation
-	(*HelloRequest)(nil),    // 3: twinsurge.cluster.HelloRequest
-	(*HelloResponse)(nil),   // 4: twinsurge.cluster.HelloResponse
-	(*Report)(nil),          // 5: twinsurge.cluster.Report
-	(*SyncRequest)(nil),     // 6: twinsurge.cluster.SyncRequest
-	(*SyncResponse)(nil),    // 7: twinsurge.cluster.SyncResponse
-	(*FetchRequest)(nil),    // 8: twinsurge.cluster.FetchRequest
-	(*FetchResponse)(nil),   // 9: twinsurge.cluster.FetchResponse
-	(*InspectRequest)(nil),  // 10: twinsurge.cluster.InspectRequest
-	(*InspectResponse)(nil), // 11: twinsurge.cluster.InspectResponse
-	(*RemoveRequest)(nil),   // 12: twinsurge.cluster.RemoveRequest
-	(*RemoveResponse)(nil),  // 13: twinsurge.cluster.RemoveResponse
-	(*Stamp)(nil),           // 14: twinsurge.cluster.Stamp
-	(*Delta)(nil),           // 15: twinsurge.cluster.Delta
-	(*Member)(nil),          // 16: twinsurge.cluster.Member
-	(*Shard)(nil),           // 17: twinsurge.cluster.Shard
-	(*Range)(nil),           // 18: twinsurge.cluster.Range
-	(*CachedView)(nil),      // 19: twinsurge.cluster.CachedView
-	nil,                     // 20: twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	(*v1.NodeStatus)(nil),   // 21: twinsurge.v1.NodeStatus
-	(*v1.ShardStatus)(nil),  // 22: twinsurge.v1.ShardStatus
-	(*v1.RangeCopy)(nil),    // 23: twinsurge.v1.RangeCopy
-	(*v1.Problem)(nil),      // 24: twinsurge.v1.Problem
+	(*Stance)(nil),          // 0: twinsurge.cluster.Stance
+	(*Sender)(nil),          // 1: twinsurge.cluster.Sender
+	(*Planner)(nil),         // 2: twinsurge.cluster.Planner
+	(*Generation)(nil),      // 3: twinsurge.cluster.Generation
+	(*HelloRequest)(nil),    // 4: twinsurge.cluster.HelloRequest
+	(*HelloResponse)(nil),   // 5: twinsurge.cluster.HelloResponse
+	(*Report)(nil),          // 6: twinsurge.cluster.Report
+	(*SyncRequest)(nil),     // 7: twinsurge.cluster.SyncRequest
+	(*SyncResponse)(nil),    // 8: twinsurge.cluster.SyncResponse
+	(*FetchRequest)(nil),    // 9: twinsurge.cluster.FetchRequest
+	(*FetchResponse)(nil),   // 10: twinsurge.cluster.FetchResponse
+	(*InspectRequest)(nil),  // 11: twinsurge.cluster.InspectRequest
+	(*InspectResponse)(nil), // 12: twinsurge.cluster.InspectResponse
+	(*RemoveRequest)(nil),   // 13: twinsurge.cluster.RemoveRequest
+	(*RemoveResponse)(nil),  // 14: twinsurge.cluster.RemoveResponse
+	(*Stamp)(nil),           // 15: twinsurge.cluster.Stamp
+	(*Delta)(nil),           // 16: twinsurge.cluster.Delta
+	(*Member)(nil),          // 17: twinsurge.cluster.Member
+	(*Shard)(nil),           // 18: twinsurge.cluster.Shard
+	(*Range)(nil),           // 19: twinsurge.cluster.Range
+	(*CachedView)(nil),      // 20: twinsurge.cluster.CachedView
+	nil,                     // 21: twinsurge.cluster.Stance.InsistedEntry
+	nil,                     // 22: twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	nil,                     // 23: twinsurge.cluster.InspectResponse.DisputesEntry
+	(*v1.NodeStatus)(nil),   // 24: twinsurge.v1.NodeStatus
+	(*v1.ShardStatus)(nil),  // 25: twinsurge.v1.ShardStatus
+	(*v1.RangeCopy)(nil),    // 26: twinsurge.v1.RangeCopy
+	(*v1.Problem)(nil),      // 27: twinsurge.v1.Problem
 }
 var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
-	2,  // 0: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
-	0,  // 1: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
-	1,  // 2: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
-	1,  // 3: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
-	16, // 4: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
-	21, // 5: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
-	22, // 6: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
-	23, // 7: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
-	0,  // 8: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
-	5,  // 9: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
-	14, // 10: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
-	14, // 11: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
-	1,  // 12: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
-	15, // 13: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
-	15, // 14: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
-	20, // 15: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	0,  // 16: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
-	14, // 17: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
-	15, // 18: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
-	0,  // 19: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
-	5,  // 20: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
-	24, // 21: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
-	0,  // 22: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
-	14, // 23: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
-	15, // 24: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
-	14, // 25: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
-	14, // 26: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
-	16, // 27: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
-	17, // 28: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
-	18, // 29: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
-	0,  // 30: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
-	15, // 31: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
-	15, // 32: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
-	3,  // 33: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
-	6,  // 34: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
-	8,  // 35: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
-	10, // 36: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
-	12, // 37: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
-	4,  // 38: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
-	7,  // 39: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
-	9,  // 40: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
-	11, // 41: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
-	13, // 42: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
-	38, // [38:43] is the sub-list for method output_type
-	33, // [33:38] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 0: twinsurge.cluster.Stance.insisted:type_name -> twinsurge.cluster.Stance.InsistedEntry
+	3,  // 1: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
+	1,  // 2: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
+	2,  // 3: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
+	2,  // 4: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
+	17, // 5: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
+	24, // 6: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
+	25, // 7: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
+	26, // 8: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
+	1,  // 9: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
+	6,  // 10: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
+	15, // 11: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
+	15, // 12: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
+	2,  // 13: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
+	16, // 14: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
+	16, // 15: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
+	22, // 16: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	1,  // 17: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
+	15, // 18: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
+	16, // 19: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
+	1,  // 20: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
+	6,  // 21: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
+	27, // 22: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
+	23, // 23: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
+	1,  // 24: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
+	15, // 25: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
+	16, // 26: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
+	15, // 27: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
+	15, // 28: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
+	17, // 29: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
+	18, // 30: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
+	19, // 31: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
+	1,  // 32: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
+	16, // 33: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
+	16, // 34: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
+	4,  // 35: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
+	7,  // 36: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
+	9,  // 37: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
+	11, // 38: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
+	13, // 39: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
+	0,  // 40: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Stance
+	5,  // 41: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
+	8,  // 42: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
+	10, // 43: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
+	12, // 44: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
+	14, // 45: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
+	0,  // 46: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Stance
+	41, // [41:47] is the sub-list for method output_type
+	35, // [35:41] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_cluster_cluster_proto_init() }
@@ -1729,7 +1819,7 @@ func file_twinsurge_cluster_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_cluster_cluster_proto_rawDesc), len(file_twinsurge_cluster_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -68,8 +68,8 @@ func (c *Coordinator) loadCache() error {
 		if owner := view.GetOwner(); owner.GetName() != c.self.Name || owner.GetRegion() != c.self.Region {
 			return fmt.Errorf("%s belongs to node %s of region %s: give this node a data directory of its own",
 				c.cfg.Dir, owner.GetName(), event.Region(owner.GetRegion()))
-		} else if owner.GetFingerprint() != c.self.Fingerprint {
-			return fmt.Errorf("%s was written under other settings: %s", c.cfg.Dir, sameSettings)
+		} else if owner.GetFingerprint() != c.cfg.Cluster.DataFingerprint() {
+			return fmt.Errorf("%s was written under other settings: start the node once with the --shards, --ranges, --max-age, --max-ahead, --history, --lease and --zone-home that it had", c.cfg.Dir)
 		}
 		err = errors.Join(c.local.apply(view.GetLocal()), c.twin.apply(view.GetTwin()))
 	}
@@ -97,7 +97,7 @@ func readFile(disk vfs.FS, path string) ([]byte, error) {
 }
 
 func (c *Coordinator) saveCache(local, twin edition) error {
-	data, err := encodeView(c.self, local, twin)
+	data, err := encodeView(&pb.Sender{Name: c.self.Name, Region: c.self.Region, Fingerprint: c.cfg.Cluster.DataFingerprint()}, local, twin)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,12 @@ type Config struct {
 	Dir     string // the coordinator's own directory
 	FS      vfs.FS // holds the cached view; the real disk if nil
 
+	// Insisted is the part of Cluster that flags have named. FixSettings stores all
+	// of Cluster, and is nil if that has been done. No view is given out before.
+	Insisted    settings.Values
+	Adopted     *Adopt // how the last Run ended, if it did so
+	FixSettings func() error
+
 	Join   []string // peer addresses in this region; may include this node's
 	Twin   []string // WAN addresses in the other region
 	Expect int      // nodes to wait for before the very first plan; at least plan.Copies

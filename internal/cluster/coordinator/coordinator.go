@@ -13,6 +13,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -41,18 +42,22 @@ type Coordinator struct {
 	viewChanged signal
 	following   atomic.Uint64 // the version last given to OnView
 
+	fixed  atomic.Bool // see settings.go
+	ending chan error
+
 	syncNow  signal
 	stopping atomic.Bool
 	seat     atomic.Pointer[seat] // nil unless this node has a part in etcd
 	term     atomic.Pointer[term] // nil unless it is the planner
 
 	mu         sync.Mutex
-	planner    *pb.Planner       // whom to report to; nil if unknown
-	inTouch    bool              // the planner took the last report
-	callers    map[string]caller // nodes that have asked after the planner, by name
-	twinCaller string            // the WAN address of the twin's planner, until passed on
-	unfitUntil time.Time         // etcd would not start here: let another node try
-	waitingFor string            // why there is no planner
+	planner    *pb.Planner        // whom to report to; nil if unknown
+	inTouch    bool               // the planner took the last report
+	callers    map[string]caller  // nodes that have asked after the planner, by name
+	disputes   map[string]dispute // nodes with other settings, by name
+	twinCaller string             // the WAN address of the twin's planner, until passed on
+	unfitUntil time.Time          // etcd would not start here: let another node try
+	waitingFor string             // why there is no planner
 }
 
 // New reads the cached view, if there is one. It starts nothing.
@@ -61,7 +66,9 @@ func New(cfg Config) (*Coordinator, error) {
 		return nil, err
 	}
 	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]caller{},
+		disputes: map[string]dispute{}, ending: make(chan error, 1),
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
+	c.fixed.Store(cfg.FixSettings == nil)
 	c.local = &shelf{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
 	c.twin = &shelf{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
 	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
@@ -74,7 +81,7 @@ func New(cfg Config) (*Coordinator, error) {
 }
 
 // Run takes part in the region until ctx ends, and then returns nil. It returns
-// an error sooner if the node is removed, or is refused when it first joins.
+// an error sooner if the node is removed, is refused when it first joins, or must Adopt settings.
 func (c *Coordinator) Run(ctx context.Context) error {
 	// The first report must name the cached plan: a node with none is a newcomer.
 	select {
@@ -87,6 +94,14 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.keepDelivering(ctx) })
 	group.Go(func() error { return c.keepSyncing(ctx) })
+	group.Go(func() error {
+		select {
+		case err := <-c.ending:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	return group.Wait()
 }
 
@@ -100,6 +115,11 @@ func (c *Coordinator) keepDelivering(ctx context.Context) error {
 		}
 		local, twin := c.local.latest(), c.twin.latest()
 		if local.plan == nil {
+			continue
+		}
+		if fixed, err := c.fixSettings(); err != nil {
+			return fmt.Errorf("storing the cluster's settings: %w", err)
+		} else if !fixed {
 			continue
 		}
 		if err := c.saveCache(local, twin); err != nil {
@@ -118,7 +138,9 @@ func (c *Coordinator) deliver(local, twin edition) error {
 	if slices.Contains(local.plan.Removed, c.self.Name) {
 		return ErrRemoved
 	}
-	c.cfg.OnView(&plan.View{Local: local.plan, Twin: twin.plan})
+	if c.fixed.Load() {
+		c.cfg.OnView(&plan.View{Local: local.plan, Twin: twin.plan})
+	}
 	c.following.Store(local.version())
 	return nil
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,11 +30,13 @@ const (
 // Status describes the region. It needs neither etcd nor a planner.
 func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
 	local := c.local.latest()
-	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter}
+	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
+		Settings: c.cfg.Cluster.Values(), Disputes: map[string]string{}}
 	for _, reply := range c.inspectRegion(ctx, local) {
 		for _, r := range reply.GetReports() {
 			facts.Reports[r.GetMember().GetName()] = r
 		}
+		maps.Copy(facts.Disputes, reply.GetDisputes())
 		if reply.GetPlanner() != "" {
 			facts.Planner, facts.SettledAt, facts.Problems = reply.Planner, reply.SettledAt, reply.Problems
 		}

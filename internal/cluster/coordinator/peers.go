@@ -73,6 +73,9 @@ func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner,
 	request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: c.local.latest().plan != nil}
 	answers := gather(ctx, addrs, func(ctx context.Context, addr string) answer {
 		reply, err := call(ctx, helloTimeout, c.peer(addr).Hello, request)
+		if refused(err) {
+			c.compare(ctx, addr)
+		}
 		return answer{reply, addr, err}
 	}, enough)
 	slices.SortFunc(answers, func(a, b answer) int { return strings.Compare(a.addr, b.addr) })
@@ -81,7 +84,7 @@ func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner,
 
 func (a answer) fromPlanner() bool { return a.GetPlanner() != nil && a.Planner.Name == a.Name }
 
-// refusedByRegion means that a node with a plan found this one's settings wrong.
+// refusedByRegion means that a node with a plan found this one to be of the other region.
 func (a answer) refusedByRegion() bool { return connect.CodeOf(a.err) == connect.CodePermissionDenied }
 
 func (a answer) describeFailure() string {

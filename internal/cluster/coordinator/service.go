@@ -17,8 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-const sameSettings = "every node of both regions needs the same --shards, --ranges, --max-age, --max-ahead, --history and --zone-home"
-
 var errNoPlan = errors.New("the region has no plan yet")
 
 // Mount adds the coordinator's service to the node's peer port.
@@ -29,7 +27,7 @@ func (c *Coordinator) Mount(mux *http.ServeMux) {
 type service struct{ c *Coordinator }
 
 // admit checks that a caller is of the region expected, and has this node's
-// settings. Only a node with a plan speaks for the region, and refuses for good.
+// settings. Only a node with a plan speaks for the region, and refuses one of the other region for good.
 func (s service) admit(from *pb.Sender, region event.Region) error {
 	code := connect.CodeFailedPrecondition
 	if s.c.local.latest().plan != nil {
@@ -39,10 +37,9 @@ func (s service) admit(from *pb.Sender, region event.Region) error {
 	case from.GetRegion() != uint32(region):
 		return connect.NewError(code, fmt.Errorf("%s is in region %s: --join names nodes of the same region, and --twin nodes of the other", s.c.self.Name, s.c.cfg.Region))
 	case from.GetFingerprint() != s.c.self.Fingerprint:
-		cluster := s.c.cfg.Cluster
-		return connect.NewError(code, fmt.Errorf("%s has other settings (%d shards, %d ranges, max age %v, max ahead %v, history %v, %d zone homes): %s",
-			s.c.self.Name, cluster.Shards, cluster.Ranges, cluster.MaxAge, cluster.MaxAhead, cluster.History, len(cluster.ZoneHomes), sameSettings))
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s has other settings", s.c.self.Name))
 	}
+	s.c.noteDispute(from.GetName(), "")
 	return nil
 }
 
@@ -132,7 +129,7 @@ func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest
 }
 
 func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
-	reply, t := &pb.InspectResponse{}, c.term.Load()
+	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes()}, c.term.Load()
 	if t != nil && all {
 		for _, r := range t.census.fresh(len(c.local.latest().members())) {
 			reply.Reports = append(reply.Reports, r.Report)

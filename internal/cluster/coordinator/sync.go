@@ -20,6 +20,7 @@ const firstSyncTimeout = 5 * time.Second
 
 func (c *Coordinator) keepSyncing(ctx context.Context) error {
 	defer c.vacate(true)
+	c.awaitAgreement(ctx)
 	s := &seeker{Coordinator: c, since: time.Now()}
 	for {
 		wait, err := c.reportOrSeek(ctx, s)
@@ -72,7 +73,9 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	if err := errors.Join(c.local.apply(reply.Local), c.twin.apply(reply.Twin)); err != nil {
 		return false, err
 	}
-	c.confirmPlanner(target, reply.Planner)
+	if c.confirmPlanner(target, reply.Planner); !c.fixed.Load() {
+		c.viewChanged.raise() // the view has been waiting for this
+	}
 	if reply.Planner.GetName() != c.self.Name {
 		c.takeSeat(ctx, reply)
 	}

@@ -52,6 +52,9 @@ func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (sou
 	from := &pb.Sender{Name: t.c.self.Name, Region: t.c.self.Region, Fingerprint: t.c.self.Fingerprint, Addr: t.c.cfg.Self.WANAddr}
 	results := gather(ctx, addrs, func(ctx context.Context, addr string) result {
 		reply, err := call(ctx, twinTimeout, t.c.peer(addr).Fetch, &pb.FetchRequest{From: from, Have: have.stamp, Twin: true})
+		if refused(err) {
+			t.c.compare(ctx, addr)
+		}
 		return result{reply, addr, err}
 	}, result.GetCurrent)
 	for _, r := range results {

@@ -29,6 +29,8 @@ type Facts struct {
 	ReplaceAfter time.Duration
 	Plan         *plan.Plan            // nil if it has none
 	Reports      map[string]*pb.Report // of the nodes that answered
+	Settings     map[string]string
+	Disputes     map[string]string // how the settings of nodes that were lately turned away differ, by their names
 
 	Planner          string // empty if none answered
 	NoPlannerBecause string
@@ -46,7 +48,7 @@ type assessment struct {
 // Assess describes the region. It changes nothing in f.
 func Assess(f Facts) *apiv1.Status {
 	a := &assessment{Facts: f, status: &apiv1.Status{Region: f.Region.String(), Node: f.Node, NowMs: f.Now.UnixMilli(),
-		Watermarks: &apiv1.Watermarks{}, Partial: true}}
+		Watermarks: &apiv1.Watermarks{}, Partial: true, Settings: f.Settings}}
 	a.listNodes()
 	if f.Plan != nil {
 		a.listShards()

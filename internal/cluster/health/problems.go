@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,7 @@ const (
 
 // findProblems puts first what most needs an operator.
 func (a *assessment) findProblems() {
+	a.checkDisputes()
 	if a.Plan == nil {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
 	} else {
@@ -198,6 +200,14 @@ func (a *assessment) checkLag() {
 	case a.status.LagMs >= partialAfterMs:
 		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
 			"if it does not catch up, add nodes")
+	}
+}
+
+// checkDisputes leaves the verdict to what is missing without those nodes.
+func (a *assessment) checkDisputes() {
+	if names := slices.Sorted(maps.Keys(a.Disputes)); names != nil {
+		a.add(notice, fmt.Sprintf("refused for having other settings: %s (%s)", list(names), a.Disputes[names[0]]),
+			"start the nodes that are wrong without those flags; see Settings in docs/guides/runbook.md")
 	}
 }
 

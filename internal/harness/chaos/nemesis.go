@@ -59,6 +59,7 @@ var kinds = map[string]kind{
 	"old_disk":          {start: (*nemesis).oldDisk, stage: 6, claims: goodCopies},
 	"empty_disk":        {start: (*nemesis).emptyDisk, stage: 6, claims: goodCopies},
 	"flipped_bits":      {start: (*nemesis).flippedBits, stage: 6, claims: goodCopies},
+	"other_settings":    {start: (*nemesis).otherSettings, stage: 7, claims: goodCopies, solo: true},
 	"freeze":            {start: (*nemesis).freeze, stage: 7},
 	"kill":              {start: (*nemesis).kill, stage: 7},
 	"long_outage":       {start: (*nemesis).longOutage, stage: 7},

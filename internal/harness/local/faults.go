@@ -27,12 +27,20 @@ func (c *Cluster) CutFrom(region string) error {
 func (c *Cluster) Heal() { c.link.Heal() }
 
 // Start runs a dead node on whatever its DataDir holds, and doesn't wait for it.
-func (c *Cluster) Start(name string) error {
+func (c *Cluster) Start(name string) error { return c.restart(name, nil) }
+
+// StartWith is Start, this once with other flags than the cluster's NodeFlags.
+func (c *Cluster) StartWith(name string, flags ...string) error { return c.restart(name, &flags) }
+
+func (c *Cluster) restart(name string, flags *[]string) error {
 	// Someone else may have killed it just now, and dying takes a moment.
 	if err := c.withProcess(name, func(p *process) { p.exitsWithin(10 * time.Second) }); err != nil {
 		return err
 	}
-	return c.withMember(name, func(m *member) error { return c.start(m) })
+	return c.withMember(name, func(m *member) error {
+		m.flags = flags
+		return c.start(m)
+	})
 }
 
 // Kill crashes a node with SIGKILL, and returns once it is gone.

@@ -34,7 +34,8 @@ type member struct {
 	Ports  portBlock    `json:"first_port"`
 	PID    int          `json:"pid"` // of its latest process
 
-	process *process // nil until it is started
+	process *process  // nil until it is started
+	flags   *[]string // in place of NodeFlags, unless nil
 }
 
 func layoutPath(dir string) string { return filepath.Join(dir, "cluster.json") }
@@ -118,6 +119,9 @@ func (l *layout) arguments(m *member) []string {
 		"--expect", fmt.Sprint(min(l.Founders, len(join)))}
 	if l.Faults {
 		args = append(args, "--faults", n.FaultsFile)
+	}
+	if m.flags != nil {
+		return append(args, *m.flags...)
 	}
 	return append(args, l.NodeFlags...)
 }

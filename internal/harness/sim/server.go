@@ -9,7 +9,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
@@ -58,7 +57,7 @@ func (n *server) boot() {
 	n.lives++
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
 	n.life = l
-	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Policy: price.Default(), Loaders: 4,
+	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
 	l.OnExit = l.Close
 	if r.Chance(0.5) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -42,7 +43,7 @@ func drawShape(w *world.World) shape {
 	s := shape{
 		cluster: settings.Cluster{Shards: world.Pick(w, 1, 1, 1, 2, 2, 3), Ranges: world.Pick(w, 1, 2, 3, 4),
 			MaxAge: world.Pick(w, 5*time.Second, time.Hour), MaxAhead: world.Pick(w, time.Second, time.Minute),
-			History: world.Pick(w, 20*time.Second, 15*time.Minute), Lease: world.Pick(w, time.Second, 2*time.Second)},
+			History: world.Pick(w, 20*time.Second, 15*time.Minute), Lease: world.Pick(w, time.Second, 2*time.Second), Resolution: 9, Price: rule.Default()},
 		tuning:          shard.DefaultTuning(),
 		nodes:           world.Pick(w, 3, 3, 3, 4, 5),
 		checkpointEvery: world.Pick(w, time.Second, 2*time.Second, 5*time.Second),

@@ -43,6 +43,8 @@ const (
 	CoordinatorInspectProcedure = "/twinsurge.cluster.Coordinator/Inspect"
 	// CoordinatorRemoveProcedure is the fully-qualified name of the Coordinator's Remove RPC.
 	CoordinatorRemoveProcedure = "/twinsurge.cluster.Coordinator/Remove"
+	// CoordinatorCompareProcedure is the fully-qualified name of the Coordinator's Compare RPC.
+	CoordinatorCompareProcedure = "/twinsurge.cluster.Coordinator/Compare"
 )
 
 // CoordinatorClient is a client for the twinsurge.cluster.Coordinator service.
@@ -51,12 +53,14 @@ type CoordinatorClient interface {
 	Hello(context.Context, *connect.Request[clusterpb.HelloRequest]) (*connect.Response[clusterpb.HelloResponse], error)
 	// Gives the planner a report, and gets back what has changed.
 	Sync(context.Context, *connect.Request[clusterpb.SyncRequest]) (*connect.Response[clusterpb.SyncResponse], error)
-	// Reads a node's plan. This is the only call that the other region makes.
+	// Reads a node's plan. The other region makes only this call and Compare.
 	Fetch(context.Context, *connect.Request[clusterpb.FetchRequest]) (*connect.Response[clusterpb.FetchResponse], error)
 	// Reads a node's report, or all that the planner has.
 	Inspect(context.Context, *connect.Request[clusterpb.InspectRequest]) (*connect.Response[clusterpb.InspectResponse], error)
 	// Has the planner drain a node.
 	Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error)
+	// Trades settings with a node of either region, whatever its fingerprint.
+	Compare(context.Context, *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error)
 }
 
 // NewCoordinatorClient constructs a client for the twinsurge.cluster.Coordinator service. By
@@ -100,6 +104,12 @@ func NewCoordinatorClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(coordinatorMethods.ByName("Remove")),
 			connect.WithClientOptions(opts...),
 		),
+		compare: connect.NewClient[clusterpb.Stance, clusterpb.Stance](
+			httpClient,
+			baseURL+CoordinatorCompareProcedure,
+			connect.WithSchema(coordinatorMethods.ByName("Compare")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -110,6 +120,7 @@ type coordinatorClient struct {
 	fetch   *connect.Client[clusterpb.FetchRequest, clusterpb.FetchResponse]
 	inspect *connect.Client[clusterpb.InspectRequest, clusterpb.InspectResponse]
 	remove  *connect.Client[clusterpb.RemoveRequest, clusterpb.RemoveResponse]
+	compare *connect.Client[clusterpb.Stance, clusterpb.Stance]
 }
 
 // Hello calls twinsurge.cluster.Coordinator.Hello.
@@ -137,18 +148,25 @@ func (c *coordinatorClient) Remove(ctx context.Context, req *connect.Request[clu
 	return c.remove.CallUnary(ctx, req)
 }
 
+// Compare calls twinsurge.cluster.Coordinator.Compare.
+func (c *coordinatorClient) Compare(ctx context.Context, req *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error) {
+	return c.compare.CallUnary(ctx, req)
+}
+
 // CoordinatorHandler is an implementation of the twinsurge.cluster.Coordinator service.
 type CoordinatorHandler interface {
 	// Finds the planner, or whoever should become it.
 	Hello(context.Context, *connect.Request[clusterpb.HelloRequest]) (*connect.Response[clusterpb.HelloResponse], error)
 	// Gives the planner a report, and gets back what has changed.
 	Sync(context.Context, *connect.Request[clusterpb.SyncRequest]) (*connect.Response[clusterpb.SyncResponse], error)
-	// Reads a node's plan. This is the only call that the other region makes.
+	// Reads a node's plan. The other region makes only this call and Compare.
 	Fetch(context.Context, *connect.Request[clusterpb.FetchRequest]) (*connect.Response[clusterpb.FetchResponse], error)
 	// Reads a node's report, or all that the planner has.
 	Inspect(context.Context, *connect.Request[clusterpb.InspectRequest]) (*connect.Response[clusterpb.InspectResponse], error)
 	// Has the planner drain a node.
 	Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error)
+	// Trades settings with a node of either region, whatever its fingerprint.
+	Compare(context.Context, *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error)
 }
 
 // NewCoordinatorHandler builds an HTTP handler from the service implementation. It returns the path
@@ -188,6 +206,12 @@ func NewCoordinatorHandler(svc CoordinatorHandler, opts ...connect.HandlerOption
 		connect.WithSchema(coordinatorMethods.ByName("Remove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorCompareHandler := connect.NewUnaryHandler(
+		CoordinatorCompareProcedure,
+		svc.Compare,
+		connect.WithSchema(coordinatorMethods.ByName("Compare")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsurge.cluster.Coordinator/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CoordinatorHelloProcedure:
@@ -200,6 +224,8 @@ func NewCoordinatorHandler(svc CoordinatorHandler, opts ...connect.HandlerOption
 			coordinatorInspectHandler.ServeHTTP(w, r)
 		case CoordinatorRemoveProcedure:
 			coordinatorRemoveHandler.ServeHTTP(w, r)
+		case CoordinatorCompareProcedure:
+			coordinatorCompareHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -227,4 +253,8 @@ func (UnimplementedCoordinatorHandler) Inspect(context.Context, *connect.Request
 
 func (UnimplementedCoordinatorHandler) Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Remove is not implemented"))
+}
+
+func (UnimplementedCoordinatorHandler) Compare(context.Context, *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Compare is not implemented"))
 }

@@ -1,0 +1,148 @@
+package settings
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+)
+
+// Flags is the one list of the settings, bound to c's fields. A setting that is
+// added to it is stored, compared between nodes and shown in status.
+func (c *Cluster) Flags() *flag.FlagSet {
+	f := flag.NewFlagSet("", flag.ContinueOnError)
+	f.IntVar(&c.Shards, "shards", c.Shards, "replicated logs in each region")
+	f.IntVar(&c.Ranges, "ranges", c.Ranges, "parts that cells are hashed into; at least the most nodes a region will have")
+	f.IntVar(&c.Resolution, "resolution", c.Resolution, "H3 resolution of the cells")
+	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "older events are refused")
+	f.DurationVar(&c.MaxAhead, "max-ahead", c.MaxAhead, "events further in the future are refused")
+	f.DurationVar(&c.History, "history", c.History, "how far back a window may end")
+	f.DurationVar(&c.Lease, "lease", c.Lease, "how long a dead publisher is waited for")
+	f.Var((*homes)(&c.ZoneHomes), "zone-home", "`ZONE=REGION`, for zones that shouldn't go by hash")
+	f.Var((*weights)(&c.Price.Weights), "price-weights", "default `weights` of the 1, 5 and 15 minute windows")
+	f.Uint64Var(&c.Price.Cushion, "price-cushion", c.Price.Cushion, "by default, added to demand and to supply")
+	f.Var((*tenths)(&c.Price.Max), "price-max", "by default, the highest `multiplier`")
+	f.Var((*tenths)(&c.Price.Step), "price-step", "by default, the largest `change` of a multiplier in a second")
+	return f
+}
+
+// Values are settings in text, by the names of their flags. Equal settings have equal text.
+type Values map[string]string
+
+// Values returns every setting.
+func (c Cluster) Values() Values {
+	v := Values{}
+	c.Flags().VisitAll(func(f *flag.Flag) { v[f.Name] = f.Value.String() })
+	return v
+}
+
+// With returns c with some settings replaced.
+func (c Cluster) With(v Values) (*Cluster, error) {
+	if _, replaced := v["zone-home"]; replaced {
+		c.ZoneHomes = nil // the flag adds to them
+	}
+	flags := c.Flags()
+	for name, text := range v {
+		if flags.Lookup(name) == nil {
+			return nil, fmt.Errorf("this release has no setting %.64q", name)
+		}
+		if err := flags.Set(name, text); err != nil {
+			return nil, fmt.Errorf("--%s: %w", name, err)
+		}
+	}
+	return &c, c.Validate()
+}
+
+// Fingerprint differs whenever the values do. It leaves out empty ones, so that
+// a later release can add a setting and still talk to this one while that is unused.
+func (v Values) Fingerprint() uint64 {
+	h := xxhash.New()
+	for _, name := range slices.Sorted(maps.Keys(v)) {
+		if v[name] != "" {
+			fmt.Fprintln(h, name, v[name])
+		}
+	}
+	return h.Sum64()
+}
+
+// Conflicts names both values of each setting that v and other both have, and
+// differ in. It returns "" if there is none.
+func (v Values) Conflicts(where string, other Values, otherWhere string) string {
+	var conflicts []string
+	for _, name := range slices.Sorted(maps.Keys(v)) {
+		if theirs, ok := other[name]; ok && theirs != v[name] {
+			conflicts = append(conflicts, fmt.Sprintf("--%s is %s %s but %s %s", name, shown(v[name]), where, shown(theirs), otherWhere))
+		}
+	}
+	return strings.Join(conflicts, "; ")
+}
+
+func shown(text string) string {
+	if text == "" {
+		return "empty"
+	}
+	return text
+}
+
+type tenths rule.Tenths
+
+func (t *tenths) String() string { return rule.Tenths(*t).String() }
+
+func (t *tenths) Set(text string) error {
+	multiplier, err := strconv.ParseFloat(text, 64)
+	if err == nil {
+		*(*rule.Tenths)(t), err = rule.TenthsOf(multiplier)
+	}
+	return err
+}
+
+type weights [3]uint64
+
+func (w *weights) String() string { return fmt.Sprintf("%d,%d,%d", w[0], w[1], w[2]) }
+
+func (w *weights) Set(text string) (err error) {
+	numbers := strings.Split(text, ",")
+	if len(numbers) != len(w) {
+		return errors.New("give three numbers, as in 3,2,1")
+	}
+	for i := 0; i < len(w) && err == nil; i++ {
+		w[i], err = strconv.ParseUint(strings.TrimSpace(numbers[i]), 10, 64)
+	}
+	return err
+}
+
+type homes map[event.Cell]event.Region
+
+func (h *homes) String() string {
+	var pairs []string
+	for _, zone := range slices.Sorted(maps.Keys(*h)) {
+		pairs = append(pairs, fmt.Sprintf("%v=%v", zone, (*h)[zone]))
+	}
+	return strings.Join(pairs, ",")
+}
+
+// Set adds to the homes, so that the flag may be repeated.
+func (h *homes) Set(text string) error {
+	if *h == nil {
+		*h = homes{}
+	}
+	for pair := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		name, region, _ := strings.Cut(pair, "=")
+		zone, err := event.ParseCell(name)
+		if err != nil || zone.Zone() != zone {
+			return fmt.Errorf("%q is not an H3 cell of resolution 3", name)
+		}
+		if (*h)[zone], err = event.ParseRegion(region); err != nil {
+			return err
+		}
+	}
+	return nil
+}
