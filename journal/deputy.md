@@ -50,7 +50,7 @@ Asking for vouchers five times as often would raise that to about 97%, at five t
 - A holder first waited for all the vouchers of a shard before releasing any range. A range that had started its prices afresh then went unpublished for 1.09 s. A second reader found it (709d506).
 - A request and the first bulletin can cross. Taken for a lost series, that would have had some ranges copied whole every second. It was seen in reading, before it ran.
 
-The simulator reads deputies beside publishers, and catches five planted bugs in them. `models/voucher.pml` checks the rule of the voucher.
+The simulator reads deputies beside publishers, and catches five planted bugs in them. A Spin model, since removed, checked the rule of the voucher.
 
 ## One price in a region
 

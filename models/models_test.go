@@ -32,7 +32,8 @@ var sound = []check{
 	{"ownership", "GRANTS=1 MOVES=2 OUTAGES=2"},
 	{"ownership", "GRANTS=2 MOVES=2 OUTAGES=1"},
 	{"ownership", "FALSE_DEATH MOVES=2 OUTAGES=0"},
-	{"voucher", "TICKS=4 RISES=1"},
+	{"prices", "NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "STEPS=3 CHANGES=0 MOVES=2"},
 }
 
 var soundAtDepth = []check{
@@ -45,7 +46,8 @@ var soundAtDepth = []check{
 	{"restart", "D_ADDED ENTRIES=3 RESTARTS=1 BALLOTS=2"},
 	{"restart", "D_ADDED ENTRIES=4 RESTARTS=1 BALLOTS=1"},
 	{"ownership", "GRANTS=2 MOVES=3 OUTAGES=2"},
-	{"voucher", "TICKS=4 RISES=2"},
+	{"prices", "NODES=3 STEPS=2 CHANGES=1 MOVES=2"},
+	{"prices", "STEPS=2 CHANGES=0 MOVES=3"},
 }
 
 // Each of these takes one safeguard out: the first macro.
@@ -69,14 +71,18 @@ var broken = []check{
 	{"ownership", "STALE_TABLE GRANTS=2 MOVES=2 OUTAGES=1"},
 	{"ownership", "NO_CLOCK GRANTS=1 MOVES=2 OUTAGES=2"},
 	{"ownership", "NO_PARITY FALSE_DEATH MOVES=2 OUTAGES=0"},
-	{"voucher", "PAST_STEP TICKS=4 RISES=1"},
-	{"voucher", "PAST_LEASE TICKS=4 RISES=1"},
-	{"voucher", "EARLY_RELEASE TICKS=4 RISES=1"},
-	{"voucher", "ANY_GRANT TICKS=4 RISES=1"},
-	{"voucher", "FROM_BULLETIN TICKS=4 RISES=1"},
-	{"voucher", "SKIP_GAP TICKS=4 RISES=1"},
-	{"voucher", "ANY_ZONES TICKS=4 RISES=1"},
-	{"voucher", "NO_OWN_LEASE TICKS=4 RISES=1"},
+	{"prices", "ANY_TERM NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "ANY_SEQ NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "UNCOMMITTED NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "EARLY_SERVE NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "REPLAY NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "OWN_FLOOR NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
+	{"prices", "ANY_TABLE STEPS=3 CHANGES=0 MOVES=2"},
+	{"prices", "EARLY_CLAIM STEPS=3 CHANGES=0 MOVES=2"},
+	{"prices", "EARLY_ZONE STEPS=3 CHANGES=0 MOVES=2"},
+	{"prices", "BARE_CLAIM STEPS=3 CHANGES=0 MOVES=2"},
+	{"prices", "UNCLAIMED STEPS=3 CHANGES=0 MOVES=2"},
+	{"prices", "LATE_QUOTES STEPS=3 CHANGES=0 MOVES=2"},
 }
 
 func TestDesignsHold(t *testing.T) {
