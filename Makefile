@@ -1,5 +1,5 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build demo test test-all race lint links generate console
+.PHONY: build demo test test-all race lint links generate proto reference console
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
@@ -33,8 +33,14 @@ lint:
 links:
 	cd tools && go run ./linkcheck
 
-generate:
+generate: proto reference
+
+proto:
 	cd tools && go run ./protogen
+
+# The pages of commands and metrics, from the code.
+reference:
+	go run ./internal/cli/reference docs/reference
 
 # This needs Node.js. Its output is committed.
 console:

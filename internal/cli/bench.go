@@ -32,7 +32,7 @@ func newBenchCommand() *cobra.Command {
 
 Without addresses it starts a cluster of its own, and causes the scenario's
 faults. With addresses, you cause them. It exits non-zero on a wrong answer;
-a missed gate is only reported. docs/reference/bench.md says how each measure is taken.`,
+a missed target is only reported. docs/reference/bench.md says how each measure is taken.`,
 		Example: `  twinsurge bench --scale 0.1
   twinsurge bench --scenario long-cut --cut 1m --json
 
@@ -178,7 +178,7 @@ func printBench(out io.Writer, r *bench.Report) {
 	fmt.Fprintf(out, "%d MiB of memory, %d MiB of disk; for each event, %.1f bytes of state a copy and %.1f between regions\n",
 		r.RSS>>20, r.Disk>>20, r.StateBytesPerEvent, r.WANBytesPerEvent)
 	fmt.Fprintf(out, "%d events recounted, %d cells checked in both regions, %d wrong\n\n", r.EventsChecked, r.CellsChecked, r.Wrong)
-	gates := newTable(out, "GATE", "VALUE", "UNDER", "")
+	gates := newTable(out, "TARGET", "VALUE", "UNDER", "")
 	for _, g := range r.Gates {
 		gates.row(g.Name, g.Value, g.Limit, either(g.Pass, "pass", "MISSED"))
 	}

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -25,9 +27,15 @@ of its own, with its data and its log under --dir.`,
   twinsurge cluster down --dir /tmp/surge`,
 	}
 	dir := new(local.Remote)
-	cmd.PersistentFlags().StringVar((*string)(dir), "dir", "", "the cluster's directory")
-	cmd.MarkPersistentFlagRequired("dir")
+	cmd.PersistentFlags().StringVar((*string)(dir), "dir", "", "the cluster's directory (or $TWINSURGE_DIR)")
 	cmd.MarkPersistentFlagDirname("dir")
+	*dir = local.Remote(os.Getenv("TWINSURGE_DIR"))
+	cmd.PersistentPreRunE = func(run *cobra.Command, _ []string) error {
+		if *dir == "" && run != cmd {
+			return errors.New("say where the cluster is, with --dir DIR or $TWINSURGE_DIR")
+		}
+		return nil
+	}
 	return withSubcommands(cmd, newClusterUpCommand(dir), newClusterStatusCommand(dir),
 		newClusterCutCommand(dir), newClusterHealCommand(dir), newClusterKillCommand(dir), newClusterStartCommand(dir),
 		newClusterAddCommand(dir), newClusterRemoveCommand(dir), newClusterDownCommand(dir))

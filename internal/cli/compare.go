@@ -16,7 +16,7 @@ func newCompareCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "compare",
 		Short: "Check that the regions agree on every cell, without stopping traffic",
-		Long: `Compares the counter shards of every cell, and the past windows of up to 1,000,
+		Long: `Compares the totals by origin of every cell, and the past windows of up to 1,000,
 and fails, naming the cells, if the regions differ.
 
 It reads east, then west once west has caught up with that read, then east again.

@@ -21,7 +21,7 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := Root().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, errorLine(err))
 		return 1
 	}
@@ -35,7 +35,8 @@ func errorLine(err error) string {
 	return prefix + strings.TrimPrefix(text, prefix)
 }
 
-func newRootCommand() *cobra.Command {
+// Root returns the tree of all commands.
+func Root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "twinsurge",
 		Short:         "Exact surge-pricing aggregates, active in two regions",

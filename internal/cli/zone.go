@@ -11,7 +11,7 @@ import (
 )
 
 func newZoneCommand() *cobra.Command {
-	return withSubcommands(&cobra.Command{Use: "zone", Short: "Choose which region prices an area"}, newZoneMoveCommand())
+	return withSubcommands(&cobra.Command{Use: "zone", Short: "Choose which region prices an area"}, newZoneFindCommand(), newZoneMoveCommand())
 }
 
 func newZoneMoveCommand() *cobra.Command {

@@ -96,6 +96,16 @@ By the medians that is 3.0 times. The baseline's first run waited most for its h
 
 Scale 0.1 with reads was last timed like this at `0e187e9`: 185,000 (177,000 to 187,000).
 
+## Against Flink
+
+At `c3c671e`, on one 32-core EPYC and without reads, twinsurge was timed beside a Flink 2.3 job that kept the same windows in hand-packed heap state, once for each region. The job had no log, network,
+deduplication or standby, and is not in this repository. In events per CPU-second:
+
+| | scale 0.1, three runs | scale 0.25, one run |
+|---|--:|--:|
+| Flink | 148,000 to 204,000 | 191,000 |
+| twinsurge, through the Go client | 214,000 to 230,000 | 545,000 |
+
 ## Cost against load
 
     bin/twinsurge bench --scale $SCALE --reads 0 --duration 30s --json

@@ -25,7 +25,7 @@ export function cellPanel(cell, sights) {
     ...windows("Requests / trips", (w) => `${count(+w.counts.ride_request)} / ${count(+w.counts.trip_completed)}`),
     ...windows("Pings, free / busy", (w) => `${count(+w.counts.driver_available)} / ${count(+w.counts.driver_busy)}`),
     ...windows("Fares", (w) => count(w.counts.fare_cents / 100)),
-    ...section("Shards: events taken in by", [
+    ...section("Totals by origin: taken in by", [
       ...[["east", "east"], ["+ west", "west"], ["− both", "both"]].map(([label, shard]) => read(label, (r) => count(eventsIn(r.shards[shard])))),
       read("= total", (r) => el("b.total", count(eventsIn(r.totals)))),
     ]),
