@@ -46,7 +46,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [faults](runs/faults.md) | Every long fault run, and what it found |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines |
-| [scaling](runs/scaling.md) | Clusters of 20 to 100 machines |
+| [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 the [gatherers of streams](../internal/gateway/gatherers.go), and [certificates and tokens](../docs/guides/security.md).

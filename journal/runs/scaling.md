@@ -1,7 +1,7 @@
 # Scaling out
 
-**The largest cluster that has really run is 100 one-core machines**, with five more to send and check. It carried 16M and 17M events a second, eight times the full load. 1,000 machines were asked for and could not be had, so
-everything [beyond 100](#beyond-that-not-on-real-machines) is simulated, or processes on one machine.
+**Most of this page is about 100 one-core machines**; [one later run](#360-machines) had 360. The 100 ran with five more to send and check. It carried 16M and 17M events a second, eight times the full load. 1,000 machines were asked for and could not be had, so
+everything else [beyond 100](#beyond-that-not-on-real-machines) is simulated, or processes on one machine.
 
 | target | measured | |
 |---|---|---|
@@ -103,6 +103,27 @@ An earlier run of 270 s at commit 6d5c751: 2M events a second and a concert, wit
 | A node wiped, and one rolled back | 2.1 s |
 | Four nodes removed | 0.8 s |
 | The regions cut for 25 s | drained about 15 s after the heal; acks paused for up to 3.3 s meanwhile |
+
+## 360 machines
+
+One run at c3c671e: 180 one-core machines a region, with 58 shards, 256 ranges and no `--domain`. The recount of 5.9 billion events was right, and so were 160,000 checked reads. Its reports were not kept here.
+
+In steps of 20 s it held 24M events a second of the standard shape, and 40M of `city`. The next steps, 30M and 50M, left the watermark 6 to 7 s old with most cores idle; for the first, the one hottest cell is the suspect.
+The faults came at 2M a second, with a concert:
+
+| fault | result |
+|---|---|
+| None | Windows were up to 0.8 s old, and multipliers 1.8 s |
+| 8 machines without power for 20 s | **Both regions were partial for 30 s**, and some prices were missing for 20. The planner had put logs on machines with consecutive names, and two lost their majority. |
+| Those 8 frozen for 9 s | **Partial for 13 s**, for the same reason |
+| 30 added and removed | The longest wait was 0.6 s, but **one multiplier in a hundred was partial for 15 s** |
+| A 30 s cut | Level again after 19 s |
+| 40 streams that came and went | **A node that gathered them ran out of memory** |
+
+## Small machines at half their capacity
+
+Also at c3c671e. On 20 one-core machines at 2M events a second, a 30 s cut had not drained 40 s after the heal, and the drain took **acks to a p99 of 17 s**. A node's return from a power cut took them to 3.3 s.
+On six two-core machines at 1M a second such a return made up to 14% of multipliers partial for 15 s, and a restarted region needed 55 s to serve every cell.
 
 ## Beyond that, not on real machines
 
