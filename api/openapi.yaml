@@ -788,6 +788,11 @@ components:
                 lost_entries:
                     type: boolean
                     description: Every replica has answered, and none holds some entries that are known to have been committed.
+                damaged_on:
+                    type: array
+                    items:
+                        type: string
+                    description: Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
             description: One replica's view of a log shard.
         Shards:
             type: object

@@ -52,6 +52,12 @@ func startCluster(t *testing.T, nodeFlags ...string) *cluster {
 
 // launch starts the cluster, or resumes it with the flags that it had.
 func (c *cluster) launch(nodeFlags ...string) {
+	c.begin(nodeFlags...)
+	must(c.t, c.WaitReady(c.patiently()))
+}
+
+// begin is launch without the wait.
+func (c *cluster) begin(nodeFlags ...string) {
 	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), NodeFlags: nodeFlags, Faults: c.faults})
 	must(c.t, err)
 	c.Cluster = launched
@@ -61,7 +67,6 @@ func (c *cluster) launch(nodeFlags ...string) {
 		}
 		launched.Down()
 	})
-	must(c.t, c.WaitReady(c.patiently()))
 }
 
 var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )(.*\n){1,40}`)
@@ -202,8 +207,10 @@ type nodeStatus struct {
 }
 
 type shardStatus struct {
-	WaitingFor []string `json:"waiting_for"`
-	Pairing    string
+	WaitingFor  []string `json:"waiting_for"`
+	Pairing     string
+	Leader      string
+	LostEntries bool `json:"lost_entries"`
 }
 
 func (s status) waitsFor(name string) bool {

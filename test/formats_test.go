@@ -173,3 +173,40 @@ func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {
 	c.launch()
 	c.verify(l)
 }
+
+// flipEarly damages a log where nearly all of it lies beyond.
+func flipEarly(segment []byte) { segment[200] ^= 1 }
+
+func TestALogThatIsDamagedEverywhereWaitsAndSaysSo(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	events := randomBatch(2000, cells...)
+	c.send(l, east, events)
+	c.verify(l)
+	c.crashAll()
+	sound := t.TempDir()
+	must(t, os.CopyFS(sound, os.DirFS(filepath.Join(c.dir, "data"))))
+	c.edit("log/*/*.wal", flipEarly)
+
+	for range 2 { // a restart must not make it forget
+		c.begin()
+		for _, region := range regions {
+			c.waitForStatus(region, "every log waits", func(s status) bool {
+				if slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return s.Leader != "" }) {
+					t.Fatalf("%s went on without its events", region)
+				}
+				return s.Verdict == "unavailable" && len(s.Shards) > 0 && !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !s.LostEntries })
+			})
+		}
+		contains(t, c.run("status"), "the log is damaged on east-1, east-2, east-3", "--lost-entries")
+		c.crashAll()
+	}
+
+	// Any two of three copies hold every committed entry between them.
+	for _, name := range []string{"east-1", "east-2", "west-2", "west-3"} {
+		c.wipe(name)
+		must(t, os.CopyFS(c.Node(name).DataDir, os.DirFS(filepath.Join(sound, name))))
+	}
+	c.launch()
+	c.resend(east, events)
+	c.verify(l)
+}

@@ -493,7 +493,9 @@ type ShardStatus struct {
 	// The leader's disk has no room for the other region's events, which wait there.
 	NoRoomToMerge bool `protobuf:"varint,21,opt,name=no_room_to_merge,json=noRoomToMerge,proto3" json:"no_room_to_merge,omitempty"`
 	// Every replica has answered, and none holds some entries that are known to have been committed.
-	LostEntries   bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
+	DamagedOn     []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +682,13 @@ func (x *ShardStatus) GetLostEntries() bool {
 		return x.LostEntries
 	}
 	return false
+}
+
+func (x *ShardStatus) GetDamagedOn() []string {
+	if x != nil {
+		return x.DamagedOn
+	}
+	return nil
 }
 
 type RangeStatus struct {
@@ -1549,7 +1558,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\x12!\n" +
 	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12#\n" +
-	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercentJ\x04\b\x10\x10\x11\"\xbe\x05\n" +
+	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercentJ\x04\b\x10\x10\x11\"\xdd\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1576,7 +1585,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +
 	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\x12'\n" +
 	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12!\n" +
-	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\"T\n" +
+	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\x12\x1d\n" +
+	"\n" +
+	"damaged_on\x18( \x03(\tR\tdamagedOn\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +

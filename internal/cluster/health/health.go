@@ -132,6 +132,7 @@ func (a *assessment) listShards() {
 		for _, s := range replicas {
 			if !led(best) {
 				best.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.WaitingFor, s.WaitingFor))))
+				best.DamagedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.DamagedOn, s.DamagedOn))))
 				best.LostEntries = best.LostEntries || s.LostEntries
 			}
 		}

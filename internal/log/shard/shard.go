@@ -232,6 +232,9 @@ func (s *Shard) open() {
 			return
 		}
 		s.replica, s.failure, r.since = r, nil, s.env.Uptime()
+		if r.log.Damaged() {
+			s.env.Logger().Warn("the log is damaged on this disk; the replica needs another that has the lost entries", "dir", s.Dir)
+		}
 		s.checkDisk()
 		r.group.SetDown(s.down())
 		r.group.Start(s.env, s, s.wish())

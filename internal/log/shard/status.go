@@ -18,7 +18,9 @@ func (s *Shard) publishStatus() {
 	group, l := s.group.Status(), s.ledger
 	logBytes, _, snapshotBytes := s.log.Bytes(0)
 	status.Leader, status.Voters, status.Learners, status.WaitingFor = group.Leader, group.Voters, group.Learners, group.WaitingFor
-	status.LostEntries = group.LostEntries
+	if status.LostEntries = group.LostEntries; s.log.Damaged() {
+		status.DamagedOn = []string{self.Node}
+	}
 	status.ClosedMs, status.TwinClosedMs, status.TrimmedMs = int64(l.closed), int64(l.twinClosed), int64(s.history.Extent().Trimmed)
 	status.LogBytes, status.DedupeBytes = uint64(logBytes+snapshotBytes), uint64(l.dedupe.Bytes())
 	status.BacklogBytes = uint64(s.history.acceptedAfter(l.twinSaw))

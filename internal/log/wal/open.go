@@ -2,11 +2,11 @@ package wal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +14,7 @@ import (
 )
 
 // Open reads and verifies the whole log in dir, and returns it with its
-// snapshot. Whatever follows the first damage is removed.
+// snapshot. The log ends at the first damage: see damage.go for what follows it.
 func Open(disk vfs.FS, dir string, limits Limits) (_ *Log, snapshot []byte, err error) {
 	l := &Log{fs: disk, dir: dir, limits: limits}
 	defer func() {
@@ -27,15 +27,25 @@ func Open(disk vfs.FS, dir string, limits Limits) (_ *Log, snapshot []byte, err 
 	}
 	var keep []string
 	l.snapshot, snapshot, err = l.readSnapshot()
+	snapshotLost := errors.Is(err, ErrDamaged)
 	switch {
 	case err == nil:
 		keep = append(keep, snapshotName)
-	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged):
+	case !errors.Is(err, fs.ErrNotExist) && !snapshotLost:
 		return nil, nil, err
 	}
 	l.base, l.state = l.snapshot.Base, l.snapshot.State
 	if err := l.replay(); err != nil {
 		return nil, nil, err
+	}
+	segmentLost := len(l.segments) == 0 && l.snapshot.Offset > 0
+	if err := l.assessDamage(snapshotLost, segmentLost); err != nil {
+		return nil, nil, err
+	}
+	if segmentLost { // the snapshot points into it, so a new one can't take its number
+		if err := l.repoint(); err != nil {
+			return nil, nil, err
+		}
 	}
 	l.state.Commit = max(min(l.state.Commit, l.Last().Index), l.base.Index)
 	for _, seg := range l.segments {
@@ -66,9 +76,6 @@ func (l *Log) replay() error {
 		}
 		start := max(from, int64(len(segmentMagic)))
 		if missing || !bytes.HasPrefix(buf, []byte(segmentMagic)) || start > int64(len(buf)) {
-			if from > 0 { // the snapshot points into this segment, so a new one can't take its number
-				return l.repoint()
-			}
 			return nil
 		}
 		seg, err := l.addSegment(number, start)
@@ -95,11 +102,7 @@ func (l *Log) replaySegment(seg *segment, records []byte) bool {
 }
 
 func (l *Log) replayRecord(seg *segment, kind byte, body []byte) bool {
-	if kind == kindState {
-		var s State
-		if _, err := binary.Decode(body, le, &s); err != nil {
-			return false
-		}
+	if s, ok := parseState(kind, body); ok {
 		if s.Term >= l.state.Term { // a snapshot's state is newer than the records just after it
 			l.state = s
 		}
@@ -130,7 +133,7 @@ func (l *Log) removeAllBut(keep []string) error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if !slices.Contains(keep, name) {
+		if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) {
 			if err := l.fs.Remove(l.fs.PathJoin(l.dir, name)); err != nil {
 				return err
 			}

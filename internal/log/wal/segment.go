@@ -95,6 +95,14 @@ func parseEntry(kind byte, body []byte) (Entry, bool) {
 	return Entry{ID{le.Uint64(body), le.Uint64(body[8:])}, kind == kindRoster, body[16:]}, true
 }
 
+func parseState(kind byte, body []byte) (s State, ok bool) {
+	if kind != kindState {
+		return s, false
+	}
+	_, err := binary.Decode(body, le, &s)
+	return s, err == nil
+}
+
 // tail is the segment being written.
 type tail struct {
 	*segment

@@ -3,7 +3,8 @@
 //
 // Damage is never repaired here. Open keeps the longest undamaged prefix, which
 // is what an older copy of the disk would hold, and the restart rule in package
-// quorum already trusts no disk to be up to date.
+// quorum already trusts no disk to be up to date. It also notes how much was lost,
+// so that a group whose replicas are all damaged waits.
 package wal
 
 import (
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,7 +39,7 @@ type State struct {
 	Term    uint64
 	Commit  uint64 // a hint: it may be behind
 	Lineage Lineage
-	Floor   ID // a committed entry that a retired replica knew of
+	Floor   ID // a committed entry that this replica knew of before it was retired, or damaged
 }
 
 // Lineage describes the latest election that may have broken with the past: the
@@ -62,6 +64,8 @@ type Log struct {
 	fs     vfs.FS
 	dir    string
 	limits Limits
+
+	damaged atomic.Bool // files are set aside: see damage.go
 
 	mu         sync.Mutex
 	base       ID      // the snapshot's last entry
@@ -215,6 +219,11 @@ func (l *Log) Flush() func() error {
 	queue, state := l.queue, l.state
 	l.queue, l.queueBytes, l.termDirty = nil, 0, false
 	return func() error {
+		if len(queue) > 0 && l.Damaged() {
+			if err := l.discardDamaged(); err != nil {
+				return err
+			}
+		}
 		for _, w := range queue {
 			var err error
 			if w.entry != nil {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinsurge/twinsurge/internal/format"
 )
 
 const dir = "log/0" // Open syncs two directories up; above that is the node's job
@@ -161,6 +163,72 @@ func TestDamageLeavesAnOlderLogThatGoesOn(t *testing.T) {
 	}
 	if shortened < 100 {
 		t.Fatalf("the damage mattered only %d times", shortened)
+	}
+}
+
+// committedLog has entries up to 12, each committed by the next write, and a snapshot of the first two.
+func committedLog(t *testing.T) (vfs.FS, *Log) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	for index := uint64(1); index <= 12; index++ {
+		l.Append(0, Entry{ID: ID{3, index}, Data: dataOf(ID{3, index})})
+		l.SetState(State{Term: 3, Commit: index - 1})
+		l.Flush()()
+	}
+	l.Compact(2, func(w io.Writer) error { return nil })()
+	l.Sweep(l.Obsolete())()
+	l.Close()
+	return disk, l
+}
+
+func TestAFlippedBitNeverHidesACommittedEntry(t *testing.T) {
+	sound, written := committedLog(t)
+	for _, name := range must(sound.List(dir)) {
+		path := sound.PathJoin(dir, name)
+		for at := range must(written.readFile(path)) {
+			disk, l := committedLog(t)
+			data := must(l.readFile(path))
+			data[at] ^= 1 << (at % 8)
+			must(must(disk.Create(path, category)).Write(data))
+			for range 2 { // and again, though nothing was flushed
+				l, _ = open(t, disk)
+				if reach := max(l.Last().Index, l.State().Floor.Index); reach < 11 || (ID{3, 11}).Before(l.State().Floor) {
+					t.Fatalf("%s, byte %d: the log ends at %v, and its floor is %v", name, at, l.Last(), l.State().Floor)
+				}
+				l.Close()
+			}
+		}
+	}
+}
+
+func TestUnreadableFilesAreKeptUntilEntriesComeAgain(t *testing.T) {
+	for _, filler := range []byte{0, 0xa5} {
+		disk, l := committedLog(t)
+		names := must(disk.List(dir))
+		for _, name := range names {
+			path := disk.PathJoin(dir, name)
+			data := bytes.Repeat([]byte{filler}, len(must(l.readFile(path))))
+			must(must(disk.Create(path, category)).Write(data))
+		}
+		l, _ = open(t, disk)
+		if kept := must(disk.List(dir)); !l.Damaged() || !l.Last().Before(l.State().Floor) || len(kept) != len(names)+1 {
+			t.Fatalf("the floor is %v, and of %q it kept %q", l.State().Floor, names, kept)
+		}
+		l.Append(0, Entry{ID: ID{4, 1}})
+		if err := l.Flush()(); err != nil || l.Damaged() || len(must(disk.List(dir))) != 1 {
+			t.Fatalf("after an entry it holds %q, with error %v", must(disk.List(dir)), err)
+		}
+	}
+}
+
+func TestTheShortStateOfEarlyBuildsIsAnUnknownVersion(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	l.writeEntry(&slot{Entry: Entry{ID: ID{1, 1}, Data: make([]byte, 200)}})
+	l.tail.record(kindState, make([]uint64, 5), nil)
+	l.tail.out.Flush()
+	if _, ok := errors.AsType[*format.UnknownError](format.Check(Labels(disk, dir))); !ok {
+		t.Fatalf("it is taken for %+v", Labels(disk, dir))
 	}
 }
 

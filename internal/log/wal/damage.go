@@ -1,0 +1,178 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
+)
+
+// A shortened log looks like an old one, and if every replica's were taken for
+// that, the group would go on without acknowledged entries. So Open searches what
+// it could not replay for proof that more was committed, and raises State.Floor,
+// which no election passes over without an operator's word.
+//
+// Until the log takes entries again, those files stay beside it under damagedSuffix,
+// with an empty one whose name holds the floor.
+const (
+	damagedSuffix = ".damaged"
+	floorName     = "floor-%d-%d" + damagedSuffix
+
+	// The write that founds a log is shorter than this.
+	foundingBytes = 4096
+)
+
+// Damaged reports whether Open found committed entries lost, and none has been written since.
+func (l *Log) Damaged() bool { return l.damaged.Load() }
+
+// assessDamage follows replay, and comes before any file is removed.
+func (l *Log) assessDamage(snapshotLost, segmentLost bool) error {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return err
+	}
+	doubtful := l.doubtfulSegments(names)
+	floor, err := l.salvage(doubtful)
+	if err != nil {
+		return err
+	}
+	if last := l.Last(); !last.Before(floor) && (snapshotLost && last.Index == 0 || segmentLost && len(doubtful) == 0) {
+		floor = last.next()
+	}
+	if l.Last().Before(floor) {
+		if snapshotLost {
+			doubtful = append(doubtful, snapshotName)
+		}
+		if err := l.setAside(floor, doubtful); err != nil {
+			return err
+		}
+		names = append(names, fmt.Sprintf(floorName, floor.Term, floor.Index))
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, damagedSuffix) {
+			l.damaged.Store(true)
+		}
+		if _, err := fmt.Sscanf(name, floorName, &floor.Term, &floor.Index); err == nil && l.state.Floor.Before(floor) {
+			l.state.Floor = floor
+		}
+	}
+	return nil
+}
+
+func (id ID) next() ID { return ID{id.Term, id.Index + 1} }
+
+// doubtfulSegments returns the segment in which replay stopped and all later ones, the newest first.
+func (l *Log) doubtfulSegments(names []string) (doubtful []string) {
+	first := l.fs.PathBase(l.segmentPath(l.nextSegment() - min(uint64(len(l.segments)), 1)))
+	for _, name := range names {
+		if strings.HasSuffix(name, segmentSuffix) && name >= first {
+			doubtful = append(doubtful, name)
+		}
+	}
+	slices.Sort(doubtful)
+	slices.Reverse(doubtful)
+	return doubtful
+}
+
+// salvage returns an ID that the committed log is known to reach. A segment that
+// is unreadable throughout, and not as a torn write leaves it, stands for one entry.
+func (l *Log) salvage(newestFirst []string) (floor ID, _ error) {
+	for _, name := range newestFirst {
+		segment, err := l.readFile(l.fs.PathJoin(l.dir, name))
+		if err != nil {
+			return floor, err
+		}
+		if committed, ok := lastCommitted(segment, l.base); ok {
+			if floor.Before(committed) {
+				floor = committed
+			}
+			break
+		}
+		if garbled(segment) || l.Last().Index == 0 && len(segment) > foundingBytes {
+			floor = l.Last().next()
+		}
+	}
+	return floor, nil
+}
+
+// garbled reports whether a segment's magic is beyond one flipped bit or a torn write, which leaves zeros.
+func garbled(segment []byte) bool {
+	wrong := 0
+	for i, b := range segment[:min(len(segment), len(segmentMagic))] {
+		if b != 0 && b != segmentMagic[i] {
+			wrong++
+		}
+	}
+	return wrong > 1
+}
+
+// lastCommitted reads every record of a segment that it can find, and returns the highest
+// commit index in them. Where that entry is unreadable, the term is an earlier one's.
+func lastCommitted(segment []byte, committed ID) (_ ID, found bool) {
+	stateLength := le.AppendUint32(nil, uint32(binary.Size(State{})))
+	var run []ID // of entries since the last gap, in which any before it may have been replaced
+	for rest := segment[min(len(segment), len(segmentMagic)):]; len(rest) > 0; {
+		kind, body, after := parseRecord(rest)
+		if kind == 0 {
+			skip := bytes.Index(rest[1:], stateLength)
+			if skip < 0 {
+				break
+			}
+			run, after = nil, rest[1+skip:]
+		} else if e, ok := parseEntry(kind, body); ok {
+			run = append(slices.DeleteFunc(run, func(id ID) bool { return id.Index >= e.Index }), e.ID)
+		} else if s, ok := parseState(kind, body); ok {
+			for ; len(run) > 0 && run[0].Index <= s.Commit; run = run[1:] {
+				committed.Term = max(committed.Term, run[0].Term)
+			}
+			committed.Index, found = max(committed.Index, s.Commit), true
+		}
+		rest = after
+	}
+	return committed, found
+}
+
+// setAside makes the floor durable, and then keeps the files from being removed.
+func (l *Log) setAside(floor ID, names []string) error {
+	nothing := func(io.Writer) error { return nil }
+	if _, err := l.publish(l.fs.PathJoin(l.dir, fmt.Sprintf(floorName, floor.Term, floor.Index)), nothing); err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := l.fs.PathJoin(l.dir, name)
+		var err error
+		if n := len(l.segments); n > 0 && path == l.segmentPath(l.segments[n-1].number) { // its start is still in use
+			_, err = l.publish(path+damagedSuffix, func(w io.Writer) error {
+				segment, err := l.readFile(path)
+				if err == nil {
+					_, err = w.Write(segment)
+				}
+				return err
+			})
+		} else {
+			err = l.fs.Rename(path, path+damagedSuffix)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardDamaged is for when a leader sends entries: it has all that was committed, or an operator's word.
+func (l *Log) discardDamaged() error {
+	names, err := l.fs.List(l.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, damagedSuffix) {
+			err = errors.Join(err, l.fs.Remove(l.fs.PathJoin(l.dir, name)))
+		}
+	}
+	l.damaged.Store(false)
+	return errors.Join(err, durable.SyncDir(l.fs, l.dir))
+}
