@@ -518,6 +518,10 @@ components:
                         Zero, unless its machine was found slow under load. Then this is its speed, where
                          100 is the region's usual, and it is given that much less work.
                     format: uint32
+                max_version:
+                    type: integer
+                    description: 'The highest cluster version that it would accept: its program''s, or its --hold-version.'
+                    format: uint32
         Problem:
             type: object
             properties:
@@ -861,6 +865,10 @@ components:
                     additionalProperties:
                         type: string
                     description: The settings that were fixed when the cluster was made, by the names of their flags.
+                cluster_version:
+                    type: integer
+                    description: The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
+                    format: uint32
         TakeOverRequest:
             type: object
             properties: {}

@@ -196,6 +196,7 @@ type status struct {
 	IdentityClashes uint64 `json:"identity_clashes,string"`
 	Nodes           []nodeStatus
 	PlanVersion     uint64 `json:"plan_version,string"`
+	ClusterVersion  int    `json:"cluster_version"`
 	Settled         bool
 	Shards          []shardStatus
 	Ranges          []rangeStatus

@@ -84,9 +84,11 @@ type Status struct {
 	Settled     bool   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"`
 	PlanVersion uint64 `protobuf:"varint,16,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
 	// The settings that were fixed when the cluster was made, by the names of their flags.
-	Settings      map[string]string `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings map[string]string `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -238,6 +240,13 @@ func (x *Status) GetSettings() map[string]string {
 	return nil
 }
 
+func (x *Status) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
@@ -313,7 +322,9 @@ type NodeStatus struct {
 	MachineBusy float64 `protobuf:"fixed64,15,opt,name=machine_busy,json=machineBusy,proto3" json:"machine_busy,omitempty"`
 	// Zero, unless its machine was found slow under load. Then this is its speed, where
 	// 100 is the region's usual, and it is given that much less work.
-	SpeedPercent  uint32 `protobuf:"varint,17,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
+	SpeedPercent uint32 `protobuf:"varint,17,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
+	// The highest cluster version that it would accept: its program's, or its --hold-version.
+	MaxVersion    uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +467,13 @@ func (x *NodeStatus) GetMachineBusy() float64 {
 func (x *NodeStatus) GetSpeedPercent() uint32 {
 	if x != nil {
 		return x.SpeedPercent
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
 	}
 	return 0
 }
@@ -1510,7 +1528,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb9\x05\n" +
+	"\x10GetStatusRequest\"\xe2\x05\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1531,13 +1549,14 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05moves\x18\x0e \x03(\tR\x05moves\x12\x18\n" +
 	"\asettled\x18\x0f \x01(\bR\asettled\x12!\n" +
 	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\x12>\n" +
-	"\bsettings\x18\x11 \x03(\v2\".twinsurge.v1.Status.SettingsEntryR\bsettings\x1a;\n" +
+	"\bsettings\x18\x11 \x03(\v2\".twinsurge.v1.Status.SettingsEntryR\bsettings\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xdf\x03\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x80\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1558,7 +1577,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"sampled_ms\x18\x0e \x01(\x03R\tsampledMs\x12!\n" +
 	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12#\n" +
-	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercentJ\x04\b\x10\x10\x11\"\xdd\x05\n" +
+	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercent\x12\x1f\n" +
+	"\vmax_version\x18\x1e \x01(\rR\n" +
+	"maxVersionJ\x04\b\x10\x10\x11\"\xdd\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +

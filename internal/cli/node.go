@@ -90,6 +90,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.DurationVar(&cfg.Log.CommitEvery, "commit-every", cfg.Log.CommitEvery, "the least time between two writes to a log, on average")
 	f.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", cfg.CheckpointEvery, "time between checkpoints")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent before others take its share")
+	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this, so that an upgrade can be rolled back")
 	f.StringVar(&opts.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&opts.logFormat, "log-format", "text", "text or json")
 	f.StringVar(&cfg.Faults, "faults", "", "file through which a test harness breaks this node")

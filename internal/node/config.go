@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -29,6 +30,7 @@ type Config struct {
 	Join, Twin    []string
 	Expect        int
 	ReplaceAfter  time.Duration
+	HoldVersion   uint32 // the cluster version is kept from rising above this; zero for no limit
 	EtcdEndpoints []string
 	EtcdTLS       coordinator.TLSFiles // for EtcdEndpoints
 
@@ -102,5 +104,5 @@ func (c *Config) etcdTLS(credentials *security.Credentials) (files coordinator.T
 func (c *Config) member(scheme string) plan.Member {
 	peer := c.advertised(c.PeerListen)
 	return plan.Member{Name: c.Name, URL: scheme + "://" + c.advertised(c.Listen), PeerAddr: peer,
-		WANAddr: cmp.Or(c.AdvertiseWAN, peer), Domain: c.Domain}
+		WANAddr: cmp.Or(c.AdvertiseWAN, peer), Domain: c.Domain, Reads: min(format.Directory.Newest, cmp.Or(format.Version(c.HoldVersion), format.Directory.Newest))}
 }

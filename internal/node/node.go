@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/metrics"
@@ -129,6 +130,7 @@ func (n *node) build() (err error) {
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: time.Minute}},
 		Logger:     n.logger, Report: n.report, OnView: n.setView,
+		MarkVersion: func(v format.Version) error { return raiseVersion(vfs.Default, n.Dir, v) },
 	})
 	return err
 }

@@ -1131,6 +1131,7 @@ type Delta struct {
 	RemovedFrom   uint32   `protobuf:"varint,7,opt,name=removed_from,json=removedFrom,proto3" json:"removed_from,omitempty"`
 	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
 	Thrifty       bool     `protobuf:"varint,9,opt,name=thrifty,proto3" json:"thrifty,omitempty"`
+	Raised        uint32   `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1229,13 @@ func (x *Delta) GetThrifty() bool {
 	return false
 }
 
+func (x *Delta) GetRaised() uint32 {
+	if x != nil {
+		return x.Raised
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1242,6 +1250,8 @@ type Member struct {
 	Gatherer      bool                   `protobuf:"varint,11,opt,name=gatherer,proto3" json:"gatherer,omitempty"`
 	SpeedPercent  uint32                 `protobuf:"varint,12,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
 	Cold          bool                   `protobuf:"varint,13,opt,name=cold,proto3" json:"cold,omitempty"`
+	Reads         uint32                 `protobuf:"varint,14,opt,name=reads,proto3" json:"reads,omitempty"`
+	Marked        uint32                 `protobuf:"varint,15,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,6 +1368,20 @@ func (x *Member) GetCold() bool {
 		return x.Cold
 	}
 	return false
+}
+
+func (x *Member) GetReads() uint32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *Member) GetMarked() uint32 {
+	if x != nil {
+		return x.Marked
+	}
+	return 0
 }
 
 type Shard struct {
@@ -1661,7 +1685,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xf3\x02\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x8b\x03\n" +
 	"\x05Delta\x12,\n" +
 	"\x04base\x18\x01 \x01(\v2\x18.twinsurge.cluster.StampR\x04base\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x06result\x123\n" +
@@ -1671,7 +1695,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x06ranges\x18\x06 \x03(\v2\x18.twinsurge.cluster.RangeR\x06ranges\x12!\n" +
 	"\fremoved_from\x18\a \x01(\rR\vremovedFrom\x12\x18\n" +
 	"\aremoved\x18\b \x03(\tR\aremoved\x12\x18\n" +
-	"\athrifty\x18\t \x01(\bR\athrifty\"\xc5\x02\n" +
+	"\athrifty\x18\t \x01(\bR\athrifty\x12\x16\n" +
+	"\x06raised\x18\n" +
+	" \x01(\rR\x06raised\"\xf3\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1684,7 +1710,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\awarming\x18\t \x01(\bR\awarming\x12\x1a\n" +
 	"\bgatherer\x18\v \x01(\bR\bgatherer\x12#\n" +
 	"\rspeed_percent\x18\f \x01(\rR\fspeedPercent\x12\x12\n" +
-	"\x04cold\x18\r \x01(\bR\x04coldJ\x04\b\n" +
+	"\x04cold\x18\r \x01(\bR\x04cold\x12\x14\n" +
+	"\x05reads\x18\x0e \x01(\rR\x05reads\x12\x16\n" +
+	"\x06marked\x18\x0f \x01(\rR\x06markedJ\x04\b\n" +
 	"\x10\v\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +

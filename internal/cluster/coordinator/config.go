@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -25,7 +26,7 @@ const maxName = 128
 // Config describes one node to its coordinator.
 type Config struct {
 	Region  event.Region
-	Self    plan.Member // its name, addresses and domain
+	Self    plan.Member // its name, addresses, domain and Reads
 	Cluster *settings.Cluster
 	Dir     string // the coordinator's own directory
 	FS      vfs.FS // holds the cached view; the real disk if nil
@@ -62,6 +63,9 @@ type Config struct {
 	// and after each change. View.Local is never nil, but may not list this
 	// node yet.
 	OnView func(*plan.View)
+
+	// MarkVersion durably marks the data directory as at least that version. It comes before OnView.
+	MarkVersion func(format.Version) error
 }
 
 // TLSFiles names PEM files for mutual TLS. The zero value means plain text.

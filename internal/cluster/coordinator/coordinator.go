@@ -41,6 +41,7 @@ type Coordinator struct {
 	local, twin *shelf
 	viewChanged signal
 	following   atomic.Uint64 // the version last given to OnView
+	marked      atomic.Uint32 // the format.Version last given to MarkVersion
 
 	fixed  atomic.Bool // see settings.go
 	ending chan error
@@ -138,8 +139,12 @@ func (c *Coordinator) deliver(local, twin edition) error {
 	if slices.Contains(local.plan.Removed, c.self.Name) {
 		return ErrRemoved
 	}
+	view := &plan.View{Local: local.plan, Twin: twin.plan}
+	if err := c.followVersion(view); err != nil {
+		return err
+	}
 	if c.fixed.Load() {
-		c.cfg.OnView(&plan.View{Local: local.plan, Twin: twin.plan})
+		c.cfg.OnView(view)
 	}
 	c.following.Store(local.version())
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -30,7 +31,7 @@ func sameStamp(a, b *pb.Stamp) bool {
 
 // diff returns what patch needs to make p from base, but for the stamps.
 func diff(base, p *plan.Plan) *pb.Delta {
-	d := &pb.Delta{Thrifty: p.Thrifty}
+	d := &pb.Delta{Thrifty: p.Thrifty, Raised: uint32(p.Raised)}
 	before := membersByName(base)
 	for _, m := range p.Members {
 		if before[m.Name] != m {
@@ -64,7 +65,7 @@ func patch(base *plan.Plan, d *pb.Delta, cluster *settings.Cluster) (*plan.Plan,
 	}
 	p := base.Successor()
 	p.Lineage, p.Version = d.GetResult().GetLineage(), d.GetResult().GetVersion()
-	p.Members, p.Thrifty = patchMembers(base, d), d.GetThrifty()
+	p.Members, p.Thrifty, p.Raised = patchMembers(base, d), d.GetThrifty(), format.Version(d.GetRaised())
 	for _, s := range d.GetShards() {
 		if int(s.Index) >= len(p.Shards) {
 			return nil, errBadDelta
@@ -108,12 +109,13 @@ func membersByName(p *plan.Plan) map[string]plan.Member {
 
 func encodeMember(m plan.Member) *pb.Member {
 	return &pb.Member{Name: m.Name, Url: m.URL, PeerAddr: m.PeerAddr, WanAddr: m.WANAddr, Domain: m.Domain,
-		Down: m.Down, Warming: m.Warming, Cold: m.Cold, SpeedPercent: m.SpeedPercent,
+		Down: m.Down, Warming: m.Warming, Cold: m.Cold, SpeedPercent: m.SpeedPercent, Reads: uint32(m.Reads), Marked: uint32(m.Marked),
 		Draining: m.Draining, Coordinator: m.Coordinator, Gatherer: m.Gatherer}
 }
 
 func decodeMember(m *pb.Member) plan.Member {
 	return plan.Member{Name: m.GetName(), URL: m.GetUrl(), PeerAddr: m.GetPeerAddr(), WANAddr: m.GetWanAddr(), Domain: m.GetDomain(),
 		Down: m.GetDown(), Warming: m.GetWarming(), Cold: m.GetCold(), SpeedPercent: m.GetSpeedPercent(),
+		Reads: format.Version(m.GetReads()), Marked: format.Version(m.GetMarked()),
 		Draining: m.GetDraining(), Coordinator: m.GetCoordinator(), Gatherer: m.GetGatherer()}
 }

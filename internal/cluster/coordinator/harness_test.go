@@ -18,6 +18,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -102,7 +103,7 @@ func (n *testNode) config() Config {
 	}
 	cluster := n.r.cluster
 	cfg := Config{Region: n.r.region, Self: plan.Member{Name: n.name, PeerAddr: n.addr, WANAddr: n.addr}, Cluster: &cluster,
-		Dir: n.dir, Join: n.join, EtcdListen: n.etcd, Report: n.sample, OnView: n.onView,
+		Dir: n.dir, Join: n.join, EtcdListen: n.etcd, Report: n.sample, OnView: n.onView, MarkVersion: func(format.Version) error { return nil },
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: dial}},
 		Logger:     slog.New(slog.NewTextHandler(n.r.t.Output(), nil)).With("node", n.name)}
 	n.r.tweak(&cfg)

@@ -84,6 +84,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 
 func (c *Coordinator) report() *pb.Report {
 	r := &pb.Report{Member: encodeMember(c.cfg.Self), Following: c.following.Load(), Stopping: c.stopping.Load()}
+	r.Member.Marked = c.marked.Load()
 	r.Node, r.Shards, r.Ranges = c.cfg.Report()
 	if r.Node == nil {
 		r.Node = &apiv1.NodeStatus{}

@@ -102,6 +102,7 @@ func (t *term) round(ctx context.Context) error {
 	if current.plan == nil {
 		return t.foundRegion(ctx, next)
 	}
+	next = t.c.raiseVersion(current.plan, next)
 	t.mu.Lock()
 	if t.settledAt = 0; settled {
 		t.settledAt = current.version()

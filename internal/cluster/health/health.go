@@ -55,6 +55,7 @@ func Assess(f Facts) *apiv1.Status {
 		a.listRanges()
 		a.measureLag()
 		a.status.PlanVersion, a.status.Moves = f.Plan.Version, planner.Moves(f.Plan)
+		a.status.ClusterVersion = uint32(f.Plan.ClusterVersion())
 		a.status.Settled = f.SettledAt == f.Plan.Version
 	}
 	a.findProblems()
@@ -78,7 +79,7 @@ func (a *assessment) listNodes() {
 			n = proto.CloneOf(r.Node)
 		}
 		n.Name, n.Url, n.Domain, n.Roles = m.Name, m.URL, m.Domain, roles[m.Name]
-		n.Up, n.Draining, n.SpeedPercent = r != nil, m.Draining, m.SpeedPercent
+		n.Up, n.Draining, n.SpeedPercent, n.MaxVersion = r != nil, m.Draining, m.SpeedPercent, uint32(m.Reads)
 		a.status.Nodes = append(a.status.Nodes, n)
 	}
 }

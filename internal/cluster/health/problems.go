@@ -41,6 +41,7 @@ func (a *assessment) findProblems() {
 		a.checkNodes()
 		a.checkLag()
 		a.checkClashes()
+		a.checkVersion()
 	}
 	if a.Planner == "" {
 		a.add(degraded, "the region has no planner, so nothing can be moved or replaced: "+cmp.Or(a.NoPlannerBecause, "it did not answer"),
@@ -220,6 +221,20 @@ func (a *assessment) checkClashes() {
 	if clashed, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.IdentityClashes > 0 }); clashed != nil {
 		a.add(notice, fmt.Sprintf("%d identities were used for different events in the two regions, and both were counted: %s", a.status.IdentityClashes, clashed[0].LastClash),
 			"fix the sender: a source must never use a seq for two events")
+	}
+}
+
+// checkVersion names what holds an upgrade back. That is no fault, so it leaves the verdict alone.
+func (a *assessment) checkVersion() {
+	var behind []string
+	for _, n := range a.status.Nodes {
+		if n.MaxVersion <= a.status.ClusterVersion {
+			behind = append(behind, n.Name)
+		}
+	}
+	if len(behind) < len(a.status.Nodes) {
+		a.add(notice, fmt.Sprintf("an upgrade is under way: the cluster stays at version %d for %s", a.status.ClusterVersion, cmp.Or(list(behind), "a node that is down, or "+a.Region.Twin().String())),
+			"it rises once every node of both regions runs the new release without --hold-version")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 )
 
 // Copies is the number of disks that hold each log, and each range's checkpoint.
@@ -26,6 +27,8 @@ type Plan struct {
 	Removed []string // the nodes most lately removed, which may not return on their old disks
 	Lineage uint64   // drawn for the region's first plan, the time first, and inherited by all later ones
 	Thrifty bool     // the machines are busy, so ranges pull less often and move more slowly
+
+	Raised format.Version // zero until the cluster version first rises: see version.go
 }
 
 // Member is a node of the region.
@@ -41,6 +44,9 @@ type Member struct {
 	Draining bool   // being removed
 
 	SpeedPercent uint32 // of its machine under load, against the region's usual; zero unless it was found slow
+
+	Reads  format.Version // the highest cluster version that it would accept
+	Marked format.Version // its data directory refuses programs that don't read this one
 
 	Coordinator bool // one of the few that run etcd, and may be the planner
 	Gatherer    bool // in a large region, one of the few that gather streams of multipliers

@@ -28,7 +28,7 @@ type Config struct {
 
 // Report is what a node says of itself.
 type Report struct {
-	Member   plan.Member // its name, addresses and domain
+	Member   plan.Member // its name, addresses, domain and versions
 	Version  uint64      // of the plan that it was following; zero if it has none
 	Cores    int
 	Busy     float64 // the share of its machine's time that was not idle

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 )
 
@@ -24,6 +25,7 @@ const (
 	headerReplyTo  = "Twinsurge-Reply-To"
 	headerTo       = "Twinsurge-To"
 	headerSettings = "Twinsurge-Settings"
+	headerVersion  = "Twinsurge-Version" // that the receiver must read: see plan.View.Required
 )
 
 func (m *Mesh) address(r route) (string, bool) {
@@ -103,6 +105,9 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 	request.Header = socket.UpgradeHeader(protocol)
 	maps.Copy(request.Header, http.Header{headerRegion: {m.Region.String()},
 		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}})
+	if view := m.view.Load(); view != nil {
+		request.Header.Set(headerVersion, fmt.Sprint(view.Required()))
+	}
 	if err := request.Write(conn); err != nil {
 		return err
 	}
@@ -119,6 +124,11 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil || r.Header.Get("Upgrade") != protocol || r.Header.Get(headerTo) != m.Node ||
 		r.Header.Get(headerSettings) != strconv.FormatUint(m.Settings, 16) {
 		http.Error(w, "not this node, or not the same cluster settings", http.StatusConflict)
+		return
+	}
+	// An old program on an old disk follows its cached plan until it hears from the planner.
+	if required, _ := strconv.ParseUint(r.Header.Get(headerVersion), 10, 32); format.Version(required) > format.Directory.Newest {
+		http.Error(w, "this node can't read the cluster's version", http.StatusConflict)
 		return
 	}
 	conn, err := socket.AcceptUpgrade(w, protocol, dialTimeout)
