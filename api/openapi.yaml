@@ -222,7 +222,7 @@ paths:
         post:
             tags:
                 - Admin
-            description: Refills the other region, which has started again on empty disks, from this one.
+            description: Refills the other region, which has started over or on empty disks, from this one.
             operationId: Admin_RebuildTwin
             requestBody:
                 content:
@@ -260,6 +260,27 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/ResumePricingResponse'
+    /v1/region:start-over:
+        post:
+            tags:
+                - Admin
+            description: Has a region that needs a rebuild give the other all that its logs hold, and then forget it.
+            operationId: Admin_StartOver
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/StartOverRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/StartOverResponse'
     /v1/region:takeover:
         post:
             tags:
@@ -774,7 +795,7 @@ components:
                     description: The latest clash, in words.
                 pairing:
                     type: string
-                    description: '"pairing", "paired", "refused" (this region needs a rebuild), "rebuilding" or "twin_lost".'
+                    description: '"pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding" or "twin_lost".'
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.
@@ -797,6 +818,19 @@ components:
                     items:
                         type: string
                     description: Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
+                compared_ms:
+                    type: string
+                    description: As in Status, for the ranges whose leases this shard keeps.
+                differing_ranges:
+                    type: array
+                    items:
+                        type: integer
+                        format: uint32
+                overridden_ms:
+                    type: string
+                    description: When this log, or its twin, last went on without some replicas; zero if a rebuild has followed.
+                twin_overridden_ms:
+                    type: string
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -808,6 +842,12 @@ components:
                 both:
                     $ref: '#/components/schemas/Counts'
             description: 'Totals by the region that first took each event in: totals = east + west - both.'
+        StartOverRequest:
+            type: object
+            properties: {}
+        StartOverResponse:
+            type: object
+            properties: {}
         Status:
             type: object
             properties:
@@ -869,6 +909,18 @@ components:
                     type: integer
                     description: The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
                     format: uint32
+                compared_ms:
+                    type: string
+                    description: The regions' totals have been compared over the events committed before this time.
+                differing_ranges:
+                    type: array
+                    items:
+                        type: integer
+                        format: uint32
+                    description: The ranges in which they were not equal.
+                needs_rebuild:
+                    type: boolean
+                    description: '"twinsurge region rebuild" would refill this region from the other.'
         TakeOverRequest:
             type: object
             properties: {}

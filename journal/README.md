@@ -24,6 +24,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [fan-out](fan-out.md) | How hundreds of nodes read every shard, and what limits one shard |
 | [compare](compare.md) | How to compare the regions without stopping traffic |
+| [overrides](overrides.md) | How the regions come to agree after `region abandon`, and how they know all the time whether they do |
 | [operating](operating.md) | What a rolling restart costs; how the console and the Kafka connectors were chosen |
 | **Requests** | |
 | [api-transport](api-transport.md) | What a request costs, and what carries it |

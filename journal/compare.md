@@ -7,7 +7,7 @@ cell from each and comparing raises a false alarm for every busy cell.
 
 - *A digest of each range at an agreed position.* Exact for every cell, but a replica would have to keep, or
   rebuild, its state as of a position in every log of both regions. That is work on the hot path for a rare
-  command. Not built.
+  command. Not built for it; [the comparison that runs all the time](overrides.md) found a cheaper way later.
 - *Only past windows.* They hold still, apart from late events, but say nothing of the totals, where an error stays for ever.
 - *A sandwich.* Counter shards only grow. Read east; read west once its watermarks have passed the end of that
   read; read east again in the same way. West must lie between. It needs nothing from a node but a scan.

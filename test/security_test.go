@@ -209,6 +209,7 @@ func TestSecuredCluster(t *testing.T) {
 			{"/v1/region:takeover", "{}", reader},
 			{"/twinsurge.v1.Admin/TakeOver", "{}", reader},
 			{"/v1/region:resume", "{}", reader},
+			{"/v1/region:start-over", "{}", reader},
 			{"/v1/region:rebuild-twin", "{}", reader},
 			{"/v1/region:abandon", "{}", reader},
 			{"/debug/pprof/heap", "", reader},

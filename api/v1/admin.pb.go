@@ -87,8 +87,14 @@ type Status struct {
 	Settings map[string]string `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The regions' totals have been compared over the events committed before this time.
+	ComparedMs int64 `protobuf:"varint,18,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
+	// The ranges in which they were not equal.
+	DifferingRanges []uint32 `protobuf:"varint,19,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
+	// "twinsurge region rebuild" would refill this region from the other.
+	NeedsRebuild  bool `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -245,6 +251,27 @@ func (x *Status) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Status) GetComparedMs() int64 {
+	if x != nil {
+		return x.ComparedMs
+	}
+	return 0
+}
+
+func (x *Status) GetDifferingRanges() []uint32 {
+	if x != nil {
+		return x.DifferingRanges
+	}
+	return nil
+}
+
+func (x *Status) GetNeedsRebuild() bool {
+	if x != nil {
+		return x.NeedsRebuild
+	}
+	return false
 }
 
 type Problem struct {
@@ -499,7 +526,7 @@ type ShardStatus struct {
 	IdentityClashes uint64   `protobuf:"varint,14,opt,name=identity_clashes,json=identityClashes,proto3" json:"identity_clashes,omitempty"`
 	// The latest clash, in words.
 	LastClash string `protobuf:"bytes,15,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
-	// "pairing", "paired", "refused" (this region needs a rebuild), "rebuilding" or "twin_lost".
+	// "pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding" or "twin_lost".
 	Pairing string `protobuf:"bytes,16,opt,name=pairing,proto3" json:"pairing,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
@@ -513,9 +540,15 @@ type ShardStatus struct {
 	// Every replica has answered, and none holds some entries that are known to have been committed.
 	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
-	DamagedOn     []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
+	// As in Status, for the ranges whose leases this shard keeps.
+	ComparedMs      int64    `protobuf:"varint,23,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
+	DifferingRanges []uint32 `protobuf:"varint,24,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
+	// When this log, or its twin, last went on without some replicas; zero if a rebuild has followed.
+	OverriddenMs     int64 `protobuf:"varint,25,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
+	TwinOverriddenMs int64 `protobuf:"varint,26,opt,name=twin_overridden_ms,json=twinOverriddenMs,proto3" json:"twin_overridden_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -707,6 +740,34 @@ func (x *ShardStatus) GetDamagedOn() []string {
 		return x.DamagedOn
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetComparedMs() int64 {
+	if x != nil {
+		return x.ComparedMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetDifferingRanges() []uint32 {
+	if x != nil {
+		return x.DifferingRanges
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetOverriddenMs() int64 {
+	if x != nil {
+		return x.OverriddenMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetTwinOverriddenMs() int64 {
+	if x != nil {
+		return x.TwinOverriddenMs
+	}
+	return 0
 }
 
 type RangeStatus struct {
@@ -1196,6 +1257,78 @@ func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
+type StartOverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartOverRequest) Reset() {
+	*x = StartOverRequest{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartOverRequest) ProtoMessage() {}
+
+func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
+func (*StartOverRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+type StartOverResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartOverResponse) Reset() {
+	*x = StartOverResponse{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartOverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartOverResponse) ProtoMessage() {}
+
+func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartOverResponse.ProtoReflect.Descriptor instead.
+func (*StartOverResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
 type RebuildTwinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1204,7 +1337,7 @@ type RebuildTwinRequest struct {
 
 func (x *RebuildTwinRequest) Reset() {
 	*x = RebuildTwinRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1349,7 @@ func (x *RebuildTwinRequest) String() string {
 func (*RebuildTwinRequest) ProtoMessage() {}
 
 func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1362,7 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type RebuildTwinResponse struct {
@@ -1240,7 +1373,7 @@ type RebuildTwinResponse struct {
 
 func (x *RebuildTwinResponse) Reset() {
 	*x = RebuildTwinResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1385,7 @@ func (x *RebuildTwinResponse) String() string {
 func (*RebuildTwinResponse) ProtoMessage() {}
 
 func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1398,7 @@ func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinResponse.ProtoReflect.Descriptor instead.
 func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type AbandonReplicasRequest struct {
@@ -1279,7 +1412,7 @@ type AbandonReplicasRequest struct {
 
 func (x *AbandonReplicasRequest) Reset() {
 	*x = AbandonReplicasRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1424,7 @@ func (x *AbandonReplicasRequest) String() string {
 func (*AbandonReplicasRequest) ProtoMessage() {}
 
 func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1437,7 @@ func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbandonReplicasRequest) GetNodes() []string {
@@ -1329,7 +1462,7 @@ type AbandonReplicasResponse struct {
 
 func (x *AbandonReplicasResponse) Reset() {
 	*x = AbandonReplicasResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1474,7 @@ func (x *AbandonReplicasResponse) String() string {
 func (*AbandonReplicasResponse) ProtoMessage() {}
 
 func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1487,7 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type ScanRangeRequest struct {
@@ -1369,7 +1502,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1514,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1527,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -1429,7 +1562,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1574,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1587,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -1481,7 +1614,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1626,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1639,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -1528,7 +1661,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe2\x05\n" +
+	"\x10GetStatusRequest\"\xd3\x06\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1550,7 +1683,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\asettled\x18\x0f \x01(\bR\asettled\x12!\n" +
 	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\x12>\n" +
 	"\bsettings\x18\x11 \x03(\v2\".twinsurge.v1.Status.SettingsEntryR\bsettings\x12'\n" +
-	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x1a;\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12\x1f\n" +
+	"\vcompared_ms\x18\x12 \x01(\x03R\n" +
+	"comparedMs\x12)\n" +
+	"\x10differing_ranges\x18\x13 \x03(\rR\x0fdifferingRanges\x12#\n" +
+	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -1579,7 +1716,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12#\n" +
 	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercent\x12\x1f\n" +
 	"\vmax_version\x18\x1e \x01(\rR\n" +
-	"maxVersionJ\x04\b\x10\x10\x11\"\xdd\x05\n" +
+	"maxVersionJ\x04\b\x10\x10\x11\"\xfc\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1608,7 +1745,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12!\n" +
 	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
-	"damaged_on\x18( \x03(\tR\tdamagedOn\"T\n" +
+	"damaged_on\x18( \x03(\tR\tdamagedOn\x12\x1f\n" +
+	"\vcompared_ms\x18\x17 \x01(\x03R\n" +
+	"comparedMs\x12)\n" +
+	"\x10differing_ranges\x18\x18 \x03(\rR\x0fdifferingRanges\x12#\n" +
+	"\roverridden_ms\x18\x19 \x01(\x03R\foverriddenMs\x12,\n" +
+	"\x12twin_overridden_ms\x18\x1a \x01(\x03R\x10twinOverriddenMs\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +
@@ -1637,7 +1779,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fTakeOverRequest\"\x12\n" +
 	"\x10TakeOverResponse\"\x16\n" +
 	"\x14ResumePricingRequest\"\x17\n" +
-	"\x15ResumePricingResponse\"\x14\n" +
+	"\x15ResumePricingResponse\"\x12\n" +
+	"\x10StartOverRequest\"\x13\n" +
+	"\x11StartOverResponse\"\x14\n" +
 	"\x12RebuildTwinRequest\"\x15\n" +
 	"\x13RebuildTwinResponse\"Q\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
@@ -1655,7 +1799,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"watermarks\x1aG\n" +
 	"\x03Row\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
-	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\x83\a\n" +
+	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xf3\a\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12s\n" +
@@ -1663,7 +1807,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"RemoveNode\x12\x1f.twinsurge.v1.RemoveNodeRequest\x1a .twinsurge.v1.RemoveNodeResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/nodes/{name}:remove\x12d\n" +
 	"\bMoveZone\x12\x1d.twinsurge.v1.MoveZoneRequest\x1a\x1e.twinsurge.v1.MoveZoneResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/zones:move\x12i\n" +
 	"\bTakeOver\x12\x1d.twinsurge.v1.TakeOverRequest\x1a\x1e.twinsurge.v1.TakeOverResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/region:takeover\x12v\n" +
-	"\rResumePricing\x12\".twinsurge.v1.ResumePricingRequest\x1a#.twinsurge.v1.ResumePricingResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/region:resume\x12v\n" +
+	"\rResumePricing\x12\".twinsurge.v1.ResumePricingRequest\x1a#.twinsurge.v1.ResumePricingResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/region:resume\x12n\n" +
+	"\tStartOver\x12\x1e.twinsurge.v1.StartOverRequest\x1a\x1f.twinsurge.v1.StartOverResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/region:start-over\x12v\n" +
 	"\vRebuildTwin\x12 .twinsurge.v1.RebuildTwinRequest\x1a!.twinsurge.v1.RebuildTwinResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/region:rebuild-twin\x12}\n" +
 	"\x0fAbandonReplicas\x12$.twinsurge.v1.AbandonReplicasRequest\x1a%.twinsurge.v1.AbandonReplicasResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/region:abandon\x12n\n" +
 	"\tScanRange\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/ranges/{range}/cellsB-Z+github.com/twinsurge/twinsurge/api/v1;apiv1b\x06proto3"
@@ -1680,7 +1825,7 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: twinsurge.v1.GetStatusRequest
 	(*Status)(nil),                  // 1: twinsurge.v1.Status
@@ -1697,47 +1842,51 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*TakeOverResponse)(nil),        // 12: twinsurge.v1.TakeOverResponse
 	(*ResumePricingRequest)(nil),    // 13: twinsurge.v1.ResumePricingRequest
 	(*ResumePricingResponse)(nil),   // 14: twinsurge.v1.ResumePricingResponse
-	(*RebuildTwinRequest)(nil),      // 15: twinsurge.v1.RebuildTwinRequest
-	(*RebuildTwinResponse)(nil),     // 16: twinsurge.v1.RebuildTwinResponse
-	(*AbandonReplicasRequest)(nil),  // 17: twinsurge.v1.AbandonReplicasRequest
-	(*AbandonReplicasResponse)(nil), // 18: twinsurge.v1.AbandonReplicasResponse
-	(*ScanRangeRequest)(nil),        // 19: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 20: twinsurge.v1.ScanRangeResponse
-	nil,                             // 21: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 22: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 23: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 24: twinsurge.v1.Shards
+	(*StartOverRequest)(nil),        // 15: twinsurge.v1.StartOverRequest
+	(*StartOverResponse)(nil),       // 16: twinsurge.v1.StartOverResponse
+	(*RebuildTwinRequest)(nil),      // 17: twinsurge.v1.RebuildTwinRequest
+	(*RebuildTwinResponse)(nil),     // 18: twinsurge.v1.RebuildTwinResponse
+	(*AbandonReplicasRequest)(nil),  // 19: twinsurge.v1.AbandonReplicasRequest
+	(*AbandonReplicasResponse)(nil), // 20: twinsurge.v1.AbandonReplicasResponse
+	(*ScanRangeRequest)(nil),        // 21: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 22: twinsurge.v1.ScanRangeResponse
+	nil,                             // 23: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 24: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 25: twinsurge.v1.Watermarks
+	(*Shards)(nil),                  // 26: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
 	3,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
 	4,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
 	5,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	23, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	21, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	25, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	23, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
 	6,  // 6: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	23, // 7: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	22, // 8: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	23, // 9: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	24, // 10: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	25, // 7: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	24, // 8: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	25, // 9: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	26, // 10: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
 	0,  // 11: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
 	7,  // 12: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
 	9,  // 13: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
 	11, // 14: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
 	13, // 15: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	15, // 16: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	17, // 17: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	19, // 18: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	1,  // 19: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	8,  // 20: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	10, // 21: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	12, // 22: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	14, // 23: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	16, // 24: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	18, // 25: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	20, // 26: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
+	15, // 16: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	17, // 17: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	19, // 18: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	21, // 19: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	1,  // 20: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	8,  // 21: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	10, // 22: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	12, // 23: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	14, // 24: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	16, // 25: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	18, // 26: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	20, // 27: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	22, // 28: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1755,7 +1904,7 @@ func file_twinsurge_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

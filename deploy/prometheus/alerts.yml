@@ -38,6 +38,20 @@ groups:
         annotations:
           summary: "{{ $labels.region }} is behind on the other region's events, so its answers are partial. Check the link, and the other region."
 
+      - alert: TwinsurgeRegionsDiffer
+        expr: max by (region) ((twinsurge_shard_differing_ranges + twinsurge_shard_stranded) * twinsurge_shard_leader) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} and its twin hold different totals. 'twinsurge status' says which to rebuild."
+
+      - alert: TwinsurgeRegionsNotCompared
+        expr: max by (region) (min by (region, shard) (twinsurge_shard_compared_age_seconds)) > 480
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.region }} has not been compared with its twin for minutes. That takes the link, and two replicas of every range."
+
       - alert: TwinsurgeWindowsStale
         expr: |
           twinsurge_watermark_age_seconds{region="east", origin="east"} > 2

@@ -51,3 +51,36 @@ tests:
           - exp_labels: {region: west, severity: page}
             exp_annotations:
               summary: "Some cells of west have no publisher, and so no multiplier."
+
+  - name: regions that differ page until a rebuild, whatever a replica that is behind says
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_shard_leader{region="east",node="east-1",shard="0"}', values: 1x40}
+      - {series: 'twinsurge_shard_differing_ranges{region="east",node="east-1",shard="0"}', values: 0 0 3x18 0x19}
+      - {series: 'twinsurge_shard_stranded{region="east",node="east-1",shard="0"}', values: 0x40}
+      - {series: 'twinsurge_shard_leader{region="east",node="east-2",shard="0"}', values: 0x40}
+      - {series: 'twinsurge_shard_differing_ranges{region="east",node="east-2",shard="0"}', values: 3x40}
+      - {series: 'twinsurge_shard_stranded{region="east",node="east-2",shard="0"}', values: 0x40}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TwinsurgeRegionsDiffer}
+      - eval_time: 2m
+        alertname: TwinsurgeRegionsDiffer
+        exp_alerts:
+          - exp_labels: {region: east, severity: page}
+            exp_annotations:
+              summary: "east and its twin hold different totals. 'twinsurge status' says which to rebuild."
+      - {eval_time: 7m, alertname: TwinsurgeRegionsDiffer}
+
+  - name: a comparison that has stopped is no all-clear
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_shard_compared_age_seconds{region="east",node="east-1",shard="0"}', values: 10+15x40}
+      - {series: 'twinsurge_shard_compared_age_seconds{region="west",node="west-1",shard="0"}', values: 10+15x40}
+      - {series: 'twinsurge_shard_compared_age_seconds{region="west",node="west-2",shard="0"}', values: 10x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: TwinsurgeRegionsNotCompared
+        exp_alerts:
+          - exp_labels: {region: east, severity: ticket}
+            exp_annotations:
+              summary: "east has not been compared with its twin for minutes. That takes the link, and two replicas of every range."

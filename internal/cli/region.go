@@ -103,13 +103,16 @@ until that time has passed before you rebuild, or have readers forget those wate
 func newRebuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebuild REGION",
-		Short: "Refill a region that lost all its disks from its twin",
-		Long: `Refills a region from its twin, which goes on serving. Start the region's nodes on
-empty disks first; they take no events until they are refilled. A region that is
-still paired with its twin is left as it is.
+		Short: "Refill a region that lost data from its twin",
+		Long: `Refills a region from its twin, which goes on serving, when status asks for that.
+The region takes no events and serves nothing until it is refilled. One that agrees
+with its twin is left as it is.
 
-Events that the lost region acknowledged but had not passed on are gone with its
-disks, unless their senders send them again. Its old disks are refused from now on.
+After 'region abandon', leave the nodes and their disks as they are: the twin is first
+given every event that the region's logs hold.
+
+If every disk was lost, start the nodes on empty ones. Events that the region had not
+passed on are gone, unless their senders send them again. Its old disks are refused.
 
 ` + rebuildCaution,
 		Example: `  twinsurge region rebuild west --addr https://east-1.example.com:7600,https://west-1.example.com:7600
@@ -138,7 +141,7 @@ const abandonRisk = `ACKNOWLEDGED EVENTS MAY BE LOST FOR GOOD.
 A restarted replica can't tell whether its disk is an old copy, so when too few are
 left running, a log waits for all of them. An abandoned node may hold the only copy
 of the last events that were acknowledged, and of the last leases: totals may then
-fall, the regions may differ, and an epoch may go back. Nothing is lost if the
+fall, the regions may differ until a rebuild, and an epoch may go back. Nothing is lost if the
 disks of the other nodes are as they were when they stopped, and none was away.
 
 If the node can be started again, on any disk that it had, do that instead.
@@ -195,7 +198,7 @@ func newAbandonCommand() *cobra.Command {
 			return err
 		}
 		return confirmed(cmd, cluster[region].Abandon(ctx, what, progressTo(cmd)),
-			"The logs go on without %s. Have senders resend their last events, then run 'twinsurge compare'.", names)
+			"The logs go on without %s. Once the region has its nodes again, 'twinsurge status' says whether it needs a rebuild. After that, have senders resend their last events.", names)
 	})
 }
 

@@ -81,6 +81,7 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, adminMethods.ByName("MoveZone"), security.Admin, nil, plain(g.Admin.MoveZone))
 	serve(r, adminMethods.ByName("TakeOver"), security.Admin, nil, plain(g.Admin.TakeOver))
 	serve(r, adminMethods.ByName("ResumePricing"), security.Admin, nil, plain(g.Admin.ResumePricing))
+	serve(r, adminMethods.ByName("StartOver"), security.Admin, nil, plain(g.Admin.StartOver))
 	serve(r, adminMethods.ByName("RebuildTwin"), security.Admin, nil, plain(g.Admin.RebuildTwin))
 	serve(r, adminMethods.ByName("AbandonReplicas"), security.Admin, nil, plain(g.Admin.AbandonReplicas))
 	serve(r, adminMethods.ByName("ScanRange"), security.Read, nil, g.scanRange)

@@ -54,6 +54,20 @@ func (a admin) ResumePricing(context.Context, *connect.Request[apiv1.ResumePrici
 	return respond(&apiv1.ResumePricingResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}))
 }
 
+func (a admin) StartOver(ctx context.Context, _ *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
+	status, err := a.node.coordinator.Status(ctx)
+	if err == nil && !status.NeedsRebuild {
+		err = refusal.New(refusal.Unavailable, "status doesn't say that this region needs a rebuild")
+	}
+	if err == nil {
+		err = a.order(&shardpb.Order{What: &shardpb.Order_Drain{Drain: true}})
+	}
+	if err == nil {
+		err = a.order(&shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}})
+	}
+	return respond(&apiv1.StartOverResponse{}, err)
+}
+
 func (a admin) RebuildTwin(context.Context, *connect.Request[apiv1.RebuildTwinRequest]) (*connect.Response[apiv1.RebuildTwinResponse], error) {
 	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}))
 }

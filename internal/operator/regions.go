@@ -63,30 +63,45 @@ func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards 
 	return shards
 }
 
-// Rebuild refills a region that has started on empty disks from its twin, and
-// returns once it has caught up. It leaves a region that is paired alone.
+// Rebuild refills a region from its twin, if its status asks for that, and returns
+// once it has caught up. One that still has data starts over first.
 func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progress) error {
 	return Poll(ctx, progress, func() (string, error) {
 		status, err := c[lost].Status(ctx)
 		if err != nil {
 			return setback(err)
 		}
-		pairing := make(map[string]int)
+		pairing, overridden := make(map[string]int), int64(0)
 		for _, s := range status.Shards {
 			pairing[s.Pairing]++
+			overridden = max(overridden, s.OverriddenMs)
 		}
-		if pairing["refused"] > 0 {
-			if _, err := ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{}); err != nil {
-				return setback(err)
-			}
+		if status.NeedsRebuild && Emptied(status) {
+			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{})
+		} else if status.NeedsRebuild {
+			_, err = ask(ctx, c[lost], node.StartOver, &apiv1.StartOverRequest{})
 		}
 		switch paired := pairing["paired"]; {
-		case paired == 0 || paired < len(status.Shards):
+		case err != nil:
+			return setback(err)
+		case status.NeedsRebuild || paired == 0 || paired < len(status.Shards):
 			return fmt.Sprintf("%d of %d log shards are paired, and %d are being refilled", paired, len(status.Shards), pairing["rebuilding"]), nil
+		case len(status.DifferingRanges) > 0:
+			return "", fmt.Errorf("it is %s that lost data, and this would drop the last copy of it; rebuild %[1]s instead", lost.Twin())
 		case status.Partial || status.Verdict == Unavailable:
 			return fmt.Sprintf("the logs are paired, and %d of %d ranges are served; catching up", Served(status), len(status.Ranges)), nil
+		case status.ComparedMs < overridden:
+			return "comparing the regions, which takes two replicas of every range in each", nil
 		}
 		return "", nil
+	})
+}
+
+// Emptied reports whether every log has lost or given up its data. Until then none is
+// refilled, since no range could go on from both the twin's checkpoints and an old log.
+func Emptied(status *apiv1.Status) bool {
+	return !slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool {
+		return s.Pairing != "refused" && s.Pairing != "pairing" && s.Pairing != "rebuilding"
 	})
 }
 

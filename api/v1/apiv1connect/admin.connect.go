@@ -43,6 +43,8 @@ const (
 	AdminTakeOverProcedure = "/twinsurge.v1.Admin/TakeOver"
 	// AdminResumePricingProcedure is the fully-qualified name of the Admin's ResumePricing RPC.
 	AdminResumePricingProcedure = "/twinsurge.v1.Admin/ResumePricing"
+	// AdminStartOverProcedure is the fully-qualified name of the Admin's StartOver RPC.
+	AdminStartOverProcedure = "/twinsurge.v1.Admin/StartOver"
 	// AdminRebuildTwinProcedure is the fully-qualified name of the Admin's RebuildTwin RPC.
 	AdminRebuildTwinProcedure = "/twinsurge.v1.Admin/RebuildTwin"
 	// AdminAbandonReplicasProcedure is the fully-qualified name of the Admin's AbandonReplicas RPC.
@@ -62,7 +64,9 @@ type AdminClient interface {
 	TakeOver(context.Context, *connect.Request[v1.TakeOverRequest]) (*connect.Response[v1.TakeOverResponse], error)
 	// The operator's word that the other region took nothing over while this one was down.
 	ResumePricing(context.Context, *connect.Request[v1.ResumePricingRequest]) (*connect.Response[v1.ResumePricingResponse], error)
-	// Refills the other region, which has started again on empty disks, from this one.
+	// Has a region that needs a rebuild give the other all that its logs hold, and then forget it.
+	StartOver(context.Context, *connect.Request[v1.StartOverRequest]) (*connect.Response[v1.StartOverResponse], error)
+	// Refills the other region, which has started over or on empty disks, from this one.
 	RebuildTwin(context.Context, *connect.Request[v1.RebuildTwinRequest]) (*connect.Response[v1.RebuildTwinResponse], error)
 	// Lets waiting logs go on without the named nodes. What only they held is lost.
 	AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error)
@@ -111,6 +115,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("ResumePricing")),
 			connect.WithClientOptions(opts...),
 		),
+		startOver: connect.NewClient[v1.StartOverRequest, v1.StartOverResponse](
+			httpClient,
+			baseURL+AdminStartOverProcedure,
+			connect.WithSchema(adminMethods.ByName("StartOver")),
+			connect.WithClientOptions(opts...),
+		),
 		rebuildTwin: connect.NewClient[v1.RebuildTwinRequest, v1.RebuildTwinResponse](
 			httpClient,
 			baseURL+AdminRebuildTwinProcedure,
@@ -139,6 +149,7 @@ type adminClient struct {
 	moveZone        *connect.Client[v1.MoveZoneRequest, v1.MoveZoneResponse]
 	takeOver        *connect.Client[v1.TakeOverRequest, v1.TakeOverResponse]
 	resumePricing   *connect.Client[v1.ResumePricingRequest, v1.ResumePricingResponse]
+	startOver       *connect.Client[v1.StartOverRequest, v1.StartOverResponse]
 	rebuildTwin     *connect.Client[v1.RebuildTwinRequest, v1.RebuildTwinResponse]
 	abandonReplicas *connect.Client[v1.AbandonReplicasRequest, v1.AbandonReplicasResponse]
 	scanRange       *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
@@ -169,6 +180,11 @@ func (c *adminClient) ResumePricing(ctx context.Context, req *connect.Request[v1
 	return c.resumePricing.CallUnary(ctx, req)
 }
 
+// StartOver calls twinsurge.v1.Admin.StartOver.
+func (c *adminClient) StartOver(ctx context.Context, req *connect.Request[v1.StartOverRequest]) (*connect.Response[v1.StartOverResponse], error) {
+	return c.startOver.CallUnary(ctx, req)
+}
+
 // RebuildTwin calls twinsurge.v1.Admin.RebuildTwin.
 func (c *adminClient) RebuildTwin(ctx context.Context, req *connect.Request[v1.RebuildTwinRequest]) (*connect.Response[v1.RebuildTwinResponse], error) {
 	return c.rebuildTwin.CallUnary(ctx, req)
@@ -195,7 +211,9 @@ type AdminHandler interface {
 	TakeOver(context.Context, *connect.Request[v1.TakeOverRequest]) (*connect.Response[v1.TakeOverResponse], error)
 	// The operator's word that the other region took nothing over while this one was down.
 	ResumePricing(context.Context, *connect.Request[v1.ResumePricingRequest]) (*connect.Response[v1.ResumePricingResponse], error)
-	// Refills the other region, which has started again on empty disks, from this one.
+	// Has a region that needs a rebuild give the other all that its logs hold, and then forget it.
+	StartOver(context.Context, *connect.Request[v1.StartOverRequest]) (*connect.Response[v1.StartOverResponse], error)
+	// Refills the other region, which has started over or on empty disks, from this one.
 	RebuildTwin(context.Context, *connect.Request[v1.RebuildTwinRequest]) (*connect.Response[v1.RebuildTwinResponse], error)
 	// Lets waiting logs go on without the named nodes. What only they held is lost.
 	AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error)
@@ -240,6 +258,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("ResumePricing")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminStartOverHandler := connect.NewUnaryHandler(
+		AdminStartOverProcedure,
+		svc.StartOver,
+		connect.WithSchema(adminMethods.ByName("StartOver")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminRebuildTwinHandler := connect.NewUnaryHandler(
 		AdminRebuildTwinProcedure,
 		svc.RebuildTwin,
@@ -270,6 +294,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminTakeOverHandler.ServeHTTP(w, r)
 		case AdminResumePricingProcedure:
 			adminResumePricingHandler.ServeHTTP(w, r)
+		case AdminStartOverProcedure:
+			adminStartOverHandler.ServeHTTP(w, r)
 		case AdminRebuildTwinProcedure:
 			adminRebuildTwinHandler.ServeHTTP(w, r)
 		case AdminAbandonReplicasProcedure:
@@ -303,6 +329,10 @@ func (UnimplementedAdminHandler) TakeOver(context.Context, *connect.Request[v1.T
 
 func (UnimplementedAdminHandler) ResumePricing(context.Context, *connect.Request[v1.ResumePricingRequest]) (*connect.Response[v1.ResumePricingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.ResumePricing is not implemented"))
+}
+
+func (UnimplementedAdminHandler) StartOver(context.Context, *connect.Request[v1.StartOverRequest]) (*connect.Response[v1.StartOverResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.StartOver is not implemented"))
 }
 
 func (UnimplementedAdminHandler) RebuildTwin(context.Context, *connect.Request[v1.RebuildTwinRequest]) (*connect.Response[v1.RebuildTwinResponse], error) {

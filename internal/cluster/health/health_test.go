@@ -104,3 +104,32 @@ func TestProblems(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheRegionThatWasOverriddenLastNeedsARebuild(t *testing.T) {
+	for _, c := range []struct {
+		ours, theirs, compared int64
+		differs, needsRebuild  bool
+		says                   string
+	}{
+		{ours: 5, compared: 6},
+		{ours: 5, compared: 4, says: "not been compared"},
+		{theirs: 5, compared: 4, says: "not been compared"},
+		{ours: 5, differs: true, needsRebuild: true, says: "region rebuild east"},
+		{theirs: 5, differs: true, says: "region rebuild west"},
+		{ours: 4, theirs: 5, differs: true, says: "east was overridden too"},
+		{differs: true, needsRebuild: true, says: "no override explains it"},
+	} {
+		f := healthy()
+		shard := f.Reports["a"].Shards[0]
+		if shard.OverriddenMs, shard.TwinOverriddenMs, shard.ComparedMs = c.ours, c.theirs, c.compared; c.differs {
+			shard.DifferingRanges = []uint32{0}
+		}
+		s, said := Assess(f), ""
+		for _, p := range s.Problems {
+			said += p.What + p.NextStep
+		}
+		if s.NeedsRebuild != c.needsRebuild || (s.Verdict == "healthy") != (c.says == "") || !strings.Contains(said, c.says) {
+			t.Errorf("%+v: %s, needs_rebuild=%t, %q", c, s.Verdict, s.NeedsRebuild, said)
+		}
+	}
+}

@@ -37,6 +37,7 @@ func (a *assessment) findProblems() {
 	} else {
 		a.checkLogs()
 		a.checkPairing()
+		a.checkAgreement()
 		a.checkRanges()
 		a.checkNodes()
 		a.checkLag()
@@ -120,10 +121,11 @@ func (a *assessment) checkPairing() {
 		severity       severity
 		what, nextStep string
 	}{
-		{"refused", unavailable, fmt.Sprintf("%s remembers data that this region has lost", twin), "refill this region from it with `twinsurge region rebuild`"},
+		{"refused", unavailable, fmt.Sprintf("%s remembers data that this region has lost", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
+		{"stranded", degraded, fmt.Sprintf("the regions differ: an override lost events here that %s no longer has in its log", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
 		{"rebuilding", unavailable, fmt.Sprintf("being refilled from %s", twin), "wait: events are taken again once that is done"},
 		{"pairing", unavailable, fmt.Sprintf("not yet paired with %s, so no events are taken", twin), fmt.Sprintf("start %s, and check --twin", twin)},
-		{"twin_lost", degraded, fmt.Sprintf("%s has started again without its data", twin), "refill it from this region with `twinsurge region rebuild`"},
+		{"twin_lost", degraded, fmt.Sprintf("%s has lost data that it once had", twin), fmt.Sprintf("refill it from this region with `twinsurge region rebuild %s`", twin)},
 	} {
 		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == state.pairing }); shards != nil {
 			a.add(state.severity, named+": "+state.what, state.nextStep)

@@ -27,6 +27,7 @@ import (
 const (
 	Crashed     check.Rule = "crashed"
 	Stuck       check.Rule = "stuck"
+	Unnoticed   check.Rule = "unnoticed"
 	FaultMissed check.Rule = "fault_missed"
 )
 
@@ -156,7 +157,9 @@ func (r *run) attack(ctx context.Context) error {
 	defer r.watchMachine()()
 	n := newNemesis(r, cluster)
 	r.prepare(localClockSlack, n.targets)
+	defer n.watchAlarms()()
 	r.underLoad(ctx, n.rounds)
+	n.awaitComparison()
 	return nil
 }
 

@@ -59,11 +59,8 @@ func (n *nemesis) rollBack(node local.Node, keep bool) error {
 // B comes back on an old copy, and only B and C start: a majority that has never
 // seen those events. It must wait for A, and say so.
 func (n *nemesis) staleMajority() (func() error, error) {
-	for len(n.nodesOf(n.region)) > local.DefaultNodes {
-		// Otherwise A, B and C might not be the replicas of any one log.
-		if err := n.remove(n.victimIn(n.region)); err != nil {
-			return nothing, err
-		}
+	if err := n.shrink(); err != nil {
+		return nothing, err
 	}
 	a, b, c := n.victimIn(n.region), n.victimIn(n.region), n.victimIn(n.region)
 	err := errors.Join(n.snapshot(b), n.stop(c))
@@ -77,6 +74,14 @@ func (n *nemesis) staleMajority() (func() error, error) {
 		n.fail(Stuck, "%v", waiting)
 	}
 	return n.starter(a), err
+}
+
+// shrink leaves the round's region three nodes, which are then the replicas of every log.
+func (n *nemesis) shrink() (err error) {
+	for err == nil && len(n.nodesOf(n.region)) > local.DefaultNodes {
+		err = n.remove(n.victimIn(n.region))
+	}
+	return err
 }
 
 func (n *nemesis) flippedBits() (func() error, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -39,29 +38,28 @@ func (n *nemesis) order(ctx context.Context, region, path string) error {
 // would otherwise be the last copy.
 func (n *nemesis) regionLoss() (func() error, error) {
 	n.say("  of %s", n.region)
-	lost := slices.Index(record.Regions[:], n.region)
-	defer n.load.Divert(lost)()
-	diverted := record.Now().MS()
-	err := eventually(confirmWithin, func(ctx context.Context) error {
+	nodes := n.nodesOf(n.region)
+	if err := n.wipeOnceShipped(nodes...); err != nil {
+		return n.starter(nodes...), err
+	}
+	return func() error { return errors.Join(n.starter(nodes...)(), eventually(patience, n.rebuild)) }, nil
+}
+
+// awaitTwin waits until the twin has all that the round's region has acknowledged.
+func (n *nemesis) awaitTwin() error {
+	now := record.Now().MS()
+	return eventually(confirmWithin, func(ctx context.Context) error {
 		var got struct{ Cells []record.Cell }
 		var cells []string
 		for _, zone := range n.load.Zones() {
 			cells = append(cells, zone.Cells...)
 		}
 		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", map[string]any{"cells": cells}, &got)
-		if slices.ContainsFunc(got.Cells, func(c record.Cell) bool { return c.WatermarkMS <= diverted }) {
+		if slices.ContainsFunc(got.Cells, func(c record.Cell) bool { return c.WatermarkMS <= now }) {
 			err = errors.New("the twin is behind")
 		}
 		return err
 	})
-	if err != nil {
-		return nothing, err
-	}
-	nodes := n.nodesOf(n.region)
-	for _, node := range nodes {
-		err = errors.Join(err, n.stop(node), os.RemoveAll(node.DataDir), control(node).ForgetUnsynced())
-	}
-	return func() error { return errors.Join(n.starter(nodes...)(), eventually(patience, n.rebuild)) }, err
 }
 
 // rebuild asks the twin to refill the round's region, until all its logs are paired.
@@ -69,6 +67,9 @@ func (n *nemesis) rebuild(ctx context.Context) error {
 	s, err := n.status(ctx, n.cluster.URLs(n.region)[0])
 	if err != nil || len(s.Shards) == 0 {
 		return errors.Join(errors.New("the empty region has no logs yet"), err)
+	}
+	if s.NeedsRebuild {
+		err = errors.New("status still asks for a rebuild")
 	}
 	for _, shard := range s.Shards {
 		if shard.Pairing == "refused" {

@@ -70,6 +70,7 @@ var kinds = map[string]kind{
 	"region_power_loss": {start: (*nemesis).regionPowerLoss, stage: 8, solo: true},
 	"takeover":          {start: (*nemesis).takeover, stage: 8, claims: theLink | theNetwork, solo: true},
 	"region_loss":       {start: (*nemesis).regionLoss, stage: 8, claims: goodCopies | theLink, solo: true},
+	"abandon":           {start: (*nemesis).abandon, stage: 8, claims: goodCopies | theLink, solo: true},
 	"stale_majority":    {start: (*nemesis).staleMajority, stage: 8, claims: goodCopies | theLink, solo: true},
 }
 

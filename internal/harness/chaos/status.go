@@ -11,16 +11,19 @@ import (
 // status is the part of GET /v1/status that an operator would look at before
 // going on to the next node.
 type status struct {
-	Node     string
-	Verdict  string
-	Problems []struct{ What string }
-	Partial  bool
-	Settled  bool
-	Moves    []string
-	Clashes  int64 `json:"identity_clashes,string"`
-	Nodes    []listedNode
-	Shards   []listedShard
-	Ranges   []struct {
+	Node         string
+	Verdict      string
+	Problems     []struct{ What string }
+	Partial      bool
+	Settled      bool
+	Moves        []string
+	Clashes      int64 `json:"identity_clashes,string"`
+	ComparedMS   int64 `json:"compared_ms,string"`
+	Differing    []int `json:"differing_ranges"`
+	NeedsRebuild bool  `json:"needs_rebuild"`
+	Nodes        []listedNode
+	Shards       []listedShard
+	Ranges       []struct {
 		Range  int
 		Copies []struct {
 			CheckpointMS int64 `json:"checkpoint_ms,string"`
@@ -40,8 +43,12 @@ type listedShard struct {
 }
 
 func (r *run) status(ctx context.Context, url string) (s status, err error) {
+	began := record.Now()
 	if err = r.load.Ask(ctx, url+"/v1/status", nil, &s); s.Clashes > 0 {
 		r.recorder.Add(record.Entry{Clashes: s.Clashes})
+	}
+	if len(s.Differing) > 0 {
+		r.recorder.Add(record.Entry{Alarm: &record.Alarm{At: began, Node: s.Node, Ranges: s.Differing}})
 	}
 	return s, err
 }

@@ -20,6 +20,7 @@ var scenarios = map[string]string{
 	"identities forgotten during a cut":                "CutOutlastsTheAgeOfABlockOfIdentities",
 	"a zone is handed over before its publishers stop": "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
 	"a publisher that trails keeps its prices":         "APublisherThatIsShortOfCPULosesItsPrices",
+	"a log starts over before its twin has all of it":  "ARebuildInPlaceLosesNothing",
 	"a standby makes its own prices":                   "APlannedHandoverMovesNoPrice",
 	"an epoch rises under a voucher":                   "AnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped",
 }

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -25,10 +24,9 @@ const (
 // attend does what status asks of an operator, and no more.
 func (r *run) attend() {
 	for _, g := range r.regions {
-		var refused, lost bool
+		var lost bool
 		var missing []string
 		for _, s := range g.shards() {
-			refused = refused || s.Pairing == "refused"
 			lost = lost || s.LostEntries
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
@@ -40,26 +38,19 @@ func (r *run) attend() {
 				}
 			}
 		}
-		if g.forfeited && g.established && !g.spared && g.twin().saysTwinLost() {
-			r.strike(fault{"rebuild after an override", loseRegion}, g, time.Second)
-		}
-		if refused && !g.established {
-			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, func(error) {})
-		}
+		g.attendRebuild()
 		if lost {
 			r.Reached["lost entries given up"] = 1
 		}
 		if len(missing) > 0 || lost {
-			r.Reached["override"]++
+			if r.Reached["override"]++; g.forfeited {
+				g.forfeit()
+			}
 			g.badUntil = r.Elapsed() + abandonLasts
 			g.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: missing, LostEntries: lost}}}, func(error) {})
 		}
 		g.tidy()
 	}
-}
-
-func (g *region) saysTwinLost() bool {
-	return slices.ContainsFunc(g.shards(), func(s *apiv1.ShardStatus) bool { return s.Pairing == "twin_lost" })
 }
 
 // tidy switches off the nodes that have been removed, and removes those that were destroyed.
@@ -182,8 +173,8 @@ func abandonNode(g *region, d time.Duration) func() {
 	}
 }
 
-// abandonData is the hard case with an operator who won't wait for A. Counts may
-// be wrong from then on, but the cluster must go on and never share an epoch.
+// abandonData is the hard case with an operator who won't wait for A. The region's
+// counts may be wrong for a time, but the regions must come to agree, and never share an epoch.
 func abandonData(g *region, _ time.Duration) func() {
 	if !g.established || !g.twin().established || g.twin().forfeited || g.run.storm.takingOver {
 		return nil
@@ -192,7 +183,8 @@ func abandonData(g *region, _ time.Duration) func() {
 	if a == nil {
 		return nil
 	}
-	g.forfeited, g.run.prices.Unordered, a.givenUp = true, true, true
+	g.forfeit()
+	a.givenUp = true
 	release := a.hold()
 	return func() {
 		g.run.After(5*time.Second, func() {

@@ -29,10 +29,12 @@ type region struct {
 	plannedAt time.Duration
 	takenOver bool // at some time
 
-	incarnation int  // the times that it has been lost for good
-	established bool // it has been paired since it last started from nothing
-	forfeited   bool // an operator has given up some of its acknowledged data
-	spared      bool // the operator doesn't wipe it for that yet
+	incarnation int           // the times that it has been lost for good
+	established bool          // it has been paired since it last started from nothing
+	forfeited   bool          // an operator has given up some of its acknowledged data
+	spared      bool          // the operator doesn't rebuild it for that yet
+	startedOver bool          // at some time
+	unsureUntil time.Duration // an order to start over may still arrive
 	diskBudget
 }
 
@@ -214,7 +216,7 @@ func (g *region) checkRecovery() {
 	if g.established && g.bad == nil {
 		return
 	}
-	if g.unhealthy() != nil {
+	if g.unhealthy() != nil || now < g.unsureUntil {
 		g.wholeSince = now
 		return
 	}

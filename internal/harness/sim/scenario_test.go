@@ -160,7 +160,7 @@ func TestOverrideThatLosesDataSparesTheTwin(t *testing.T) {
 		stale := east.nodes[0]
 		stale.Kill()
 		r.pass(8 * time.Second)
-		east.forfeited, r.prices.Unordered = true, true
+		east.forfeit()
 		for _, n := range east.nodes[1:] {
 			n.Kill()
 			n.givenUp = true
@@ -351,7 +351,7 @@ func TestSoleVoterOnAnOldDiskAsksTheOthers(t *testing.T) {
 // Terms used to be kept apart only by counting overrides, and here both are the first.
 func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
-		east.forfeited, r.prices.Unordered = true, true
+		east.forfeit()
 		east.outages++ // so that the plan stays as it is
 		east.spared = true
 		for _, n := range east.nodes {
@@ -379,7 +379,8 @@ func TestOverridesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 // sole voter's went back too. All three refused every candidate, and status gave no reason.
 func TestOverrideOfEntriesThatNoDiskHoldsAnyMore(t *testing.T) {
 	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
-		east.forfeited, east.spared, r.prices.Unordered = true, true, true
+		east.forfeit()
+		east.spared = true
 		east.outages++ // so that the plan stays as it is
 		sole, others := east.nodes[0], east.nodes[1:]
 		old := diskCopy{sole.Disk.Copy(), sole.view}
@@ -394,15 +395,27 @@ func TestOverrideOfEntriesThatNoDiskHoldsAnyMore(t *testing.T) {
 		}
 		sole.start()
 		r.await(east.leaderless)
-		sole.Disk.Latency = 2 * time.Second // so that it tells them, but admits neither
-		for _, n := range others {
+		var heals []func()
+		for i, n := range others { // each is cut off on hearing the news, before it can copy the log
+			told := func() bool {
+				return r.Reached["log: the log went on without this replica; starting it again from nothing"] > i
+			}
+			heals = append(heals, r.Network.Sever(func(from, to *world.Machine) bool { return told() && (from == n.Machine || to == n.Machine) }))
 			n.givenUp = false
 			n.start()
+			r.await(func() error {
+				if !told() {
+					return fmt.Errorf("%s has not heard of the override", n.Name)
+				}
+				return nil
+			})
 		}
 		r.pass(time.Second)
 		sole.restore(old)
-		sole.Disk.Latency = r.shape.disk
 		sole.start()
+		for _, heal := range heals {
+			heal()
+		}
 		if r.await(east.leaderless); r.Reached["lost entries given up"] == 0 {
 			r.fail(errors.New("the log went on unasked"))
 		}
@@ -415,7 +428,7 @@ func TestOverrideOfEntriesThatNoDiskHoldsAnyMore(t *testing.T) {
 // next election took no notice, and the terms that it had lost were used again.
 func TestSoleVoterThatLosesItsEntriesSharesNoEpoch(t *testing.T) {
 	scenario(t, 3, asDrawn, func(r *run, east, _ *region) {
-		east.forfeited, r.prices.Unordered = true, true
+		east.forfeit()
 		sole := east.nodes[0]
 		east.outages++ // so that the plan stays as it is
 		for _, n := range east.nodes {

@@ -67,7 +67,7 @@ func drawShape(w *world.World) shape {
 	switch {
 	case w.Chance(0.05):
 		s.wildClocks, s.faults = true, append(s.faults, fault{"many clocks jump", jumpManyClocks})
-	case w.Chance(0.03): // few, since it ends the recount
+	case w.Chance(0.1): // few, since only the region's last reads are then recounted
 		s.faults = append(s.faults, fault{"abandon acknowledged data", abandonData})
 	case w.Chance(0.02): // identities are due to be forgotten, and enough of them to fill a chunk
 		s.longCut, s.sendEvery, s.resend = 130*time.Second, 40*ms, 0.5

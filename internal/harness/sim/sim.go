@@ -149,13 +149,17 @@ func (r *run) converge() {
 	for _, g := range r.regions {
 		through[g.id] = max(through[g.id], g.closed())
 	}
-	r.await(func() error { return errors.Join(r.unhealthy(), r.behind(through), r.unpriced()) })
+	r.await(func() error {
+		return errors.Join(r.unhealthy(), r.uncompared(through), r.behind(through), r.unpriced())
+	})
 }
 
 func (r *run) audit() {
 	r.Reached["epoch change"] = r.prices.EpochChanges
-	if r.regions[event.East].forfeited || r.regions[event.West].forfeited {
-		return
+	for _, g := range r.regions {
+		if g.forfeited {
+			r.ledger.ExcuseReads(g.id)
+		}
 	}
 	if r.err == nil && !r.shape.wildClocks {
 		r.fail(r.compareReplicas())

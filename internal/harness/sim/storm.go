@@ -51,6 +51,7 @@ var faults = []fault{
 	{"takeover", takeOver},
 	{"mistaken takeover", takeOverByMistake},
 	{"lose a region", loseRegion},
+	{"needless rebuild", rebuildNeedlessly},
 }
 
 // storm is the faults in force.

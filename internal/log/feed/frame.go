@@ -3,7 +3,10 @@
 // answer, and a slow range holds up nobody.
 package feed
 
-import "github.com/twinsurge/twinsurge/internal/event"
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
+)
 
 // Position is how far a range has read one shard's log. A range's positions,
 // one for each shard, are both its version vector and its watermarks.
@@ -31,6 +34,7 @@ type Frame struct {
 type Part struct {
 	Range  event.Range
 	Events [][]event.Event
+	Late   digest.Sum // see digest.Step
 }
 
 // Sink is the state that a Follower feeds. It is called as the owning actor.

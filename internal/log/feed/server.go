@@ -66,9 +66,13 @@ type split struct {
 	closed    event.Millis
 	batches   []Batch
 	firstTwin event.Millis
+	lastTwin  event.Millis
 	events    []event.Event
 	starts    []uint32 // of each range, and then the end
 	skipped   int      // events of ranges that were not wanted
+
+	late     *split // only the twin's events from lateFrom on, once noteLate has needed them
+	lateFrom event.Millis
 }
 
 // spareSplits holds the splits that no cache has, and that their readers have finished with.
@@ -235,9 +239,11 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 			share = s.split(new(split), slices.DeleteFunc(slices.Clone(whole.batches), func(b Batch) bool {
 				return b.TwinClosed != 0 && b.TwinClosed <= r.at.TwinClosed
 			}), nil)
+			share.closed = whole.closed
 		}
 		if events := share.events[share.starts[r.Range]:share.starts[r.Range+1]]; len(events) > 0 {
 			r.Events, dealt = append(r.Events, events), dealt+len(events)
+			s.noteLate(r, share, events)
 		}
 	}
 	return dealt
@@ -297,7 +303,7 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 			decoded[i].Origin, ranges = decoded[i].Origin|b.Origin, append(ranges, r)
 			starts[r+2]++
 		}
-		entry.firstTwin = cmp.Or(entry.firstTwin, b.TwinClosed)
+		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
 	}
 	for r := 2; r < len(starts); r++ {
 		starts[r] += starts[r-1]

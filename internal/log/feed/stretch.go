@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 )
 
@@ -44,6 +45,11 @@ func (s *stretch) marshal() *feedpb.Stretch {
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
 	}
 	w.flush(pb)
+	if slices.ContainsFunc(s.parts, func(p Part) bool { return p.Late != digest.Sum{} }) {
+		for _, part := range s.parts {
+			pb.Late = append(pb.Late, part.Late[:]...)
+		}
+	}
 	return pb
 }
 
@@ -97,12 +103,14 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 			return nil, buf, err
 		}
 	}
-	rest := buf
+	rest, late := buf, pb.Late
 	for i, r := range pb.Ranges {
 		if i >= len(pb.Counts) || int(pb.Counts[i]) > len(rest) {
 			return nil, buf, errBadStretch
 		}
-		s.parts, rest = append(s.parts, Part{event.Range(r), [][]event.Event{rest[:pb.Counts[i]]}}), rest[pb.Counts[i]:]
+		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}}
+		late = late[copy(part.Late[:], late):]
+		s.parts, rest = append(s.parts, part), rest[pb.Counts[i]:]
 	}
 	return s, buf, nil
 }

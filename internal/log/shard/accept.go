@@ -48,6 +48,8 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "the other region knows an earlier life of this one; send there, and see 'twinsurge status'")
 	case !l.open():
 		return refusal.New(refusal.Unavailable, "this region is still %s with the other; resend, or send there", l.opening())
+	case l.draining():
+		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.group.DiskLow():
 		return refusal.New(refusal.DiskFull, "the log's disks are nearly full; resend later, or to the other region")
 	case l.waitingBytes > l.throttle.room():

@@ -8,6 +8,8 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
+	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -50,7 +52,9 @@ type leader struct {
 	inbox
 	outbox
 	twin
+	drain
 
+	judge     *digest.Judge
 	ownership *leasepb.Change // gathered for the next entry
 	orders    orders
 
@@ -74,6 +78,7 @@ type proposal struct {
 func newLeader(s *Shard) *leader {
 	l := &leader{Shard: s, tip: s.ledger.frontier, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
+	l.judge = l.newJudge(l.tip.verdict)
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
 	return l
@@ -98,6 +103,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		}
 	case *feedpb.Progress:
 		l.readers.Observe(from.Node, msg, l.ledger.closed, l.env.Uptime())
+	case *digestpb.Samples:
+		l.hearSamples(from.Region, msg)
 	case *shardpb.Order:
 		l.obey(from, msg)
 	}
@@ -202,6 +209,7 @@ func (l *leader) commit() {
 	l.accept(p)
 	l.learnZones(p)
 	l.carryOut(p)
+	l.recordFindings(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
 		l.change().Expiries = expired
 	}
@@ -277,6 +285,8 @@ func (l *leader) describe(status *apiv1.ShardStatus) {
 	}
 	if l.discord != "" {
 		status.Pairing = l.discord
+	} else if l.stranded {
+		status.Pairing = "stranded"
 	}
 	if l.acked > 0 {
 		status.BacklogBytes = uint64(l.history.acceptedAfter(l.acked))

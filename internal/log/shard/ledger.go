@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -25,15 +27,20 @@ const ageSlack event.Millis = 30_000
 type frontier struct {
 	closed, twinClosed, twinSaw, checkpointed, seeded event.Millis
 	pairing                                           *shardpb.Pairing
+	verdict                                           *digestpb.Verdict
 }
 
 func (f *frontier) advance(e *shardpb.Entry) {
+	if f.startsOver(e) {
+		*f = frontier{}
+	}
 	f.closed, f.twinClosed = max(f.closed, event.Millis(e.Closed)), event.Millis(e.TwinClosed)
 	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
 	if e.Pairing != nil {
 		f.pairing = e.Pairing
 	}
+	f.verdict = cmp.Or(e.Verdict, f.verdict)
 }
 
 // ledger is the state that a shard replicates.
@@ -95,7 +102,10 @@ func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp
 // enter applies all of an entry but its spans' identities, and returns the
 // lease sessions that should hear of it.
 func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
-	l.advance(e)
+	over := l.startsOver(e)
+	if l.advance(e); over {
+		l.forgetEvents()
+	}
 	l.pricing = e.Pricing
 	if e.Seed != nil {
 		l.clashes, l.lastClash = e.Seed.Clashes, e.Seed.LastClash
@@ -116,7 +126,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
-		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing,
+		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
 		Ownership: l.ownership.Snapshot(), Clashes: l.clashes, LastClash: l.lastClash}
 }
 
@@ -147,12 +157,17 @@ func (l *ledger) Restore(snapshot []byte) error {
 		snapshot = snapshot[n+int(size):]
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
-		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing}
-	l.dedupe, l.ownership = dedupe.NewTable(), lease.NewTable(l.region, l.cluster, at.Ownership)
-	if l.dedupeBlock > 0 {
+		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict}
+	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
+	l.clashes, l.lastClash = at.Clashes, at.LastClash
+	l.forgetEvents()
+	return l.dedupe.Load(snapshot)
+}
+
+// forgetEvents leaves no identities, and no history before the frontier.
+func (l *ledger) forgetEvents() {
+	if l.dedupe = dedupe.NewTable(); l.dedupeBlock > 0 {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}
-	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.history.reset(&l.frontier)
-	return l.dedupe.Load(snapshot)
 }

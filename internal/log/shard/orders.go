@@ -28,7 +28,9 @@ type order struct {
 // obey takes an order on, or says how far it has come.
 func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 	outcome := &shardpb.Outcome{Id: msg.Id}
-	if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
+	if msg.GetDrain() || msg.GetStartOver() {
+		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
+	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg)
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg})

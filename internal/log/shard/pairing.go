@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -34,9 +35,10 @@ const maxSeedBytes = 4 << 20
 
 // twin is what a leader has heard from the other region.
 type twin struct {
-	theirs  *shardpb.Pairing
-	heardAt time.Duration
-	discord string
+	theirs   *shardpb.Pairing
+	heardAt  time.Duration
+	discord  string
+	stranded bool // an override lost events of theirs that they have trimmed since
 
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64
@@ -51,7 +53,7 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo,
-		ZonesDigest: l.ledger.ownership.ZonesDigest(), Steady: l.steady}
+		ZonesDigest: l.ledger.ownership.ZonesDigest(), Steady: l.steady, Draining: l.draining()}
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
 	}
@@ -77,6 +79,9 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 		return false
 	}
 	l.theirNonce, l.theirZones, l.theirsSteady = g.Nonce, g.ZonesDigest, g.Steady
+	if g.Draining {
+		l.twinDrainsUntil = l.env.Uptime() + drainLasts
+	}
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if g.Echo == l.nonce && (same || g.Zones != nil) {
 		l.answered = true
@@ -127,7 +132,9 @@ func (l *leader) nextPairing() *shardpb.Pairing {
 func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
-	l.change().TwinRebuilt = true
+	p.Pairing.OverriddenAt, p.Pairing.TwinOverriddenAt = 0, 0
+	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
+	l.change().TwinRebuilt, l.stranded = true, false
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}
 }
 

@@ -61,7 +61,11 @@ func (l *leader) twinMerges() bool { return l.linked() && l.env.Uptime()-l.acked
 func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *shardpb.Shipment:
-		restart := !l.greeted(msg.Greeting) || msg.Probe
+		paired := l.greeted(msg.Greeting)
+		if paired {
+			l.stranded = event.Millis(msg.Trimmed) > l.received && l.tip.pairing.OverriddenAt != 0
+		}
+		restart := !paired || msg.Probe
 		if !restart {
 			restart = !l.take(msg)
 			l.sender, l.shipmentAt = from, l.env.Uptime()
@@ -72,6 +76,10 @@ func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 	case *shardpb.Receipt:
 		if l.greeted(msg.Greeting) {
 			l.onReceipt(from.Node, msg)
+		}
+	case *shardpb.Comparison:
+		if l.greeted(msg.Greeting) {
+			l.hearSamples(from.Region, msg.Samples)
 		}
 	}
 }
@@ -127,6 +135,9 @@ func (l *leader) tendLink() {
 	if !l.linked() && now-l.probedAt >= probeEvery && l.view.Twin != nil && l.ledger.pairing != nil {
 		l.probedAt = now
 		probe := &shardpb.Shipment{Greeting: l.greeting(), Probe: true}
+		if trimmed := int64(l.history.Extent().Trimmed); trimmed > l.ledger.pairing.ShadowFrom {
+			probe.Trimmed = trimmed
+		}
 		for _, node := range l.twinReplicas() {
 			l.env.Send(l.twinAt(node), probe)
 			if l.shipmentAt == 0 { // the twin is still shipping to the last leader

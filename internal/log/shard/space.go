@@ -37,6 +37,9 @@ func (s *Shard) checkDisk() {
 // an entry until it has merged it; and we need it, to compare with the twin's
 // copies, until we have merged all that the twin accepted before then.
 func (s *Shard) trim() {
+	if len(s.marks) > 0 && s.marks[0].ledger.Pairing.GetIncarnation() != s.ledger.pairing.GetIncarnation() {
+		s.marks = nil // the log has started over, and the identities that go with these are gone
+	}
 	if n := len(s.marks); s.ledger.closed > 0 && (n == 0 || s.ledger.closed-event.Millis(s.marks[n-1].ledger.Closed) > millis(s.TrimSlack/4)) {
 		if n == maxMarks {
 			s.marks = slices.Delete(s.marks, n/2, n/2+1)

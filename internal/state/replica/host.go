@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -214,10 +215,15 @@ func (s *sink) Apply(frame feed.Frame) {
 	if now-frame.Through.Closed < keepingUp {
 		events = min(events, parallelEvents)
 	}
+	samples := make([]*digestpb.Sample, len(frame.Parts))
 	h.each(len(frame.Parts), events, func(i int) {
 		part := &frame.Parts[i]
-		h.slots[part.Range].Load().apply(frame.Shard, frame.Through, part.Events, now)
+		r := h.slots[part.Range].Load()
+		from := r.at[frame.Shard]
+		r.apply(frame.Shard, frame.Through, part.Events, now)
+		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
 	})
+	h.sendSamples(samples)
 	for _, part := range frame.Parts {
 		h.heard(h.slots[part.Range].Load(), frame.Shard)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -140,6 +141,7 @@ func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
 	h.drop(h.slots[m.Range].Load())
 	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
+	r.meter = digest.NewMeter(r.id, h.region, len(r.at), windows.Loaded())
 	r.progress.awaited = h.awaited(r.id)
 	h.slots[r.id].Store(r)
 	h.running = append(h.running, r)

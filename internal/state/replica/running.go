@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
@@ -30,6 +31,7 @@ type running struct {
 
 	// The actor's alone.
 	unheard    []bool // shards that have delivered nothing since the load
+	meter      *digest.Meter
 	progress   progress
 	pricing    pricing
 	succession succession // but for its reach, which is written under mu for readers

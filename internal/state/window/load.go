@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
@@ -23,6 +24,9 @@ func Load(checkpoint []Piece, disk Disk, history event.Second, giveWay func()) (
 	return r, nil
 }
 
+// Loaded returns the digest of the totals that Load found.
+func (r *Range) Loaded() digest.Sum { return r.loaded }
+
 func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	if r.pieces, err = parseCheckpoint(checkpoint); err != nil || len(r.pieces) == 0 {
 		return err
@@ -35,7 +39,7 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 
 	// Newest first: an actor's older sightings then change nothing.
 	uncovered := afterBase(r.pieces)
-	l := loader{live: r.live, giveWay: giveWay}
+	l := loader{live: r.live, giveWay: giveWay, sum: &r.loaded}
 	for i := range slices.Backward(r.pieces) {
 		if p := &r.pieces[i]; i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64) {
 			if err := l.load(p.open(r.disk), i >= uncovered); err != nil {
@@ -76,6 +80,7 @@ const loadRecords = 32
 type loader struct {
 	live      *live
 	giveWay   func()
+	sum       *digest.Sum
 	records   [loadRecords]piece.Record
 	slots     [loadRecords]Slot
 	sightings [piece.Roles]sightBatch
@@ -119,12 +124,19 @@ func (l *loader) put(slot Slot, record *piece.Record, withTotals bool) {
 	if withTotals {
 		l.live.cells.wide.At(uint32(slot)).Add(&record.Totals)
 		l.live.cells.state(slot).cut = 1
+		l.digest(record.Cell, &record.Totals)
 	}
 	for i := range record.Seconds {
 		l.count(slot, &record.Seconds[i])
 	}
 	for role, runs := range record.Runs {
 		l.sight(slot, role, runs)
+	}
+}
+
+func (l *loader) digest(cell event.Cell, totals *piece.Totals) {
+	for shard, counts := range totals {
+		l.sum.AddCounts(shard, cell, [event.Kinds]uint64(counts[:]), counts[piece.Fare])
 	}
 }
 
@@ -171,8 +183,9 @@ func (l *loader) loadBase(reader *piece.Reader) (cellFilter, error) {
 	var all []event.Cell
 	for reader.Next() {
 		all = append(all, reader.Cell())
+		totals := reader.Totals()
+		l.digest(reader.Cell(), &totals)
 		if slot := l.live.cells.find(reader.Cell()); slot != 0 {
-			totals := reader.Totals()
 			l.live.cells.wide.At(uint32(slot)).Add(&totals)
 		}
 	}

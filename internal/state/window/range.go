@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
@@ -39,6 +40,8 @@ type Range struct {
 	unsaved eventLog
 	cuts    uint32 // the number of the next Cut
 	partial []Slot // cells whose totals lack those in the base
+
+	loaded digest.Sum
 
 	swept    event.Second // the closed time when idle cells were last evicted
 	mayEvict func(Slot) bool

@@ -24,6 +24,7 @@ const (
 	Invented       Rule = "invented"
 	ShardSum       Rule = "shard_sum"
 	Diverged       Rule = "diverged"
+	FalseAlarm     Rule = "false_alarm"
 	ClosedEarly    Rule = "closed_early"
 	AckCounts      Rule = "ack_counts"
 	Admission      Rule = "admission"
@@ -130,6 +131,10 @@ func (c *Checker) Add(entry record.Entry) {
 		c.timeline = append(c.timeline, *entry.Conditions)
 	case entry.Call != nil:
 		c.note(entry.Call)
+	case entry.Alarm != nil:
+		if a := entry.Alarm; c.timeline.at(a.At).Overridden == "" && c.timeline.at(math.MaxInt64).Overridden == "" {
+			c.fail(FalseAlarm, "at %v, %s said that the regions differ in ranges %v", a.At, a.Node, a.Ranges)
+		}
 	case entry.Clashes > 0:
 		c.clashReported = true
 	default:

@@ -56,11 +56,21 @@ var doctorings = []struct {
 		countBusyDriver(s.finalWest, 1)
 	}},
 	{"an owner admits that its windows lag", kept, func(s *story) { s.streamFromOldWindows(50_000) }},
+	{"an overridden region lacks an event, and says so", kept, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Overridden: record.Regions[s.read.Region]})
+		cellOf(s.read).Windows[2].Riders--
+		s.alarm = &record.Alarm{At: s.read.End}
+	}},
 	{"a clash is reported", kept, func(s *story) { s.clash(); s.clashes = 1 }},
 
 	{"an acknowledged event is missing", Lost, func(s *story) { cellOf(s.read).Totals.RideRequest--; cellOf(s.read).Shards.East.RideRequest-- }},
 	{"a late event misses its window", Lost, func(s *story) { cellOf(s.read).Windows[1].Counts.RideRequest-- }},
 	{"a fare is short", Lost, func(s *story) { cellOf(s.read).Windows[2].Counts.FareCents-- }},
+	{"the twin of an overridden region lacks an event", Lost, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Overridden: record.Regions[1-s.read.Region]})
+		cellOf(s.read).Windows[2].Riders--
+	}},
+	{"regions are said to differ with no override", FalseAlarm, func(s *story) { s.alarm = &record.Alarm{At: s.read.End} }},
 	{"a rider is missing", Lost, func(s *story) { cellOf(s.read).Windows[2].Riders-- }},
 	{"a watermark runs ahead of the shards", Lost, func(s *story) { setWatermark(s.lagging, 305, false) }},
 	{"the ack comes after the read that lacks it", Lost, func(s *story) {

@@ -22,6 +22,7 @@ type story struct {
 	conditions []record.Conditions
 	calls      []*record.Call
 	clashes    int64
+	alarm      *record.Alarm
 
 	first, resend, unanswered, refused, reuse        *record.Call
 	read, lagging, finalEast, finalWest              *record.Call
@@ -127,6 +128,7 @@ func (s *story) judge() Verdict {
 	for i := range s.conditions {
 		c.Add(record.Entry{Conditions: &s.conditions[i]})
 	}
+	c.Add(record.Entry{Alarm: s.alarm})
 	slices.SortStableFunc(s.calls, func(a, b *record.Call) int { return cmp.Compare(a.End, b.End) })
 	for i, call := range s.calls {
 		c.Add(record.Entry{Call: call})

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
@@ -23,6 +24,9 @@ func vantageOf(by record.Time, watermarkMS int64) vantage {
 // moment from from to to.
 func (c *Checker) inputs(cell string, v vantage, from, to record.Time) (demand, supply bounds[int64]) {
 	from, to, v.by = from.Add(-c.setup.ClockSlack), to.Add(c.setup.ClockSlack), v.by.Add(c.setup.ClockSlack)
+	if !c.timeline.throughout(from, to, whole) {
+		return bounds[int64]{0, math.MaxInt32}, bounds[int64]{0, math.MaxInt32}
+	}
 	// The windows end at one edge or the other of the second that was open.
 	w := c.ledger.cell(cell).windows(v, from.MS()/1000*1000, to.MS()/1000*1000+1000)
 	return bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)}

@@ -172,9 +172,9 @@ func (c *Checker) checkOwner(call *record.Call, a, b record.Multiplier) {
 
 func (c *Checker) checkStep(call *record.Call, got record.Multiplier) {
 	value, previous, goal := tenths(got.Multiplier), tenths(got.Previous), target(got.Demand, got.Supply)
-	whole := math.Abs(got.Multiplier*10-float64(value)) < 1e-9 && floorPrice <= value && value <= ceilingPrice
+	valid := math.Abs(got.Multiplier*10-float64(value)) < 1e-9 && floorPrice <= value && value <= ceilingPrice
 	stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= maxStep
-	if !whole || !stepped {
+	if !valid || !stepped {
 		c.blame(call, PriceStep, "%+v, whose target is %d tenths", got, goal)
 	}
 }

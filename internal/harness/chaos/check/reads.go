@@ -32,7 +32,9 @@ func (c *Checker) checkRead(call *record.Call) {
 		c.checkWatermark(call, got)
 		c.checkWindowEnd(call, got)
 		c.checkShardSum(call, got)
-		c.checkCounts(call, got)
+		if !c.timeline.overridden(call) {
+			c.checkCounts(call, got)
+		}
 		if read.Final {
 			c.checkFinal(call, got)
 		}

@@ -51,6 +51,12 @@ func (t timeline) faultySince(at record.Time) record.Time {
 	return at
 }
 
+// overridden reports whether a call's region may have been without some of what it had acknowledged.
+func (t timeline) overridden(call *record.Call) bool {
+	return !t.throughout(call.Start, call.End, func(c record.Conditions) bool { return c.Overridden != record.Regions[call.Region] })
+}
+
+func whole(c record.Conditions) bool       { return c.Overridden == "" }
 func clocksRight(c record.Conditions) bool { return !c.ClockOff }
 func isCut(c record.Conditions) bool       { return c.Cut }
 func onlyCut(c record.Conditions) bool     { return c.Mode == record.OnlyCut }

@@ -43,7 +43,15 @@ type Entry struct {
 	// Horizon says that every call that started before it has been recorded.
 	Horizon Time `json:"horizon,omitempty"`
 	// Clashes is a count of identity clashes that a node's status gave.
-	Clashes int64 `json:"clashes,omitempty"`
+	Clashes int64  `json:"clashes,omitempty"`
+	Alarm   *Alarm `json:"alarm,omitempty"`
+}
+
+// An Alarm is a status that said that the regions differ.
+type Alarm struct {
+	At     Time   `json:"at"`
+	Node   string `json:"node"`
+	Ranges []int  `json:"ranges"`
 }
 
 // Setup is what the checker must know of the cluster.
@@ -75,6 +83,8 @@ type Conditions struct {
 	ClockOff bool `json:"clock_off,omitempty"`
 	// Muted names a region that was wholly down and can't have heard from its twin.
 	Muted string `json:"muted,omitempty"`
+	// Overridden names a region that went on without acknowledged events, until it has been rebuilt.
+	Overridden string `json:"overridden,omitempty"`
 	// Note names the faults, for people.
 	Note string `json:"note,omitempty"`
 }

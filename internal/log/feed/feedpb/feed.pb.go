@@ -203,7 +203,9 @@ type Stretch struct {
 	// While the log is being refilled from its twin: the commit time at which it starts.
 	RebuiltFrom int64 `protobuf:"varint,8,opt,name=rebuilt_from,json=rebuiltFrom,proto3" json:"rebuilt_from,omitempty"`
 	// The node that the replica believes to lead.
-	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Part.Late, as three numbers for each of the ranges; left out if all are zero.
+	Late          []uint64 `protobuf:"fixed64,10,rep,packed,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Stretch) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Stretch) GetLate() []uint64 {
+	if x != nil {
+		return x.Late
+	}
+	return nil
 }
 
 // A node tells a shard's leader how far its ranges have come.
@@ -404,7 +413,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"H\n" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
-	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\x80\x02\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\x94\x02\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -414,7 +423,9 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06blocks\x18\x06 \x03(\fR\x06blocks\x12\x1a\n" +
 	"\bstranded\x18\a \x03(\rR\bstranded\x12!\n" +
 	"\frebuilt_from\x18\b \x01(\x03R\vrebuiltFrom\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leader\"\xea\x01\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\x12\x12\n" +
+	"\x04late\x18\n" +
+	" \x03(\x06R\x04late\"\xea\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +

@@ -7,6 +7,7 @@
 package shardpb
 
 import (
+	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -100,7 +101,9 @@ type Entry struct {
 	Clashes   uint64 `protobuf:"varint,10,opt,name=clashes,proto3" json:"clashes,omitempty"`
 	LastClash string `protobuf:"bytes,11,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	// In a rebuild: the twin's dedupe records, as they come.
-	Seed          *Seed `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed *Seed `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Set when it changes.
+	Verdict       *digestpb.Verdict `protobuf:"bytes,13,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +222,13 @@ func (x *Entry) GetSeed() *Seed {
 	return nil
 }
 
+func (x *Entry) GetVerdict() *digestpb.Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 // One entry of the twin's, split by whether we had accepted the same events.
 type Merged struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -291,8 +301,13 @@ type Pairing struct {
 	ShadowTo   int64 `protobuf:"varint,5,opt,name=shadow_to,json=shadowTo,proto3" json:"shadow_to,omitempty"`
 	// If the twin was rebuilt: our commit time at which its copy starts.
 	TwinRebuiltAt int64 `protobuf:"varint,6,opt,name=twin_rebuilt_at,json=twinRebuiltAt,proto3" json:"twin_rebuilt_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest override: the era of its lineage, and its first commit time, unless a rebuild has followed.
+	OverrideEra  uint64 `protobuf:"varint,7,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
+	OverriddenAt int64  `protobuf:"varint,8,opt,name=overridden_at,json=overriddenAt,proto3" json:"overridden_at,omitempty"`
+	// The twin's overridden_at, as last heard.
+	TwinOverriddenAt int64 `protobuf:"varint,9,opt,name=twin_overridden_at,json=twinOverriddenAt,proto3" json:"twin_overridden_at,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -367,7 +382,28 @@ func (x *Pairing) GetTwinRebuiltAt() int64 {
 	return 0
 }
 
-// Greeting heads every message between twins. All of it is committed state.
+func (x *Pairing) GetOverrideEra() uint64 {
+	if x != nil {
+		return x.OverrideEra
+	}
+	return 0
+}
+
+func (x *Pairing) GetOverriddenAt() int64 {
+	if x != nil {
+		return x.OverriddenAt
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinOverriddenAt() int64 {
+	if x != nil {
+		return x.TwinOverriddenAt
+	}
+	return 0
+}
+
+// Greeting heads every message between twins. It tells of no entry that is not committed.
 type Greeting struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings uint64                 `protobuf:"varint,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -379,7 +415,9 @@ type Greeting struct {
 	// Left out when the twin's digest is the same.
 	Zones *leasepb.Zones `protobuf:"bytes,6,opt,name=zones,proto3" json:"zones,omitempty"`
 	// Every range whose lease is kept here has a holder with a steady bid.
-	Steady        bool `protobuf:"varint,7,opt,name=steady,proto3" json:"steady,omitempty"`
+	Steady bool `protobuf:"varint,7,opt,name=steady,proto3" json:"steady,omitempty"`
+	// The leader has stopped taking events, so that its log can start over.
+	Draining      bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +501,13 @@ func (x *Greeting) GetSteady() bool {
 	return false
 }
 
+func (x *Greeting) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // Shipment holds every event that the sender accepted in (after, through].
 type Shipment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -473,8 +518,10 @@ type Shipment struct {
 	Saw     int64      `protobuf:"varint,4,opt,name=saw,proto3" json:"saw,omitempty"`
 	Entries []*Shipped `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Asks for a Receipt at once, and carries nothing.
-	Probe         bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
-	Seed          *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
+	Probe bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	Seed  *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
+	// In a probe: the sender has dropped its events up to here.
+	Trimmed       int64 `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +603,13 @@ func (x *Shipment) GetSeed() *Seed {
 		return x.Seed
 	}
 	return nil
+}
+
+func (x *Shipment) GetTrimmed() int64 {
+	if x != nil {
+		return x.Trimmed
+	}
+	return 0
 }
 
 type Shipped struct {
@@ -775,6 +829,59 @@ func (x *Receipt) GetSeeded() int64 {
 	return 0
 }
 
+// Comparison passes a node's samples on to the twin.
+type Comparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Greeting      *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Samples       *digestpb.Samples      `protobuf:"bytes,2,opt,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Comparison) GetGreeting() *Greeting {
+	if x != nil {
+		return x.Greeting
+	}
+	return nil
+}
+
+func (x *Comparison) GetSamples() *digestpb.Samples {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 // Knock keeps a connection between twins open. It is knocked back, because the
 // twin may not have heard of a new replica yet.
 type Knock struct {
@@ -788,7 +895,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +907,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +920,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Knock) GetBack() bool {
@@ -842,13 +949,14 @@ type Ledger struct {
 	Clashes       uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
 	LastClash     string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	Seeded        int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Verdict       *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +968,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +981,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -939,6 +1047,13 @@ func (x *Ledger) GetSeeded() int64 {
 	return 0
 }
 
+func (x *Ledger) GetVerdict() *digestpb.Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 // Order is an operator's command to a shard's replicas.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -950,6 +1065,8 @@ type Order struct {
 	//	*Order_ResumePricing
 	//	*Order_RebuildTwin
 	//	*Order_Abandon
+	//	*Order_Drain
+	//	*Order_StartOver
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
 	Planned       []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
@@ -959,7 +1076,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1088,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1101,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1046,6 +1163,24 @@ func (x *Order) GetAbandon() *Abandonment {
 	return nil
 }
 
+func (x *Order) GetDrain() bool {
+	if x != nil {
+		if x, ok := x.What.(*Order_Drain); ok {
+			return x.Drain
+		}
+	}
+	return false
+}
+
+func (x *Order) GetStartOver() bool {
+	if x != nil {
+		if x, ok := x.What.(*Order_StartOver); ok {
+			return x.StartOver
+		}
+	}
+	return false
+}
+
 func (x *Order) GetPlanned() []string {
 	if x != nil {
 		return x.Planned
@@ -1077,6 +1212,14 @@ type Order_Abandon struct {
 	Abandon *Abandonment `protobuf:"bytes,6,opt,name=abandon,proto3,oneof"`
 }
 
+type Order_Drain struct {
+	Drain bool `protobuf:"varint,8,opt,name=drain,proto3,oneof"`
+}
+
+type Order_StartOver struct {
+	StartOver bool `protobuf:"varint,9,opt,name=start_over,json=startOver,proto3,oneof"`
+}
+
 func (*Order_HandOver) isOrder_What() {}
 
 func (*Order_TakeOver) isOrder_What() {}
@@ -1086,6 +1229,10 @@ func (*Order_ResumePricing) isOrder_What() {}
 func (*Order_RebuildTwin) isOrder_What() {}
 
 func (*Order_Abandon) isOrder_What() {}
+
+func (*Order_Drain) isOrder_What() {}
+
+func (*Order_StartOver) isOrder_What() {}
 
 type Abandonment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1097,7 +1244,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1256,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1269,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -1151,7 +1298,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1310,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1323,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -1204,7 +1351,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1btwinsurge/lease/lease.proto\"\xb5\x03\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\"\xea\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -1220,11 +1367,12 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	" \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
 	"last_clash\x18\v \x01(\tR\tlastClash\x12)\n" +
-	"\x04seed\x18\f \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\"N\n" +
+	"\x04seed\x18\f \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x123\n" +
+	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\"N\n" +
 	"\x06Merged\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
-	"\x06echoes\x18\x03 \x01(\fR\x06echoes\"\xea\x01\n" +
+	"\x06echoes\x18\x03 \x01(\fR\x06echoes\"\xe0\x02\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1232,7 +1380,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vshadow_from\x18\x04 \x01(\x03R\n" +
 	"shadowFrom\x12\x1b\n" +
 	"\tshadow_to\x18\x05 \x01(\x03R\bshadowTo\x12&\n" +
-	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\"\xed\x01\n" +
+	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\x12!\n" +
+	"\foverride_era\x18\a \x01(\x04R\voverrideEra\x12#\n" +
+	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12,\n" +
+	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\"\x89\x02\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -1240,7 +1391,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12!\n" +
 	"\fzones_digest\x18\x05 \x01(\x04R\vzonesDigest\x12,\n" +
 	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
-	"\x06steady\x18\a \x01(\bR\x06steady\"\xf8\x01\n" +
+	"\x06steady\x18\a \x01(\bR\x06steady\x12\x1a\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\"\x92\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -1248,7 +1400,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x03saw\x18\x04 \x01(\x03R\x03saw\x122\n" +
 	"\aentries\x18\x05 \x03(\v2\x18.twinsurge.shard.ShippedR\aentries\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
-	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\"I\n" +
+	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
+	"\atrimmed\x18\b \x01(\x03R\atrimmed\"I\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
@@ -1265,10 +1418,14 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x03R\breceived\x12\x18\n" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
-	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"5\n" +
+	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"x\n" +
+	"\n" +
+	"Comparison\x125\n" +
+	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"5\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x18\n" +
-	"\aballast\x18\x02 \x01(\fR\aballast\"\xbb\x02\n" +
+	"\aballast\x18\x02 \x01(\fR\aballast\"\xf0\x02\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -1280,14 +1437,19 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aclashes\x18\a \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
 	"last_clash\x18\b \x01(\tR\tlastClash\x12\x16\n" +
-	"\x06seeded\x18\t \x01(\x03R\x06seeded\"\xff\x01\n" +
+	"\x06seeded\x18\t \x01(\x03R\x06seeded\x123\n" +
+	"\averdict\x18\n" +
+	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\"\xb8\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
 	"\ttake_over\x18\x03 \x01(\bH\x00R\btakeOver\x12'\n" +
 	"\x0eresume_pricing\x18\x04 \x01(\bH\x00R\rresumePricing\x12#\n" +
 	"\frebuild_twin\x18\x05 \x01(\bH\x00R\vrebuildTwin\x128\n" +
-	"\aabandon\x18\x06 \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\aabandon\x12\x18\n" +
+	"\aabandon\x18\x06 \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\aabandon\x12\x16\n" +
+	"\x05drain\x18\b \x01(\bH\x00R\x05drain\x12\x1f\n" +
+	"\n" +
+	"start_over\x18\t \x01(\bH\x00R\tstartOver\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplannedB\x06\n" +
 	"\x04what\"F\n" +
 	"\vAbandonment\x12\x14\n" +
@@ -1317,46 +1479,53 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
-	(Phase)(0),             // 0: twinsurge.shard.Phase
-	(*Entry)(nil),          // 1: twinsurge.shard.Entry
-	(*Merged)(nil),         // 2: twinsurge.shard.Merged
-	(*Pairing)(nil),        // 3: twinsurge.shard.Pairing
-	(*Greeting)(nil),       // 4: twinsurge.shard.Greeting
-	(*Shipment)(nil),       // 5: twinsurge.shard.Shipment
-	(*Shipped)(nil),        // 6: twinsurge.shard.Shipped
-	(*Seed)(nil),           // 7: twinsurge.shard.Seed
-	(*Receipt)(nil),        // 8: twinsurge.shard.Receipt
-	(*Knock)(nil),          // 9: twinsurge.shard.Knock
-	(*Ledger)(nil),         // 10: twinsurge.shard.Ledger
-	(*Order)(nil),          // 11: twinsurge.shard.Order
-	(*Abandonment)(nil),    // 12: twinsurge.shard.Abandonment
-	(*Outcome)(nil),        // 13: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil), // 14: twinsurge.lease.Change
-	(*leasepb.Zones)(nil),  // 15: twinsurge.lease.Zones
-	(*leasepb.Table)(nil),  // 16: twinsurge.lease.Table
+	(Phase)(0),               // 0: twinsurge.shard.Phase
+	(*Entry)(nil),            // 1: twinsurge.shard.Entry
+	(*Merged)(nil),           // 2: twinsurge.shard.Merged
+	(*Pairing)(nil),          // 3: twinsurge.shard.Pairing
+	(*Greeting)(nil),         // 4: twinsurge.shard.Greeting
+	(*Shipment)(nil),         // 5: twinsurge.shard.Shipment
+	(*Shipped)(nil),          // 6: twinsurge.shard.Shipped
+	(*Seed)(nil),             // 7: twinsurge.shard.Seed
+	(*Receipt)(nil),          // 8: twinsurge.shard.Receipt
+	(*Comparison)(nil),       // 9: twinsurge.shard.Comparison
+	(*Knock)(nil),            // 10: twinsurge.shard.Knock
+	(*Ledger)(nil),           // 11: twinsurge.shard.Ledger
+	(*Order)(nil),            // 12: twinsurge.shard.Order
+	(*Abandonment)(nil),      // 13: twinsurge.shard.Abandonment
+	(*Outcome)(nil),          // 14: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),   // 15: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil), // 16: twinsurge.digest.Verdict
+	(*leasepb.Zones)(nil),    // 17: twinsurge.lease.Zones
+	(*digestpb.Samples)(nil), // 18: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),    // 19: twinsurge.lease.Table
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	3,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	14, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	15, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	7,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	0,  // 4: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	3,  // 5: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	15, // 6: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	4,  // 7: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 8: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	7,  // 9: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	4,  // 10: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	3,  // 11: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	16, // 12: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	12, // 13: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	0,  // 5: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	3,  // 6: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	17, // 7: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	4,  // 8: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	6,  // 9: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	7,  // 10: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	4,  // 11: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	4,  // 12: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	18, // 13: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	3,  // 14: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	19, // 15: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	16, // 16: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	13, // 17: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -1364,12 +1533,14 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[10].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[11].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
 		(*Order_RebuildTwin)(nil),
 		(*Order_Abandon)(nil),
+		(*Order_Drain)(nil),
+		(*Order_StartOver)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1377,7 +1548,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/operator"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+var (
+	drainOrder     = &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}}
+	startOverOrder = &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}}
+)
+
+// status is what the region tells an operator of its logs. It is nil without a plan.
+func (g *region) status() *apiv1.Status {
+	if g.plan == nil {
+		return nil
+	}
+	reports := map[string]*clusterpb.Report{}
+	for _, n := range g.nodes {
+		reports[n.Name] = &clusterpb.Report{Shards: n.shards()}
+	}
+	return health.Assess(health.Facts{Region: g.id, Plan: g.plan, Reports: reports})
+}
+
+// forfeit releases the region from what it has acknowledged so far, unless its twin has that.
+func (g *region) forfeit() {
+	g.forfeited, g.run.prices.Unordered = true, true
+	g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
+}
+
+// attendRebuild does what "region rebuild" would, if status asks for it.
+func (g *region) attendRebuild() {
+	r, status := g.run, g.status()
+	if len(status.GetDifferingRanges()) > 0 {
+		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited && !r.shape.wildClocks {
+			r.fail(fmt.Errorf("false alarm: the %v says that ranges %v differ", g.id, status.DifferingRanges))
+		}
+	}
+	switch {
+	case !status.GetNeedsRebuild() || g.spared:
+	case operator.Emptied(status):
+		if !g.established {
+			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, func(error) {})
+		}
+	case g.forfeited || g.startedOver:
+		g.startOver()
+	}
+}
+
+func (g *region) startOver() {
+	g.order(drainOrder, func(err error) {
+		if err == nil && g.twin().established {
+			g.run.Reached["region started over"] = 1
+			g.established, g.startedOver, g.unsureUntil = false, true, g.run.Elapsed()+orderTimeout+g.run.shape.weather.StraggleFor
+			g.order(startOverOrder, func(error) {})
+		}
+	})
+}
+
+// rebuildNeedlessly has a region start over that has lost nothing, and so may lose nothing by it.
+func rebuildNeedlessly(g *region, _ time.Duration) func() {
+	if !g.established || g.twin().forfeited {
+		return nil
+	}
+	g.startOver()
+	return done
+}
+
+// uncompared says why status doesn't yet vouch that the regions agree up to those commit times.
+func (r *run) uncompared(through replica.Watermarks) (err error) {
+	for _, g := range r.regions {
+		if s := g.status(); s.GetComparedMs() <= int64(max(through[0], through[1])) || len(s.DifferingRanges) > 0 {
+			err = errors.Join(err, fmt.Errorf("the %v has compared up to %d, and ranges %v differ", g.id, s.GetComparedMs(), s.GetDifferingRanges()))
+		}
+	}
+	return err
+}

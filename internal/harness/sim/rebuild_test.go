@@ -1,0 +1,86 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+// abandonBehind has a region go on from the one log replica that missed the last while.
+func (g *region) abandonBehind(while time.Duration) {
+	r := g.run
+	var log []*server
+	for _, name := range g.plan.Shards[0].Nodes {
+		log = append(log, g.find(name))
+	}
+	g.outages++ // so that the log stays where it is
+	log[0].Kill()
+	r.pass(while)
+	g.forfeit()
+	for _, n := range log[1:] {
+		n.restore(diskCopy{view: n.view})
+		n.givenUp = true
+	}
+	log[0].start()
+	r.await(g.leaderless)
+	r.pass(3 * time.Second) // it takes events that its twin lacks, too
+	for _, n := range log[1:] {
+		n.givenUp = false
+		n.start()
+	}
+	g.outages--
+}
+
+// With five nodes, ranges that are ahead of the log run on. After 20 s the twin has trimmed its own.
+func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		for _, while := range []time.Duration{2 * time.Second, 20 * time.Second} {
+			scenario(t, 2, func(s *shape) { s.nodes, s.sendEvery = nodes, 40*ms }, func(r *run, east, _ *region) {
+				east.abandonBehind(while)
+				r.await(func() error {
+					if r.Reached["region started over"] == 0 {
+						return errors.New("status has not asked for a rebuild")
+					}
+					return nil
+				})
+			})
+		}
+	}
+}
+
+func TestARebuildInPlaceLosesNothing(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.cluster.Shards, s.sendEvery = 3, 40*ms }, func(r *run, east, west *region) {
+		for _, g := range []*region{east, west, east} {
+			for g.established && r.err == nil {
+				g.startOver()
+				r.pass(orderTimeout)
+			}
+			r.await(func() error {
+				if !g.established {
+					return errors.Join(errors.New("it is being rebuilt"), g.unhealthy())
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func TestRegionsNeverBothStartOver(t *testing.T) {
+	scenario(t, 6, asDrawn, func(r *run, east, west *region) {
+		for _, g := range r.regions {
+			r.After(r.Between(0, 4*r.shape.far), func() {
+				g.order(drainOrder, func(error) {
+					g.established, g.startedOver = false, true
+					g.order(startOverOrder, func(error) {})
+				})
+			})
+		}
+		r.pass(5 * time.Second)
+		if !slices.ContainsFunc(r.regions[:], func(g *region) bool { return g.status().Shards[0].ClosedMs > 0 }) {
+			r.fail(errors.New("neither has its log"))
+		}
+	})
+}

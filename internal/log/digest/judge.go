@@ -1,0 +1,103 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
+)
+
+const (
+	// replicas is how many copies of a range each region runs.
+	replicas = 2
+	// keptMarks is how far one copy may trail another and still be compared with it.
+	keptMarks = 4
+	maxHeard  = 8 * replicas * keptMarks
+)
+
+// Judge compares the samples of the ranges whose leases one shard keeps. One pair
+// that differs is proof, but a range is cleared only by every copy in both regions.
+type Judge struct {
+	dockets map[uint32]*docket
+	changed bool
+}
+
+// docket is what is known of one range.
+type docket struct {
+	heard    []heard
+	latest   int64 // the latest mark that decided anything
+	compared int64
+	differs  bool
+}
+
+type heard struct {
+	*digestpb.Sample
+	region event.Region
+	node   string
+}
+
+// NewJudge goes on from an earlier verdict, which may be nil.
+func NewJudge(shard event.Shard, shards, ranges int, earlier *digestpb.Verdict) *Judge {
+	j := &Judge{dockets: map[uint32]*docket{}}
+	for r := range uint32(ranges) {
+		if event.Range(r).LeaseShard(shards) == shard {
+			j.dockets[r] = &docket{latest: earlier.GetComparedMs(), compared: earlier.GetComparedMs(), differs: slices.Contains(earlier.GetDiffering(), r)}
+		}
+	}
+	return j
+}
+
+// Hear takes the samples of one of a region's nodes, less those of marks up to after.
+func (j *Judge) Hear(region event.Region, msg *digestpb.Samples, after event.Millis) {
+	for _, s := range msg.GetSamples() {
+		if d := j.dockets[s.Range]; d != nil && s.MarkMs > int64(after) && s.MarkMs >= d.latest {
+			d.add(heard{s, region, msg.Node})
+			d.decide(s.MarkMs)
+			j.changed = true
+		}
+	}
+}
+
+func (d *docket) add(h heard) {
+	d.heard = slices.DeleteFunc(d.heard, func(old heard) bool {
+		return old.MarkMs <= h.MarkMs-int64(keptMarks*Period) || old.MarkMs == h.MarkMs && old.region == h.region && old.node == h.node
+	})
+	d.heard = append(d.heard[max(0, len(d.heard)+1-maxHeard):], h)
+}
+
+func (d *docket) decide(mark int64) {
+	var copies [2][]heard
+	for _, h := range d.heard {
+		if h.MarkMs == mark {
+			copies[h.region] = append(copies[h.region], h)
+		}
+	}
+	differ, equal := false, true
+	for _, a := range copies[event.East] {
+		for _, b := range copies[event.West] {
+			differ = differ || a.East != b.East || a.West != b.West || a.Both != b.Both && a.Settled && b.Settled
+			equal = equal && a.Both == b.Both
+		}
+	}
+	if all := min(len(copies[event.East]), len(copies[event.West])) >= replicas; differ || all {
+		// Being settled speaks of the mark before.
+		d.latest, d.compared, d.differs = mark, mark-int64(Period), differ || d.differs && !equal
+	}
+}
+
+// Verdict returns nil unless samples have come since it was last asked.
+func (j *Judge) Verdict() *digestpb.Verdict {
+	if !j.changed {
+		return nil
+	}
+	j.changed = false
+	v := &digestpb.Verdict{ComparedMs: math.MaxInt64}
+	for r, d := range j.dockets {
+		if v.ComparedMs = min(v.ComparedMs, d.compared); d.differs {
+			v.Differing = append(v.Differing, r)
+		}
+	}
+	slices.Sort(v.Differing)
+	return v
+}

@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+)
+
+// After an override, a region may lack events that its twin has, and its ranges may
+// count events that its logs no longer know. The cure is a rebuild, for which a
+// running region gets ready in two steps, each ordered of all its shards at once.
+//
+// To drain, a leader stops taking events until the twin has merged all that the log
+// holds. That is not committed, and lapses, so a command that is interrupted leaves
+// nothing behind. To start over, a drained log commits a new incarnation, which
+// forgets the events and identities before it, and is then refused like an empty one.
+
+// drainLasts outlasts an order to drain and the next, to start over.
+const drainLasts = 10 * time.Second
+
+type drain struct {
+	drainUntil time.Duration
+	drainFrom  event.Millis // the first commit time after it began
+	// Were both regions to start over, nobody would have the events. Of two that
+	// drain, at least one hears of the other's in the receipt that it waits for.
+	twinDrainsUntil time.Duration
+}
+
+func (l *leader) draining() bool { return l.env.Uptime() < l.drainUntil }
+
+func (l *leader) drained() bool {
+	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom &&
+		l.waitingBytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
+		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(p.Accepted) > 0 })
+}
+
+// prepareRebuild carries out an order to drain or to start over.
+func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) {
+	switch {
+	case !l.open():
+		return l.ledger.pairing.GetPhase() != shardpb.Phase_PHASE_OPEN, ""
+	case l.discord == disowned:
+		return false, "the other region knows a later life of this one; stop all its nodes, and start them on empty disks"
+	case l.env.Uptime() < l.twinDrainsUntil:
+		return false, "the other region is about to be rebuilt too, and only one can be"
+	case !l.twinMerges() || l.ledger.closed-l.acked > hiccup:
+		return false, "the other region must first catch up with this one; see its status"
+	case len(l.group.Status().Voters) < plan.Copies:
+		return false, "a rebuild ends only once it is on three disks; start or add nodes first"
+	case msg.GetDrain():
+		if !l.draining() {
+			l.drainFrom = l.tip.closed + 1
+		}
+		l.drainUntil = l.env.Uptime() + drainLasts
+		return l.drained(), ""
+	case !l.drained():
+		return false, "it has events that the other region lacks"
+	case l.canPropose():
+		l.startOver()
+	}
+	return false, ""
+}
+
+// startOver keeps the leases and zones, so that terms go on rising.
+func (l *leader) startOver() {
+	l.env.Logger().Warn("starting the log over, to be rebuilt from the other region")
+	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra}
+	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
+	l.theirs, l.stranded, l.trimmable, l.judge = nil, false, 0, l.newJudge(nil)
+	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.witness}})
+}
+
+// startsOver reports whether an entry ends the incarnation that f is in.
+func (f *frontier) startsOver(e *shardpb.Entry) bool {
+	return f.pairing != nil && e.Pairing != nil && e.Pairing.Incarnation != f.pairing.Incarnation
+}

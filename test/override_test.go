@@ -1,0 +1,84 @@
+package test
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// goOnFromC has east abandon A and B, which acknowledged events while C was down, and start them empty.
+func (c *cluster) goOnFromC(whileDown func()) {
+	c.kill(nodeC)
+	whileDown()
+	c.kill(nodeA, nodeB)
+	c.wipe(nodeA, nodeB)
+	c.start(nodeC)
+	eventually(c.t, "C goes on alone", func() error { return execute("", "region", "abandon", nodeA, nodeB, "--yes", "--dir", c.dir).err })
+	c.start(nodeA, nodeB)
+}
+
+func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
+	long(t)
+	c, l := newCluster(t), new(ledger)
+	lost := randomBatch(500, cells...)
+	c.send(l, east, everyday())
+	c.goOnFromC(func() {
+		c.send(l, east, lost)
+		c.verify(l) // so west has them
+	})
+	c.send(l, east, everyday())
+	load := c.startLoad(l, everyday, west)
+
+	for _, region := range regions {
+		eventually(t, region+" asks for a rebuild", func() error {
+			var s status
+			if get(c.any(east)+"/v1/status", &s) == nil && s.Verdict == "healthy" {
+				t.Fatal("east lacks events that west has, and is called healthy")
+			}
+			o := execute("", "status", "--region", region, "--dir", c.dir)
+			return unless(strings.Contains(o.stdout, "the regions differ") && strings.Contains(o.stdout, "region rebuild east"), "it says %s", o.stdout)
+		})
+		c.waitForMetric(region, `twinsurge_shard_differing_ranges\{.*\} [1-9]`)
+	}
+	fails(t, "rebuild east instead", "region", "rebuild", west, "--dir", c.dir)
+
+	// Events that only east holds, and that the rebuild must wait for.
+	c.Cut()
+	c.send(l, east, randomBatch(500, cells...))
+	c.waitUntilCutShows()
+	fails(t, "must first catch up", "region", "rebuild", east, "--timeout", "3s", "--dir", c.dir)
+	c.Heal()
+
+	c.run("region", "rebuild", east, "--timeout", patience.String())
+	load.stop()
+	c.resend(east, lost)
+	c.send(l, east, everyday())
+	c.verify(l)
+	c.waitUntilHealthy()
+}
+
+func TestAnOverrideThatLosesNothingNeedsNoRebuild(t *testing.T) {
+	long(t)
+	c, l := newCluster(t), new(ledger)
+	c.send(l, east, everyday())
+	c.verify(l)
+	c.goOnFromC(func() { c.send(l, west, everyday()) })
+	c.waitUntilHealthy()
+	c.verify(l)
+}
+
+// waitForMetric returns once one of a region's nodes has a line that matches.
+func (c *cluster) waitForMetric(region, pattern string) {
+	c.t.Helper()
+	eventually(c.t, region+" has "+pattern, func() error {
+		response, err := http.Get(c.any(region) + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return unless(regexp.MustCompile(pattern).Match(text), "it hasn't")
+	})
+}
