@@ -41,7 +41,7 @@ var Bugs = []Bug{
 	{"a digest takes in events from past its mark", "log/feed/marks.go",
 		"if entry.firstTwin < mark {", "if false {", "false alarm:"},
 	{"digests that differ go unnoticed", "log/digest/judge.go",
-		"differ || d.differs && !equal", "false && equal", "diverged:"},
+		"differ || d.differs && !equal", "false && equal", "(lost|invented|diverged):"},
 	{"a deposed leader keeps its proposals' identities", "log/shard/leader.go",
 		"l.ledger.dedupe.TakeBack(max(l.ledger.closed, l.ledger.seeded))", "", "lost:"},
 	{"a zone is handed over before its publishers stop", "ownership/lease/table.go",

@@ -47,18 +47,12 @@ func (l *leader) settle(p *proposal, merged *shardpb.Merged, s *event.Span, ours
 	}
 	twin := l.ledger.region.Twin()
 	l.ledger.add(dedupe.KeyOf(s.Source, s.FirstSeq), s, twin, event.Millis(p.Closed))
-	echoes, lastClash := 0, -1
+	p.noteClashes(s, verdicts)
+	echoes := 0
 	for i, verdict := range verdicts {
-		switch verdict {
-		case dedupe.Duplicate:
+		if verdict == dedupe.Duplicate {
 			events[i].Origin, echoes = event.EchoFrom(twin), echoes+1
-		case dedupe.Reused:
-			p.Clashes, lastClash = p.Clashes+1, i
 		}
-	}
-	if lastClash >= 0 {
-		first := slices.Index(verdicts, dedupe.Reused)
-		p.LastClash = fmt.Sprintf("source %q, seq %d to %d", s.Source, s.FirstSeq+uint64(first), s.FirstSeq+uint64(lastClash))
 	}
 	if echoes == len(events) {
 		merged.Echoes = appendSpan(merged.Echoes, s)
@@ -69,4 +63,18 @@ func (l *leader) settle(p *proposal, merged *shardpb.Merged, s *event.Span, ours
 	}
 	merged.Fresh = appendSpan(merged.Fresh, s)
 	return nil
+}
+
+// noteClashes reports the events of a span whose identities were acknowledged with other content too.
+func (p *proposal) noteClashes(s *event.Span, verdicts []dedupe.Verdict) {
+	last := -1
+	for i, verdict := range verdicts {
+		if verdict == dedupe.Reused {
+			p.Clashes, last = p.Clashes+1, i
+		}
+	}
+	if last >= 0 {
+		first := slices.Index(verdicts, dedupe.Reused)
+		p.LastClash = fmt.Sprintf("source %q, seq %d to %d", s.Source, s.FirstSeq+uint64(first), s.FirstSeq+uint64(last))
+	}
 }

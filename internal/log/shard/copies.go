@@ -17,7 +17,7 @@ const (
 	eventBytes     = 32
 )
 
-// copies caches our own spans while the twin's are compared with them. A merge
+// copies caches spans of our log while the twin's new ones are compared with them. A merge
 // is one step of the leader's, and a resend may be cut into 50,000 spans, so
 // no entry is searched twice and no span unpacked twice.
 type copies struct {
@@ -29,6 +29,8 @@ type copyID struct {
 	stamp    event.Millis
 	source   string
 	firstSeq uint64
+	count    int
+	digest   uint32
 }
 
 type ownCopy struct {
@@ -39,10 +41,10 @@ type ownCopy struct {
 // compare raises the verdicts of the twin's events that one of our records covers.
 func (l *leader) compare(s *event.Span, theirs []event.Event, r dedupe.Record, verdicts []dedupe.Verdict) error {
 	from, to := r.Within(s.FirstSeq, len(theirs))
-	id := copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First)}
-	ours, err := l.ownEvents(id)
+	id := copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), int(r.Last-r.First) + 1, r.Digest}
+	ours, err := l.ownEvents(id, r.Region)
 	if errors.Is(err, wal.ErrTrimmed) {
-		// The twin had merged our copy, and lost that with an abandoned replica.
+		// The twin had these events, and lost them with an abandoned replica.
 		// It would have judged the resend by the record alone, so we do.
 		for i, verdict := range dedupe.Sift(s.FirstSeq+uint64(from), theirs[from:to], []dedupe.Record{r}) {
 			verdicts[from+i] = max(verdicts[from+i], verdict)
@@ -62,13 +64,13 @@ func (l *leader) compare(s *event.Span, theirs []event.Event, r dedupe.Record, v
 	return nil
 }
 
-// ownEvents reads a span that we accepted.
-func (l *leader) ownEvents(id copyID) (_ []event.Event, err error) {
+// ownEvents reads a span of our log that a region accepted.
+func (l *leader) ownEvents(id copyID, accepted event.Region) (_ []event.Event, err error) {
 	if l.own.bytes > maxCopiesBytes {
 		l.own = copies{}
 	}
 	if l.own.spans[id] == nil {
-		if err := l.readCopies(id.stamp); err != nil {
+		if err := l.readCopies(id.stamp, accepted); err != nil {
 			return nil, err
 		}
 	}
@@ -79,12 +81,18 @@ func (l *leader) ownEvents(id copyID) (_ []event.Event, err error) {
 	if c.events == nil {
 		c.events, err = event.DecodeBlock(nil, c.block)
 		l.own.bytes += len(c.events) * eventBytes
+		for i := range c.events {
+			c.events[i].Origin = 0 // see settle
+		}
 	}
 	return c.events, err
 }
 
-// readCopies caches the spans that we accepted at a commit time.
-func (l *leader) readCopies(stamp event.Millis) (err error) {
+// readCopies caches the spans that a region accepted, of our entry at a commit time.
+func (l *leader) readCopies(stamp event.Millis, accepted event.Region) (err error) {
+	if int64(stamp) <= l.tip.pairing.ShadowFrom {
+		return wal.ErrTrimmed // a rebuilt log has only the records of these
+	}
 	var e *shardpb.Entry
 	if i := slices.IndexFunc(l.proposed, func(p *proposal) bool { return event.Millis(p.Closed) == stamp }); i >= 0 {
 		e = l.proposed[i].Entry
@@ -94,9 +102,16 @@ func (l *leader) readCopies(stamp event.Millis) (err error) {
 	if l.own.spans == nil {
 		l.own.spans = map[copyID]*ownCopy{}
 	}
-	return eachSpan(e.Accepted, func(s *event.Span) error {
-		l.own.spans[copyID{stamp, s.Source, s.FirstSeq}] = &ownCopy{block: s.Block}
+	keep := func(s *event.Span) error {
+		l.own.spans[copyID{stamp, s.Source, s.FirstSeq, s.Count, s.Digest}] = &ownCopy{block: s.Block}
 		l.own.bytes += len(s.Block) + copyOverhead
 		return nil
-	})
+	}
+	if accepted == l.ledger.region {
+		return eachSpan(e.Accepted, keep)
+	}
+	for _, m := range e.Merged {
+		err = errors.Join(err, eachSpan(m.Fresh, keep), eachSpan(m.Echoes, keep))
+	}
+	return err
 }

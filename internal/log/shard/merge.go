@@ -180,7 +180,13 @@ func (l *leader) mergeSpan(p *proposal, merged *shardpb.Merged, key dedupe.Key, 
 func (l *leader) mergeRepeated(p *proposal, merged *shardpb.Merged, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !l.fromTwin(r) }))
+	verdicts := make([]dedupe.Verdict, len(events))
+	for _, r := range slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !l.fromTwin(r) }) {
+		if err := l.compare(s, events, r, verdicts); err != nil {
+			return err
+		}
+	}
+	p.noteClashes(s, verdicts)
 	for from, to := range dedupe.Runs(verdicts) {
 		if verdicts[from] == dedupe.Duplicate {
 			continue

@@ -188,6 +188,34 @@ func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
 	}
 }
 
+// East forgets a batch, and takes it again with one event changed. West's record of
+// the first says only that something differs, and it used to count them all again.
+func TestAChangedResendOfWhatTheTwinForgotCountsOnlyTheChange(t *testing.T) {
+	w := newTwins(t, 1)
+	stale := w.nodes[east][2]
+	w.Run(time.Second)
+	w.kill(stale)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.merged(west, 10*time.Second)
+	w.kill(w.nodes[east][0])
+	w.kill(w.nodes[east][1])
+	w.start(stale)
+	w.Run(time.Second)
+	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: names[:2]}}})
+	w.Run(5 * time.Second)
+
+	events, _ := event.DecodeBlock(nil, span("s", 0, 10).Block)
+	events[4].Actor = 10
+	w.send(east, []event.Span{event.NewSpan("s", 0, events)})
+	w.merged(west, 10*time.Second)
+	counts := w.recount(west, 0)
+	for actor := range uint64(11) {
+		if counts[actor] != (taken{east: 1}) || w.leader(west).ledger.clashes != 1 {
+			t.Fatalf("west has %v, and %d clashes", counts, w.leader(west).ledger.clashes)
+		}
+	}
+}
+
 // reportCheckpoints tells a region's leader that three disks hold all of its log.
 func (w *twins) reportCheckpoints(region event.Region) {
 	l := w.leader(region)
