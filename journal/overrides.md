@@ -1,0 +1,45 @@
+# Agreeing after an override, and knowing it
+
+**The problem.** At c3c671e: kill east-3, send to east, kill east-1 and east-2, start east-3 and abandon the others. West had the event, east never got it, and both said healthy.
+A shard ships only what its own region accepted, so nothing ever sent east's events back. Three things can be wrong after an override:
+
+1. The twin has events of ours that our log has lost.
+2. The twin has trimmed events of its own that we had merged, and lost.
+3. Our ranges and checkpoints are ahead of the log, each copy by its own amount. They count events whose identities the log has forgotten, so a resend counts twice.
+
+## The repair
+
+| option | |
+|---|---|
+| The twin ships our lost entries back | No outage, but it mends only 1, and only until the twin trims, about 35 s later. An operator is slower than that. With 3 it would count events twice. Not built. |
+| Strand every range that is ahead of the log | Mends 3, but there may be no earlier checkpoint, and the region would be down after the very command that is meant to bring it up. Not built. |
+| Wipe the region and rebuild it | Mends all three, with code that chaos already runs. But it loses what the region accepted and had not shipped. |
+| **Drain, start the logs over in place, and rebuild** | The same, and loses nothing that a log holds. |
+
+Starting over is one Raft entry with a new incarnation. No file is deleted and no process restarts: the ranges are stranded as after any rebuild. Draining is
+deliberately not committed. As a phase of the log it needed a way back for a cut, a lost twin and two operators at once; as a leader's promise that lapses, it needs none.
+
+It is the operator's decision, and not automatic, because the region serves nothing while it is refilled.
+
+## The comparison
+
+Nothing in the logs decides whether a rebuild is needed. An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show there at all. The digests decide.
+
+- **Linear in the totals.** A cell's hash times its counts can be added up from events as they are applied, and from a checkpoint as it is loaded. So nothing new is stored, old data needs no
+  migration, and each load checks what the disk really holds. A hash of whole events would cover actors and times too, but pieces don't keep events, so it would be a number copied from checkpoint to checkpoint.
+- **Marks, not barriers.** No position in east's log equals one in west's unless both stop accepting for a round trip. But "what each region committed before T" is the same set in both.
+  Ending every stretch of the feed at a mark would have cost one pull in 25 a beat of freshness. Instead the feed says what part of a stretch lies past the mark, and the range subtracts it.
+- **`both` has no such cut.** Each region counts it at the other's commit time, so a pair that straddles T makes them differ there. Leaving it out was no option: in case 3 a resend
+  can leave `east` and `west` equal and only `both` wrong. It is judged when it has held still since the last mark.
+- **Through the leaders.** Replicas that compared directly would open a connection across the link for nearly every pair of nodes.
+
+## What the new checks found
+
+The first run of the chaos fault `abandon` (seed 1) reported `invented` in the twin, the region that had lost nothing. The overridden region had forgotten a batch of four, and took it again with one event
+changed. The twin judged that by its dedupe record, whose digest says only that something differs, and counted the other three twice. It now reads the first version from its log, as it does for an echo.
+
+The simulator used to stop checking once an override had lost data. It now demands that every replica agrees, that the last reads hold all that the twin had, and that all the twin's reads are right.
+A new fault rebuilds a region that needs no rebuild, and then everything is owed.
+
+`TestOverrideOfEntriesThatNoDiskHoldsAnyMore` relied on a slow disk to keep two replicas from copying a log. With other random draws one of them did, and the log rightly went on, so the test failed for
+missing its own precondition. It now cuts each off at the moment that it hears of the override. What it demands is unchanged.
