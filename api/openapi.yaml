@@ -383,6 +383,15 @@ components:
                     description: 'In place of events: the same, as a columnar block (docs/formats/block.md).'
                     format: bytes
             description: The i-th event of a batch has the identity (source, first_seq + i).
+        ByBatch:
+            type: object
+            properties:
+                duplicates:
+                    type: array
+                    items:
+                        type: integer
+                        format: uint32
+                    description: One for each batch of the request, in order.
         Cell:
             type: object
             properties:
@@ -750,6 +759,10 @@ components:
                     type: string
                 duplicates:
                     type: string
+                by_batch:
+                    allOf:
+                        - $ref: '#/components/schemas/ByBatch'
+                    description: Given only if there are duplicates, and the request has several batches.
         ShardStatus:
             type: object
             properties:

@@ -129,7 +129,8 @@ type Client struct {
 	seen  *versions
 
 	hedges  hedgeBudget
-	detours [64]detour   // by shard
+	detours [64]detour // by shard
+	setback atomic.Pointer[setback]
 	stuck   atomic.Int64 // requests that are resting after a long failure
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162

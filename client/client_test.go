@@ -66,7 +66,7 @@ func TestSourcesShareRequestsButNotFailures(t *testing.T) {
 		events := someEvents(1)
 		var want client.Reason
 		if i == 150 {
-			events[0].Time, want = 0, client.TooOld
+			events[0].Time, want = -1, client.TooOld
 		}
 		sending.Go(func() {
 			if _, err := c.Send(ctx, client.Batch{Source: fmt.Sprint(i), Events: events}); client.ReasonOf(err) != want {
@@ -137,10 +137,39 @@ func TestOverloadPushesBackAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAWaitThatEndsSaysWhatRanOut(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: time.Minute, MaxBufferedEvents: 2})
+	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.DiskFull)) })
+	p := c.NewProducer(client.ProducerConfig{})
+	receipt := must(p.Produce(ctx, someEvents(1)...))
+	send := func(events int) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(events)})
+			return err
+		}
+	}
+	for name, wait := range map[string]func(context.Context) error{"Send": send(1), "Send, for room": send(2), "Flush": p.Flush,
+		"Wait": func(ctx context.Context) error {
+			_, err := receipt.Wait(ctx)
+			return err
+		}} {
+		brief, cancel := context.WithCancel(ctx)
+		go func(before int64) {
+			for f.sends(0) < before+3 && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			cancel()
+		}(f.sends(0))
+		if err := wait(brief); !errors.Is(err, context.Canceled) || client.ReasonOf(err) != client.DiskFull {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestFlushReportsARefusalOnce(t *testing.T) {
 	ctx, _, c := dial(t, patient)
 	p := c.NewProducer(client.ProducerConfig{})
-	must(p.Produce(ctx, client.Event{Cell: someCell}))
+	must(p.Produce(ctx, client.Event{Time: -1, Cell: someCell}))
 	if first, second := p.Flush(ctx), p.Flush(ctx); client.ReasonOf(first) != client.TooOld || second != nil {
 		t.Errorf("got %v, then %v", first, second)
 	}

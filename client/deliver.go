@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // deliver sends pieces in one request until each is settled. A failure may be
@@ -18,11 +22,14 @@ func (c *Client) deliver(pieces []piece, b backoff) {
 		if pieces = c.dropAbandoned(pieces, last); len(pieces) == 0 {
 			return
 		}
-		ack, err := c.post(pieces, b.failing())
+		acks, err := c.post(pieces, b.failing())
 		pause, again := b.after(err)
+		if again {
+			c.setback.Store(&setback{err, time.Now().Add(pause)})
+		}
 		switch {
 		case again && c.sleep(c.life, pause) != nil:
-			c.settle(pieces, Ack{}, explain(ErrClosed, err))
+			c.settle(pieces, nil, explain(ErrClosed, err))
 		case again:
 			pieces, last = c.keepOneShard(pieces, b), err
 			continue
@@ -31,13 +38,13 @@ func (c *Client) deliver(pieces []piece, b backoff) {
 			pieces = pieces[len(pieces)/2:]
 			continue
 		default:
-			c.settle(pieces, ack, err)
+			c.settle(pieces, acks, pieces[0].locate(err))
 		}
 		return
 	}
 }
 
-func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
+func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 	req := &apiv1.SendRequest{Batches: make([]*apiv1.Batch, len(pieces))}
 	sent, weight := time.Now(), 0
 	for i, p := range pieces {
@@ -54,14 +61,59 @@ func (c *Client) post(pieces []piece, failing time.Duration) (Ack, error) {
 	resp, from, err := c.write(c.plan(shardRoute(pieces[0].shard), failing), req)
 	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
 	if err != nil {
-		return Ack{}, err
+		return nil, err
 	}
 	if from.region == c.Region() {
 		detour.end()
 	} else if !detoured { // or the writes still under way would undo what a scout has found
 		detour.begin()
 	}
-	return Ack{Commit: Millis(resp.Msg.CommitMs), Region: from.region}, nil
+	acks, duplicates := make([]Ack, len(pieces)), resp.Msg.GetByBatch().GetDuplicates()
+	if len(pieces) == 1 {
+		duplicates = []uint32{uint32(resp.Msg.Duplicates)}
+	}
+	for i, p := range pieces {
+		acks[i] = Ack{Commit: Millis(resp.Msg.CommitMs), Region: from.region}
+		if i < len(duplicates) {
+			acks[i].Duplicates = int(duplicates[i])
+		}
+		acks[i].Accepted = p.events - acks[i].Duplicates
+	}
+	return acks, nil
+}
+
+var eventPath = regexp.MustCompile(`^batches\[0\]\.events\[(\d+)\]\.(.*)`)
+
+// locate restates the refusal of a piece that was sent alone in terms of its batch.
+func (p piece) locate(err error) error {
+	e, ok := errors.AsType[*Error](err)
+	if !ok {
+		return err
+	}
+	path := eventPath.FindStringSubmatch(e.Message)
+	if path == nil {
+		return err
+	}
+	events, _ := event.DecodeBlock(nil, p.packed.Packed)
+	if i, _ := strconv.Atoi(path[1]); i < len(events) {
+		return e.blaming(p.first+i, events[i], path[2])
+	}
+	return err
+}
+
+// setback is a write's failure, and when it will be tried again.
+type setback struct {
+	err   error
+	until time.Time
+}
+
+// heldUp explains a wait that was given up by the latest failure of any write
+// during it. Writes share the buffer and the lanes, so one holds up the others.
+func (c *Client) heldUp(err error, since time.Time) error {
+	if last := c.setback.Load(); last != nil && last.until.After(since) {
+		return explain(err, last.err)
+	}
+	return err
 }
 
 func (c *Client) write(targets []target, req *apiv1.SendRequest) (*connect.Response[apiv1.SendResponse], target, error) {
@@ -89,7 +141,7 @@ func (c *Client) dropAbandoned(pieces []piece, last error) []piece {
 	return slices.DeleteFunc(pieces, func(p piece) bool {
 		err := p.ctx.Err()
 		if err != nil {
-			c.settle([]piece{p}, Ack{}, explain(err, last))
+			c.settle([]piece{p}, nil, explain(err, last))
 		}
 		return err != nil
 	})

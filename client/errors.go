@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,8 +43,24 @@ type Error struct {
 	Node string
 	// RetryAfter is how long the node asked to be left alone.
 	RetryAfter time.Duration
+	// BadEvent is the event for which a batch was refused, if it was for one.
+	BadEvent *BadEvent
 
 	silent bool // the node itself gave no answer
+}
+
+// BadEvent says which event of a batch is Invalid, TooOld or TooNew. There may be others.
+type BadEvent struct {
+	Index int    // in the Batch's Events, or in those given to the Produce that failed
+	Field string // as the API names it, such as "time_ms"
+	Event Event
+}
+
+// blaming returns the error for the event at an index, given a message that starts with its field.
+func (e Error) blaming(index int, bad Event, message string) *Error {
+	field, _, _ := strings.Cut(message, ":")
+	e.Message, e.BadEvent = fmt.Sprintf("events[%d].%s", index, message), &BadEvent{index, field, bad}
+	return &e
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("twinsurge: %s: %s", e.Reason, e.Message) }

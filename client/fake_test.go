@@ -180,7 +180,7 @@ func refuse(reason client.Reason) error {
 }
 
 func (n *fakeNode) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {
-	routes := &apiv1.Routes{}
+	routes := &apiv1.Routes{Resolution: 9}
 	for _, region := range []int{n.region, 1 - n.region} {
 		r := &apiv1.Routes_Region{Name: event.Region(region).String()}
 		n.each(region, func(n *fakeNode) { r.Nodes = append(r.Nodes, &apiv1.Routes_Node{Url: n.server.URL}) })
@@ -205,7 +205,7 @@ func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequ
 	for _, b := range req.Msg.Batches {
 		events, _ := event.DecodeBlock(nil, b.Packed)
 		for i, e := range events {
-			if e.Time == 0 {
+			if e.Time < 0 {
 				return nil, refuse(client.TooOld)
 			}
 			taken[identity{b.Source, b.FirstSeq + uint64(i)}] = e

@@ -95,8 +95,8 @@ func (l *lane) take() []piece {
 	return taken
 }
 
-// settle gives pieces of one lane their outcome, and their room to others.
-func (c *Client) settle(pieces []piece, ack Ack, err error) {
+// settle gives pieces of one lane an ack each or an error, and their room to others.
+func (c *Client) settle(pieces []piece, acks []Ack, err error) {
 	l := pieces[0].lane
 	l.mu.Lock()
 	for _, p := range pieces {
@@ -104,8 +104,12 @@ func (c *Client) settle(pieces []piece, ack Ack, err error) {
 	}
 	c.dispatch(l)
 	l.mu.Unlock()
-	for _, p := range pieces {
-		p.settle(ack, err)
+	for i, p := range pieces {
+		if err != nil {
+			p.settle(Ack{}, err)
+		} else {
+			p.settle(acks[i], nil)
+		}
 	}
 }
 

@@ -47,6 +47,7 @@ type Producer struct {
 // refused as a whole, so events that one Producer took at about the same time
 // share their fate.
 type Receipt struct {
+	c    *Client
 	done chan struct{}
 	ack  Ack
 	err  error
@@ -57,11 +58,12 @@ func (r *Receipt) Done() <-chan struct{} { return r.done }
 
 // Wait returns the outcome. If ctx ends first, the sending goes on.
 func (r *Receipt) Wait(ctx context.Context) (Ack, error) {
+	began := time.Now()
 	select {
 	case <-r.done:
 		return r.ack, r.err
 	case <-ctx.Done():
-		return Ack{}, ctx.Err()
+		return Ack{}, r.c.heldUp(ctx.Err(), began)
 	}
 }
 
@@ -80,7 +82,7 @@ func (p *Producer) Source() string { return p.cfg.Source }
 // Produce gives events the next seqs and queues them. It blocks only while the
 // Client's buffer is full. If it returns an error it took none of them.
 func (p *Producer) Produce(ctx context.Context, events ...Event) (*Receipt, error) {
-	if err := (Batch{Source: p.cfg.Source, Events: events}).check(); err != nil {
+	if err := (Batch{Source: p.cfg.Source, Events: events}).check(p.c.Resolution()); err != nil {
 		return nil, err
 	}
 	if err := p.lock(ctx); err != nil {
@@ -102,6 +104,7 @@ func (p *Producer) Produce(ctx context.Context, events ...Event) (*Receipt, erro
 // Flush waits for the outcome of every event produced before it, and returns
 // the first failure that no earlier Flush has reported.
 func (p *Producer) Flush(ctx context.Context) error {
+	began := time.Now()
 	if err := p.lock(ctx); err != nil && !errors.Is(err, ErrClosed) {
 		return err
 	} else if err == nil {
@@ -114,7 +117,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 		select {
 		case <-r.done:
 		case <-ctx.Done():
-			return ctx.Err()
+			return p.c.heldUp(ctx.Err(), began)
 		}
 	}
 	p.mu.Lock()
@@ -128,18 +131,19 @@ func (p *Producer) lock(ctx context.Context) error {
 	if p.c.life.Err() != nil {
 		return ErrClosed
 	}
+	began := time.Now()
 	select {
 	case p.turn <- struct{}{}:
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return p.c.heldUp(ctx.Err(), began)
 	}
 }
 
 func (p *Producer) unlock() { <-p.turn }
 
 func (p *Producer) openBatch() {
-	p.open = &Receipt{done: make(chan struct{})}
+	p.open = &Receipt{c: p.c, done: make(chan struct{})}
 	p.mu.Lock()
 	p.pending[p.open] = true
 	p.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -30,12 +31,17 @@ type Ack struct {
 	// Region is where the batch was stored; if it went to both in parts, where
 	// the latest part was.
 	Region string
+	// Accepted counts the events that were new, and Duplicates those that the region
+	// had already, perhaps from an attempt of this very Send whose answer was lost.
+	Accepted, Duplicates int
 }
 
 // Send stores a batch, and retries until it is acknowledged, refused for good,
-// or ctx ends. After an error, any part of the batch may have been stored.
+// or ctx ends; the error then also wraps the last refusal, which says what ran out.
+// After an error, any part of the batch may have been stored.
 func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) {
 	var ack Ack
+	began := time.Now()
 	result := make(chan error, 1)
 	if err := c.SendAsync(ctx, b, func(a Ack, err error) { ack = a; result <- err }); err != nil {
 		return Ack{}, err
@@ -44,7 +50,7 @@ func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) {
 	case err := <-result:
 		return ack, err
 	case <-ctx.Done():
-		return Ack{}, ctx.Err()
+		return Ack{}, c.heldUp(ctx.Err(), began)
 	}
 }
 
@@ -53,7 +59,7 @@ func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) {
 // then be reused. Unless it returns an error it calls done exactly once, on a
 // goroutine that done must not block.
 func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) error {
-	if err := b.check(); err != nil {
+	if err := b.check(c.Resolution()); err != nil {
 		return err
 	}
 	weight := int64(min(len(b.Events), c.cfg.MaxBufferedEvents))
@@ -71,7 +77,7 @@ func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) 
 	return nil
 }
 
-func (b Batch) check() error {
+func (b Batch) check(resolution int) error {
 	var problem string
 	switch {
 	case len(b.Source) == 0 || len(b.Source) > event.MaxSourceBytes:
@@ -81,17 +87,16 @@ func (b Batch) check() error {
 	case uint64(len(b.Events)-1) > math.MaxUint64-b.FirstSeq:
 		problem = "the batch's seqs pass 2^64"
 	default:
-		return checkEvents(b.Events)
+		return checkEvents(b.Events, resolution)
 	}
 	return &Error{Reason: Invalid, Message: problem}
 }
 
 // checkEvents finds what would spoil a batch, or be lost in packing it.
-func checkEvents(events []Event) error {
+func checkEvents(events []Event, resolution int) error {
 	for i := range events {
-		if e := &events[i]; !e.Cell.Valid() || e.Kind >= event.Kinds || e.Origin != 0 {
-			return &Error{Reason: Invalid, Message: fmt.Sprintf(
-				"event %d needs a valid H3 cell, a known kind and no origin, but is %+v", i, *e)}
+		if refused := events[i].Check(resolution); refused != nil {
+			return Error{Reason: Invalid}.blaming(i, events[i], refused.Error())
 		}
 	}
 	return nil
@@ -106,8 +111,8 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	if c.room.Acquire(ctx, events) != nil {
-		return c.whyEnded(ctx)
+	if began := time.Now(); c.room.Acquire(ctx, events) != nil {
+		return c.heldUp(c.whyEnded(ctx), began)
 	}
 	return nil
 }
@@ -127,6 +132,7 @@ type delivery struct {
 type piece struct {
 	*delivery
 	packed    *apiv1.Batch
+	first     int // the index of its first event in the batch
 	events    int
 	shard     int
 	lane      *lane // once it is queued
@@ -138,7 +144,7 @@ func (d *delivery) split(b Batch, shards int) []piece {
 	for seq, page := range event.Pages(b.FirstSeq, b.Events) {
 		for events := range slices.Chunk(page, maxRequestEvents) {
 			packed := &apiv1.Batch{Source: b.Source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
-			pieces = append(pieces, piece{delivery: d, packed: packed, events: len(events), shard: int(event.ShardOf(b.Source, seq, shards))})
+			pieces = append(pieces, piece{delivery: d, packed: packed, first: int(seq - b.FirstSeq), events: len(events), shard: int(event.ShardOf(b.Source, seq, shards))})
 			seq += uint64(len(events))
 		}
 	}
@@ -150,8 +156,9 @@ func (d *delivery) split(b Batch, shards int) []piece {
 func (d *delivery) settle(ack Ack, err error) {
 	d.mu.Lock()
 	if ack.Commit > d.ack.Commit {
-		d.ack = ack
+		d.ack.Commit, d.ack.Region = ack.Commit, ack.Region
 	}
+	d.ack.Accepted, d.ack.Duplicates = d.ack.Accepted+ack.Accepted, d.ack.Duplicates+ack.Duplicates
 	if d.err == nil {
 		d.err = err
 	}

@@ -287,3 +287,33 @@ func TestANodeWithoutCertificatesStaysOnLoopback(t *testing.T) {
 			"--advertise", "localhost", flag, "0.0.0.0:1")
 	}
 }
+
+func TestANodeWithoutCertificatesIsClosedToPagesAndOtherUsers(t *testing.T) {
+	c := newCluster(t)
+	n := c.Node("east-1")
+	c.kill(n.Name)
+	must(t, os.Chmod(n.DataDir, 0o755))
+	c.start(n.Name)
+	for _, path := range []string{"/v1/events", "/v1/nodes/east-3:remove"} {
+		eventually(t, "the node is back", func() error { return get(n.URL+"/v1/routes", new(any)) })
+		must(t, unless(postAsPage(t, n.URL+path) == http.StatusForbidden, "a page may post to %s", path))
+	}
+	eventually(t, "etcd listens too", func() error { return unless(len(listeningPorts(t, c.Node(n.Name).PID)) == 3, "it doesn't") })
+	for _, port := range listeningPorts(t, c.Node(n.Name).PID) {
+		must(t, unless(postAsPage(t, fmt.Sprintf("http://127.0.0.1:%d/", port)) == http.StatusForbidden, "a page may post to port %d", port))
+	}
+	info, err := os.Stat(n.DataDir)
+	must(t, err)
+	must(t, unless(info.Mode().Perm() == 0o750, "the data directory has the mode %v", info.Mode()))
+}
+
+// postAsPage sends what a browser would, once a page has pointed its own name at the node.
+func postAsPage(t *testing.T, url string) (status int) {
+	request, _ := http.NewRequest(http.MethodPost, url, strings.NewReader(oneEventFrom("page")))
+	request.Host = "evil.example:" + request.URL.Port()
+	request.Header.Set("Origin", "http://"+request.Host)
+	response, err := web.Do(request)
+	must(t, err)
+	response.Body.Close()
+	return response.StatusCode
+}

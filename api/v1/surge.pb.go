@@ -290,9 +290,11 @@ func (x *SendRequest) GetBatches() []*Batch {
 type SendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A read whose watermark for this region has reached commit_ms holds these events.
-	CommitMs      int64  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	Accepted      uint64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Duplicates    uint64 `protobuf:"varint,3,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	CommitMs   int64  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	Accepted   uint64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Duplicates uint64 `protobuf:"varint,3,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// Given only if there are duplicates, and the request has several batches.
+	ByBatch       *ByBatch `protobuf:"bytes,4,opt,name=by_batch,json=byBatch,proto3,oneof" json:"by_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,58 @@ func (x *SendResponse) GetDuplicates() uint64 {
 	return 0
 }
 
+func (x *SendResponse) GetByBatch() *ByBatch {
+	if x != nil {
+		return x.ByBatch
+	}
+	return nil
+}
+
+type ByBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each batch of the request, in order.
+	Duplicates    []uint32 `protobuf:"varint,1,rep,packed,name=duplicates,proto3" json:"duplicates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ByBatch) Reset() {
+	*x = ByBatch{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ByBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ByBatch) ProtoMessage() {}
+
+func (x *ByBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ByBatch.ProtoReflect.Descriptor instead.
+func (*ByBatch) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ByBatch) GetDuplicates() []uint32 {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
+}
+
 type GetCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -361,7 +415,7 @@ type GetCellRequest struct {
 
 func (x *GetCellRequest) Reset() {
 	*x = GetCellRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +427,7 @@ func (x *GetCellRequest) String() string {
 func (*GetCellRequest) ProtoMessage() {}
 
 func (x *GetCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +440,7 @@ func (x *GetCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCellRequest.ProtoReflect.Descriptor instead.
 func (*GetCellRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetCellRequest) GetCell() string {
@@ -421,7 +475,7 @@ type ReadCellsRequest struct {
 
 func (x *ReadCellsRequest) Reset() {
 	*x = ReadCellsRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +487,7 @@ func (x *ReadCellsRequest) String() string {
 func (*ReadCellsRequest) ProtoMessage() {}
 
 func (x *ReadCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +500,7 @@ func (x *ReadCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCellsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCellsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadCellsRequest) GetCells() []string {
@@ -479,7 +533,7 @@ type ReadCellsResponse struct {
 
 func (x *ReadCellsResponse) Reset() {
 	*x = ReadCellsResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +545,7 @@ func (x *ReadCellsResponse) String() string {
 func (*ReadCellsResponse) ProtoMessage() {}
 
 func (x *ReadCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +558,7 @@ func (x *ReadCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCellsResponse.ProtoReflect.Descriptor instead.
 func (*ReadCellsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadCellsResponse) GetCells() []*Cell {
@@ -527,7 +581,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +593,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +606,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counts) GetDriverAvailable() uint64 {
@@ -603,7 +657,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +669,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +682,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Window) GetSeconds() uint32 {
@@ -669,7 +723,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +735,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +748,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Watermarks) GetEast() int64 {
@@ -723,7 +777,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +789,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +802,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shards) GetEast() *Counts {
@@ -789,7 +843,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +855,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +868,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cell) GetCell() string {
@@ -882,7 +936,7 @@ type GetMultiplierRequest struct {
 
 func (x *GetMultiplierRequest) Reset() {
 	*x = GetMultiplierRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +948,7 @@ func (x *GetMultiplierRequest) String() string {
 func (*GetMultiplierRequest) ProtoMessage() {}
 
 func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +961,7 @@ func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMultiplierRequest.ProtoReflect.Descriptor instead.
 func (*GetMultiplierRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetMultiplierRequest) GetCell() string {
@@ -932,7 +986,7 @@ type ReadMultipliersRequest struct {
 
 func (x *ReadMultipliersRequest) Reset() {
 	*x = ReadMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +998,7 @@ func (x *ReadMultipliersRequest) String() string {
 func (*ReadMultipliersRequest) ProtoMessage() {}
 
 func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1011,7 @@ func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadMultipliersRequest) GetCells() []string {
@@ -991,7 +1045,7 @@ type ReadMultipliersResponse struct {
 
 func (x *ReadMultipliersResponse) Reset() {
 	*x = ReadMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1057,7 @@ func (x *ReadMultipliersResponse) String() string {
 func (*ReadMultipliersResponse) ProtoMessage() {}
 
 func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1070,7 @@ func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadMultipliersResponse) GetMultipliers() []*Multiplier {
@@ -1044,7 +1098,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1110,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1123,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refused) GetCell() string {
@@ -1114,7 +1168,7 @@ type Multiplier struct {
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1180,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1193,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -1236,7 +1290,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1302,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1315,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -1279,7 +1333,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1345,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1358,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -1320,7 +1374,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1386,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1399,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -1373,7 +1427,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1439,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1452,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -1432,7 +1486,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1498,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1511,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -1480,7 +1534,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1546,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1559,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -1566,12 +1620,18 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06events\x18\x03 \x03(\v2\x13.twinsurge.v1.EventR\x06events\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\fR\x06packed\"<\n" +
 	"\vSendRequest\x12-\n" +
-	"\abatches\x18\x01 \x03(\v2\x13.twinsurge.v1.BatchR\abatches\"g\n" +
+	"\abatches\x18\x01 \x03(\v2\x13.twinsurge.v1.BatchR\abatches\"\xab\x01\n" +
 	"\fSendResponse\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x03 \x01(\x04R\n" +
+	"duplicates\x125\n" +
+	"\bby_batch\x18\x04 \x01(\v2\x15.twinsurge.v1.ByBatchH\x00R\abyBatch\x88\x01\x01B\v\n" +
+	"\t_by_batch\")\n" +
+	"\aByBatch\x12\x1e\n" +
+	"\n" +
+	"duplicates\x18\x01 \x03(\rR\n" +
 	"duplicates\"r\n" +
 	"\x0eGetCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
@@ -1697,71 +1757,73 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                       // 0: twinsurge.v1.Kind
 	(*Event)(nil),                   // 1: twinsurge.v1.Event
 	(*Batch)(nil),                   // 2: twinsurge.v1.Batch
 	(*SendRequest)(nil),             // 3: twinsurge.v1.SendRequest
 	(*SendResponse)(nil),            // 4: twinsurge.v1.SendResponse
-	(*GetCellRequest)(nil),          // 5: twinsurge.v1.GetCellRequest
-	(*ReadCellsRequest)(nil),        // 6: twinsurge.v1.ReadCellsRequest
-	(*ReadCellsResponse)(nil),       // 7: twinsurge.v1.ReadCellsResponse
-	(*Counts)(nil),                  // 8: twinsurge.v1.Counts
-	(*Window)(nil),                  // 9: twinsurge.v1.Window
-	(*Watermarks)(nil),              // 10: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 11: twinsurge.v1.Shards
-	(*Cell)(nil),                    // 12: twinsurge.v1.Cell
-	(*GetMultiplierRequest)(nil),    // 13: twinsurge.v1.GetMultiplierRequest
-	(*ReadMultipliersRequest)(nil),  // 14: twinsurge.v1.ReadMultipliersRequest
-	(*ReadMultipliersResponse)(nil), // 15: twinsurge.v1.ReadMultipliersResponse
-	(*Refused)(nil),                 // 16: twinsurge.v1.Refused
-	(*Multiplier)(nil),              // 17: twinsurge.v1.Multiplier
-	(*WatchMultipliersRequest)(nil), // 18: twinsurge.v1.WatchMultipliersRequest
-	(*GetRoutesRequest)(nil),        // 19: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                  // 20: twinsurge.v1.Routes
-	(*Routes_Node)(nil),             // 21: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),           // 22: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),           // 23: twinsurge.v1.Routes.Region
+	(*ByBatch)(nil),                 // 5: twinsurge.v1.ByBatch
+	(*GetCellRequest)(nil),          // 6: twinsurge.v1.GetCellRequest
+	(*ReadCellsRequest)(nil),        // 7: twinsurge.v1.ReadCellsRequest
+	(*ReadCellsResponse)(nil),       // 8: twinsurge.v1.ReadCellsResponse
+	(*Counts)(nil),                  // 9: twinsurge.v1.Counts
+	(*Window)(nil),                  // 10: twinsurge.v1.Window
+	(*Watermarks)(nil),              // 11: twinsurge.v1.Watermarks
+	(*Shards)(nil),                  // 12: twinsurge.v1.Shards
+	(*Cell)(nil),                    // 13: twinsurge.v1.Cell
+	(*GetMultiplierRequest)(nil),    // 14: twinsurge.v1.GetMultiplierRequest
+	(*ReadMultipliersRequest)(nil),  // 15: twinsurge.v1.ReadMultipliersRequest
+	(*ReadMultipliersResponse)(nil), // 16: twinsurge.v1.ReadMultipliersResponse
+	(*Refused)(nil),                 // 17: twinsurge.v1.Refused
+	(*Multiplier)(nil),              // 18: twinsurge.v1.Multiplier
+	(*WatchMultipliersRequest)(nil), // 19: twinsurge.v1.WatchMultipliersRequest
+	(*GetRoutesRequest)(nil),        // 20: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                  // 21: twinsurge.v1.Routes
+	(*Routes_Node)(nil),             // 22: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),           // 23: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),           // 24: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
 	1,  // 1: twinsurge.v1.Batch.events:type_name -> twinsurge.v1.Event
 	2,  // 2: twinsurge.v1.SendRequest.batches:type_name -> twinsurge.v1.Batch
-	12, // 3: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
-	8,  // 4: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
-	8,  // 5: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
-	8,  // 6: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
-	8,  // 7: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
-	10, // 8: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
-	9,  // 9: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
-	8,  // 10: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
-	11, // 11: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
-	17, // 12: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	16, // 13: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	23, // 14: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	21, // 15: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	22, // 16: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	22, // 17: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 18: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	5,  // 19: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	6,  // 20: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	13, // 21: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	14, // 22: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	18, // 23: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	19, // 24: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 25: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	12, // 26: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	7,  // 27: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	17, // 28: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	15, // 29: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	17, // 30: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	20, // 31: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 3: twinsurge.v1.SendResponse.by_batch:type_name -> twinsurge.v1.ByBatch
+	13, // 4: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
+	9,  // 5: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
+	9,  // 6: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
+	9,  // 7: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
+	9,  // 8: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
+	11, // 9: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
+	10, // 10: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
+	9,  // 11: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
+	12, // 12: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
+	18, // 13: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	17, // 14: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	24, // 15: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	22, // 16: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	23, // 17: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	23, // 18: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 19: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 20: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	7,  // 21: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	14, // 22: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	15, // 23: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	19, // 24: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	20, // 25: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 26: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	13, // 27: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	8,  // 28: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	18, // 29: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	16, // 30: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	18, // 31: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	21, // 32: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -1770,13 +1832,14 @@ func file_twinsurge_v1_surge_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from twinsurge import Client, Error, Producer
 
-CELL, PRICED, OTHER = "892a100d203ffff", "892a100d207ffff", "892a100d20bffff"
+CELL, PRICED, OTHER, SPARE = "892a100d203ffff", "892a100d207ffff", "892a100d20bffff", "892a100d20fffff"
 PATIENCE = 180
 
 
@@ -116,10 +116,16 @@ class ClusterTest(unittest.TestCase):
         self.eventually(lambda: attempt(producer.flush))
         self.assert_counted(OTHER, producer.flush(), 3)
 
-    def test_a_misspelt_field_is_refused_by_name(self):
-        event = request(OTHER, 1)
-        event["rider_id"] = event.pop("actor")
-        self.assertRaisesRegex(Error, r"^invalid: .*events\[0\]\.rider_id", self.connect("east").send, "misspelt", 0, [event])
+    def test_a_bad_event_is_given_by_index_and_field(self):
+        events = [request(SPARE, i) for i in range(20_003)]  # more than one request's worth
+        events[-1]["rider_id"] = events[-1].pop("actor")
+        client = self.connect("east")
+        with self.assertRaises(Error) as raised:
+            client.send("misspelt", 0, events)
+        error = raised.exception
+        self.assertEqual((error.reason, error.index, error.field, error.event), ("invalid", 20_002, "rider_id", events[-1]))
+        ack = client.send("misspelt", 0, events[:-1])
+        self.assertEqual((ack.accepted, ack.duplicates), (2, 20_000))
 
     def test_the_readme_s_example(self):
         here = pathlib.Path(__file__).parent

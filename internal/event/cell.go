@@ -38,6 +38,14 @@ func (c Cell) String() string { return strconv.FormatUint(uint64(c), 16) }
 // Resolution returns the cell's H3 resolution, 0 to 15.
 func (c Cell) Resolution() int { return int(c >> resolutionShift & 15) }
 
+// CheckResolution returns an error unless c has the cluster's resolution.
+func (c Cell) CheckResolution(resolution int) error {
+	if c.Resolution() != resolution {
+		return fmt.Errorf("%v has resolution %d, and this cluster counts cells of resolution %d", c, c.Resolution(), resolution)
+	}
+	return nil
+}
+
 // unusedDigits masks the digits below a resolution, which H3 fills with ones.
 func unusedDigits(resolution int) Cell { return 1<<((15-resolution)*digitBits) - 1 }
 

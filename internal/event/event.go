@@ -2,7 +2,10 @@
 // is, how a run of them is packed, and which shard and range it belongs to.
 package event
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Millis is a Unix time in milliseconds.
 type Millis int64
@@ -83,4 +86,25 @@ type Event struct {
 	FareCents uint32
 	Kind      Kind
 	Origin    Origin
+}
+
+// ErrNoTime is what Check says of an event whose time was left out.
+var ErrNoTime = errors.New("time_ms: it is missing: say when the event happened, in Unix milliseconds")
+
+// Check says what is wrong with an event from a sender, in a cluster of that
+// resolution. Its message starts with the field's name in the API.
+func (e *Event) Check(resolution int) error {
+	switch {
+	case !e.Cell.Valid():
+		return fmt.Errorf("cell: %v is not an H3 cell index", e.Cell)
+	case e.Cell.Resolution() != resolution:
+		return fmt.Errorf("cell: %w", e.Cell.CheckResolution(resolution))
+	case e.Time == 0:
+		return ErrNoTime
+	case e.Kind >= Kinds:
+		return fmt.Errorf("kind: there is no kind %d", e.Kind)
+	case e.Origin != 0:
+		return errors.New("origin: only the log sets it: leave it zero")
+	}
+	return nil
 }

@@ -19,6 +19,9 @@ func (g *Gateway) forBrowsers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		origin := r.Header.Get("Origin")
 		switch {
+		case g.rebound(r):
+			writeRefusal(w, refusal.New(refusal.Forbidden, "this node has no certificates, and doesn't answer as %.100q: use its address, or its --advertise name", r.Host))
+			return
 		case origin == "":
 		case onlyReads(r) && g.mayRead(origin):
 			w.Header().Set("Access-Control-Allow-Origin", origin)
@@ -34,6 +37,21 @@ func (g *Gateway) forBrowsers(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// rebound reports whether a request may come from a page that has pointed its own
+// name at this node, which makes the node that page's own origin. A certificate
+// rules that out. An exposed node has names that it doesn't know, such as a load
+// balancer's, so it keeps pages only from acting.
+func (g *Gateway) rebound(r *http.Request) bool {
+	if g.Credentials != nil || g.Exposed && (r.Header.Get("Origin") == "" || onlyReads(r)) {
+		return false
+	}
+	name := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
+	if _, err := netip.ParseAddr(name); err == nil || !strings.Contains(name, ".") || strings.HasSuffix(name, ".localhost") {
+		return false // no stranger's name server decides where these lead
+	}
+	return !strings.EqualFold(name, g.Advertise)
 }
 
 // onlyReads reports whether a request, or the one that it is a preflight for, changes nothing.

@@ -3,11 +3,13 @@ package gateway
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/schema"
@@ -39,12 +41,11 @@ func countEvents(req *apiv1.SendRequest) (int, error) {
 	return total, nil
 }
 
-// spansOf checks every event of a request, and cuts its batches into spans.
-func (g *Gateway) spansOf(req *apiv1.SendRequest) ([]event.Span, error) {
+// partsOf checks every event of a request, and cuts its batches into spans for each shard.
+func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (parts []part, _ error) {
 	scratch := scratchEvents.Get().(*[]event.Event)
 	defer scratchEvents.Put(scratch)
 	now := g.Clock.Now()
-	spans := make([]event.Span, 0, len(req.Batches))
 	for b, batch := range req.Batches {
 		events, err := g.eventsOf(batch, (*scratch)[:0], now)
 		if err != nil {
@@ -56,10 +57,15 @@ func (g *Gateway) spansOf(req *apiv1.SendRequest) ([]event.Span, error) {
 			if len(span.Block) == 0 || len(page) < len(events) {
 				span.Block = event.AppendBlock(nil, page)
 			}
-			spans = append(spans, span)
+			s := event.ShardOf(span.Source, seq, g.Cluster.Shards)
+			i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
+			if i < 0 {
+				i, parts = len(parts), append(parts, part{shard: s, client: client})
+			}
+			parts[i].spans, parts[i].batches = append(parts[i].spans, span), append(parts[i].batches, b)
 		}
 	}
-	return spans, nil
+	return parts, nil
 }
 
 // eventsOf appends a batch's events to dst, if all is well with them.
@@ -103,8 +109,8 @@ func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refus
 		return nil, invalid("packed", "%v", err)
 	}
 	for i := range dst {
-		if err := schema.Packed(&dst[i], g.Resolution); err != nil {
-			return nil, within(err, "events[%d]", i)
+		if err := dst[i].Check(g.Resolution); err != nil {
+			return nil, refusal.New(refusal.Invalid, "events[%d].%v", i, err)
 		}
 	}
 	return dst, nil

@@ -38,6 +38,10 @@ type Config struct {
 	PeerDial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Credentials secure those connections and the client port, unless nil.
 	Credentials *security.Credentials
+	// Advertise is the node's host name, if it has one. Exposed says that it may
+	// be reached from other machines, and so by other names, without Credentials.
+	Advertise string
+	Exposed   bool
 	// Metrics is served at /metrics, with the gateway's own added. It may be nil.
 	Metrics *prometheus.Registry
 	// Resolution is that of the cluster's cells; 9 if zero.

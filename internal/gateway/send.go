@@ -27,9 +27,10 @@ const (
 
 // part is the spans of one request that belong to one shard.
 type part struct {
-	client admission.Client
-	shard  event.Shard
-	spans  []event.Span
+	client  admission.Client
+	shard   event.Shard
+	spans   []event.Span
+	batches []int // for each span, the index of its batch; only at the node that took the request
 }
 
 // receipt is a shard's answer to a part.
@@ -56,14 +57,14 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if refused := g.foreseeOverload(req); refused != nil {
 		return nil, refused
 	}
-	spans, err := g.spansOf(req)
+	parts, err := g.partsOf(v.client, req)
 	if err != nil {
 		return nil, err
 	}
 	if err := g.placed(); err != nil {
 		return nil, err
 	}
-	return g.store(ctx, g.partsOf(v.client, spans))
+	return g.store(ctx, parts, len(req.Batches))
 }
 
 // foreseeOverload refuses a request, still packed, if a shard would refuse its
@@ -79,19 +80,6 @@ func (g *Gateway) foreseeOverload(req *apiv1.SendRequest) *refusal.Error {
 		}
 	}
 	return nil
-}
-
-func (g *Gateway) partsOf(client admission.Client, spans []event.Span) []part {
-	var parts []part
-	for _, span := range spans {
-		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
-		i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
-		if i < 0 {
-			i, parts = len(parts), append(parts, part{client: client, shard: s})
-		}
-		parts[i].spans = append(parts[i].spans, span)
-	}
-	return parts
 }
 
 var (
@@ -111,7 +99,7 @@ func (f fullDisks) leaveNoQuorum(s event.Shard, replica *peer, planned []*peer) 
 }
 
 // store takes each part to its shard's leader.
-func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse, error) {
+func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.SendResponse, error) {
 	receipts := make([]receipt, len(parts))
 	for i := range receipts {
 		receipts[i].refused = errNoLeader
@@ -139,6 +127,9 @@ func (g *Gateway) store(ctx context.Context, parts []part) (*apiv1.SendResponse,
 	res, refused := sum(receipts)
 	switch {
 	case refused == nil:
+		if res.Duplicates > 0 && batches > 1 {
+			res.ByBatch = byBatch(parts, receipts, batches)
+		}
 		return res, nil
 	case resendable(refused.Reason) || refused.Reason == refusal.IdentityReused || tried.storedNothing():
 		return nil, refused
@@ -166,6 +157,18 @@ func sum(receipts []receipt) (*apiv1.SendResponse, *refusal.Error) {
 		}
 	}
 	return res, final
+}
+
+// byBatch lets a client that gathers many senders' batches give each its own counts.
+func byBatch(parts []part, receipts []receipt, batches int) *apiv1.ByBatch {
+	duplicates := make([]uint32, batches)
+	for i, p := range parts {
+		counts := receipts[i].DuplicatesBySpan
+		for span := range min(len(counts), len(p.batches)) {
+			duplicates[p.batches[span]] += counts[span]
+		}
+	}
+	return &apiv1.ByBatch{Duplicates: duplicates}
 }
 
 // attempts follows all of a request's appends, the hedges that lost included.

@@ -36,7 +36,7 @@ func (p *peer) append(parts []part) ([]receipt, error) {
 	}
 	receipts := make([]receipt, len(parts))
 	for i, r := range res.Receipts {
-		ack := shard.Ack{Commit: event.Millis(r.CommitMs), Accepted: int(r.Accepted), Duplicates: int(r.Duplicates)}
+		ack := shard.Ack{Commit: event.Millis(r.CommitMs), Accepted: int(r.Accepted), Duplicates: int(r.Duplicates), DuplicatesBySpan: r.DuplicatesBySpan}
 		receipts[i] = receipt{ack, decodeRefusal(r.Refusal)}
 	}
 	return receipts, nil
@@ -46,7 +46,7 @@ func encodeReceipts(receipts []receipt) *relaypb.AppendResponse {
 	res := &relaypb.AppendResponse{}
 	for _, r := range receipts {
 		res.Receipts = append(res.Receipts, &relaypb.AppendResponse_Receipt{Refusal: encodeRefusal(r.refused),
-			CommitMs: int64(r.Commit), Accepted: uint32(r.Accepted), Duplicates: uint32(r.Duplicates)})
+			CommitMs: int64(r.Commit), Accepted: uint32(r.Accepted), Duplicates: uint32(r.Duplicates), DuplicatesBySpan: r.DuplicatesBySpan})
 	}
 	return res
 }

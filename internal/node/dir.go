@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -88,4 +89,14 @@ func syncFound(disk vfs.FS, dir string) error {
 	}
 	_ = durable.SyncDir(disk, disk.PathJoin(dir, "..")) // the node may have no right to read it
 	return nil
+}
+
+// closeToOthers keeps the machine's other users from the events, which say who was where.
+// It leaves the group's rights alone, as a backup or a Kubernetes volume may need them.
+func closeToOthers(dir string) error {
+	info, err := os.Stat(dir)
+	if err != nil || info.Mode()&0o007 == 0 {
+		return err
+	}
+	return os.Chmod(dir, info.Mode()&^0o007)
 }

@@ -92,6 +92,9 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer lock.Close()
+	if err := closeToOthers(n.Dir); err != nil {
+		n.logger.Warn("other users of this machine may be able to read the data directory", "error", err)
+	}
 	if n.Faults != "" {
 		if n.faults, err = faults.Open(n.Faults); err != nil {
 			return err
@@ -117,7 +120,7 @@ func (n *node) build() (err error) {
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
-		Credentials: n.credentials, Resolution: n.Cluster.Resolution, Logger: n.logger,
+		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Resolution: n.Cluster.Resolution, Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report})})
 	fix := n.fixSettings
 	if n.fixed {
@@ -180,8 +183,8 @@ func (n *node) serve(ctx context.Context) error {
 	n.gateway.MountPeer(mux)
 	n.coordinator.Mount(mux)
 	clientServer := n.gateway.Server()
-	peerServer := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, TLSConfig: n.credentials.ForPeers(),
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)}
+	peerServer := &http.Server{Handler: security.NoBrowsers(mux), ConnState: admission.BoundHandshakes(), ReadHeaderTimeout: 10 * time.Second,
+		TLSConfig: n.credentials.ForPeers(), ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)}
 
 	if n.fixed {
 		if err := storeSettings(vfs.Default, n.Dir, n.Cluster); err != nil {

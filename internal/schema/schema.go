@@ -17,15 +17,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-var errNoTime = invalid("time_ms", "it is missing: say when the event happened, in Unix milliseconds")
-
 // Event returns the event that a message describes, in a cluster of that resolution.
 func Event(in *apiv1.Event, resolution int) (event.Event, *refusal.Error) {
 	switch kind := in.GetKind(); {
 	case kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED:
 		return event.Event{}, invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
 	case in.TimeMs == 0:
-		return event.Event{}, errNoTime
+		return event.Event{}, refusal.New(refusal.Invalid, "%v", event.ErrNoTime)
 	case in.Actor == nil:
 		return event.Event{}, invalid("actor", "it is missing: give the number of the driver or rider")
 	}
@@ -52,37 +50,16 @@ func place(in *apiv1.Event, resolution int) (event.Cell, *refusal.Error) {
 	return cell, nil
 }
 
-// Packed checks an event from a packed block for what that format can't rule out.
-func Packed(e *event.Event, resolution int) *refusal.Error {
-	switch {
-	case !e.Cell.Valid():
-		return invalid("cell", "%v is not an H3 cell index", e.Cell)
-	case e.Cell.Resolution() != resolution:
-		return otherResolution("cell", e.Cell, resolution)
-	case e.Time == 0:
-		return errNoTime
-	case e.Kind >= event.Kinds:
-		return invalid("kind", "there is no kind %d", e.Kind)
-	case e.Origin != 0:
-		return invalid("origin", "only the log sets it: leave it zero")
-	}
-	return nil
-}
-
 // Cell reads a field that holds a cell of the cluster's resolution, in hex.
 func Cell(field, hex string, resolution int) (event.Cell, *refusal.Error) {
 	cell, err := event.ParseCell(hex)
-	switch {
-	case err != nil:
+	if err == nil {
+		err = cell.CheckResolution(resolution)
+	}
+	if err != nil {
 		return 0, invalid(field, "%v", err)
-	case cell.Resolution() != resolution:
-		return 0, otherResolution(field, cell, resolution)
 	}
 	return cell, nil
-}
-
-func otherResolution(field string, cell event.Cell, resolution int) *refusal.Error {
-	return invalid(field, "%v has resolution %d, and this cluster counts cells of resolution %d", cell, cell.Resolution(), resolution)
 }
 
 // KnownFields refuses the first field, at any depth, that protobuf's decoder set

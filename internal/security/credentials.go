@@ -42,16 +42,18 @@ const (
 // Credentials are one node's. A nil *Credentials is a node without any: it
 // speaks plain text and lets everyone in.
 type Credentials struct {
-	dir    string
-	roots  *x509.CertPool
-	latest atomic.Pointer[contents]
+	dir   string
+	roots *x509.CertPool
+
+	// These may change while the node runs.
+	cert    atomic.Pointer[tls.Certificate]
+	signers atomic.Pointer[signers]
+	revoked atomic.Pointer[map[string]bool]
 }
 
-// contents is the part of the directory that may change while the node runs.
-type contents struct {
-	cert     tls.Certificate
-	tokenKey ed25519.PublicKey
-	revoked  map[string]bool
+// signers is the keys whose tokens are good. There are several while one is being replaced.
+type signers struct {
+	keys []ed25519.PublicKey
 
 	known      sync.Map // token to *Grant: checking a signature costs more than a read does
 	knownCount atomic.Int64
@@ -76,23 +78,39 @@ func Load(dir string) (*Credentials, error) {
 	return c, nil
 }
 
-func (c *Credentials) reload() (err error) {
-	next := &contents{revoked: map[string]bool{}}
-	cert, key, _ := c.Files()
-	if next.cert, err = tls.LoadX509KeyPair(cert, key); err != nil {
-		return err
+// reload takes up each file that it can read, so that a renewal that is half
+// copied doesn't hold up a revocation.
+func (c *Credentials) reload() error {
+	return errors.Join(c.reloadCertificate(), c.reloadSigners(), c.reloadRevoked())
+}
+
+func (c *Credentials) reloadCertificate() error {
+	certPath, keyPath, _ := c.Files()
+	cert, err := tls.LoadX509KeyPair(certPath, keyPath)
+	if err == nil {
+		c.cert.Store(&cert)
 	}
-	if next.tokenKey, err = readPEM[ed25519.PublicKey](filepath.Join(c.dir, tokenKeyFile), x509.ParsePKIXPublicKey); err != nil {
-		return err
+	return err
+}
+
+func (c *Credentials) reloadSigners() error {
+	keys, err := readAllPEM[ed25519.PublicKey](filepath.Join(c.dir, tokenKeyFile), x509.ParsePKIXPublicKey)
+	if err == nil {
+		c.signers.Store(&signers{keys: keys})
 	}
-	revoked, err := os.ReadFile(filepath.Join(c.dir, revokedFile))
+	return err
+}
+
+func (c *Credentials) reloadRevoked() error {
+	ids, err := os.ReadFile(filepath.Join(c.dir, revokedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for id := range strings.FieldsSeq(string(revoked)) {
-		next.revoked[id] = true
+	revoked := map[string]bool{}
+	for id := range strings.FieldsSeq(string(ids)) {
+		revoked[id] = true
 	}
-	c.latest.Store(next)
+	c.revoked.Store(&revoked)
 	return nil
 }
 
@@ -105,7 +123,7 @@ func (c *Credentials) Refresh(ctx context.Context, logger *slog.Logger) {
 			return
 		}
 		if err := c.reload(); err != nil {
-			logger.Error("keeping the old credentials, as the new ones can't be read", "dir", c.dir, "error", err)
+			logger.Error("keeping the old contents of a file that can't be read", "dir", c.dir, "error", err)
 		}
 	}
 }
@@ -119,7 +137,7 @@ func (c *Credentials) Files() (cert, key, ca string) {
 }
 
 // Expiry returns when the node's certificate runs out.
-func (c *Credentials) Expiry() time.Time { return c.latest.Load().cert.Leaf.NotAfter }
+func (c *Credentials) Expiry() time.Time { return c.cert.Load().Leaf.NotAfter }
 
 // Scheme returns that of the node's URLs.
 func (c *Credentials) Scheme() string {
@@ -135,7 +153,7 @@ func (c *Credentials) ForClients() *tls.Config {
 		return nil
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.latest.Load().cert, nil }}
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.cert.Load(), nil }}
 }
 
 // ForPeers returns the TLS configuration for both ends of a connection between
@@ -146,7 +164,7 @@ func (c *Credentials) ForPeers() *tls.Config {
 	}
 	config := c.ForClients()
 	config.MinVersion, config.RootCAs, config.ClientCAs, config.ClientAuth = tls.VersionTLS13, c.roots, c.roots, tls.RequireAndVerifyClientCert
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.latest.Load().cert, nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.cert.Load(), nil }
 	return config
 }
 
@@ -160,14 +178,13 @@ func (c *Credentials) Authorize(header string, need Scope) (*Grant, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, refusal.New(refusal.Unauthenticated, "this cluster needs a token: send the header 'Authorization: Bearer TOKEN'")
 	}
-	contents := c.latest.Load()
-	grant, err := contents.grantOf(token)
+	grant, err := c.signers.Load().grantOf(token)
 	switch {
 	case err != nil:
 		return nil, err
 	case time.Now().After(grant.ExpiresAt.Time):
 		return nil, refusal.New(refusal.Unauthenticated, "the token expired at %s: ask for a new one", grant.ExpiresAt.UTC().Format(time.RFC3339))
-	case contents.revoked[grant.ID]:
+	case (*c.revoked.Load())[grant.ID]:
 		return nil, refusal.New(refusal.Unauthenticated, "the token has been revoked: ask for a new one")
 	case !grant.allows(need):
 		return nil, refusal.New(refusal.Forbidden, "this call needs a token with the scope %s, and this one has %v", need, grant.Scopes)
@@ -175,13 +192,13 @@ func (c *Credentials) Authorize(header string, need Scope) (*Grant, error) {
 	return grant, nil
 }
 
-func (c *contents) grantOf(token string) (*Grant, error) {
-	if grant, ok := c.known.Load(token); ok {
+func (s *signers) grantOf(token string) (*Grant, error) {
+	if grant, ok := s.known.Load(token); ok {
 		return grant.(*Grant), nil
 	}
-	grant, err := parseToken(token, c.tokenKey)
-	if err == nil && c.knownCount.Add(1) <= maxKnownTokens {
-		c.known.Store(token, grant)
+	grant, err := parseToken(token, s.keys)
+	if err == nil && s.knownCount.Add(1) <= maxKnownTokens {
+		s.known.Store(token, grant)
 	}
 	return grant, err
 }

@@ -11,24 +11,36 @@ import (
 
 func parseCertificate(der []byte) (any, error) { return x509.ParseCertificate(der) }
 
+// readPEM returns the first value in a file.
 func readPEM[T any](path string, parse func(der []byte) (any, error)) (value T, err error) {
-	data, err := os.ReadFile(path)
+	values, err := readAllPEM[T](path, parse)
 	if err != nil {
 		return value, err
 	}
-	block, _ := pem.Decode(data)
-	if block == nil {
-		return value, fmt.Errorf("%s is not in PEM", path)
-	}
-	parsed, err := parse(block.Bytes)
+	return values[0], nil
+}
+
+// readAllPEM returns the values in a file, of which there must be at least one.
+func readAllPEM[T any](path string, parse func(der []byte) (any, error)) (values []T, _ error) {
+	data, err := os.ReadFile(path)
 	if err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
-	value, ok := parsed.(T)
-	if !ok {
-		return value, fmt.Errorf("%s holds a %T, not a %T", path, parsed, value)
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		parsed, err := parse(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		value, ok := parsed.(T)
+		if !ok {
+			return nil, fmt.Errorf("%s holds a %T, not a %T", path, parsed, value)
+		}
+		values = append(values, value)
 	}
-	return value, nil
+	if len(values) == 0 {
+		return nil, fmt.Errorf("%s is not in PEM", path)
+	}
+	return values, nil
 }
 
 func writeKey(path string, key any) error {

@@ -45,7 +45,7 @@ func TestOnlyALiveTokenOfThisClusterAndScopeIsLetIn(t *testing.T) {
 
 	claims := Grant{Scopes: []Scope{Admin}, RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(time.Hour))}}
 	unsigned := "Bearer " + must(jwt.NewWithClaims(jwt.SigningMethodNone, claims).SignedString(jwt.UnsafeAllowNoneSignatureType))
-	signedWithPublicKey := "Bearer " + must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(node.latest.Load().tokenKey)))
+	signedWithPublicKey := "Bearer " + must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(node.signers.Load().keys[0])))
 	spliced := admin[:strings.LastIndex(admin, ".")] + reader[strings.LastIndex(reader, "."):]
 
 	for _, stranger := range []string{"", "Bearer", "Bearer x", expired, foreign, revoked, unsigned, signedWithPublicKey, spliced} {
@@ -63,6 +63,41 @@ func TestOnlyALiveTokenOfThisClusterAndScopeIsLetIn(t *testing.T) {
 	} {
 		if _, err := node.Authorize(c.header, c.need); refusal.ReasonOf(err) != c.want {
 			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestARevocationHoldsThoughAnotherFileIsBad(t *testing.T) {
+	for _, bad := range []string{keyFile, certFile, tokenKeyFile} {
+		a, node := newCluster(t)
+		stolen, id := bearer(a, time.Hour, Read)
+		kept, _ := bearer(a, time.Hour, Read)
+		must(0, os.WriteFile(filepath.Join(node.dir, bad), []byte("half copied"), 0o600))
+		must(0, os.WriteFile(filepath.Join(node.dir, revokedFile), []byte(id), 0o600))
+		if node.reload() == nil {
+			t.Errorf("a bad %s isn't reported", bad)
+		}
+		if _, err := node.Authorize(stolen, Read); err == nil {
+			t.Errorf("beside a bad %s, a revoked token is let in", bad)
+		}
+		must(node.Authorize(kept, Read))
+	}
+}
+
+func TestTheTokenKeyIsReplacedWithNoGap(t *testing.T) {
+	old, node := newCluster(t)
+	next, other := newCluster(t)
+	path := filepath.Join(node.dir, tokenKeyFile)
+	oldKey, nextKey := string(must(os.ReadFile(path))), string(must(os.ReadFile(filepath.Join(other.dir, tokenKeyFile))))
+	oldToken, _ := bearer(old, time.Hour, Read)
+	nextToken, _ := bearer(next, time.Hour, Read)
+	for _, keys := range []string{oldKey, oldKey + nextKey, nextKey} {
+		must(0, os.WriteFile(path, []byte(keys), 0o600))
+		must(0, node.reload())
+		for token, key := range map[string]string{oldToken: oldKey, nextToken: nextKey} {
+			if _, err := node.Authorize(token, Read); (err == nil) != strings.Contains(keys, key) {
+				t.Errorf("with the keys\n%sa token of\n%sgot %v", keys, key, err)
+			}
 		}
 	}
 }

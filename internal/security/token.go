@@ -51,9 +51,13 @@ func (a *Authority) IssueToken(holder string, scopes []Scope, sourcePrefix strin
 }
 
 // parseToken checks who signed a token, but not whether it still holds.
-func parseToken(token string, key ed25519.PublicKey) (*Grant, error) {
+func parseToken(token string, keys []ed25519.PublicKey) (*Grant, error) {
 	var grant Grant
-	_, err := jwt.ParseWithClaims(token, &grant, func(*jwt.Token) (any, error) { return key, nil },
+	var set jwt.VerificationKeySet
+	for _, key := range keys {
+		set.Keys = append(set.Keys, key)
+	}
+	_, err := jwt.ParseWithClaims(token, &grant, func(*jwt.Token) (any, error) { return set, nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
 	if err != nil || grant.ExpiresAt == nil {
 		return nil, refusal.New(refusal.Unauthenticated, "the token was not made for this cluster: ask its operator for one")

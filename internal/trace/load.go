@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -169,12 +169,15 @@ func (u *upload) report(ctx context.Context, progress func(int)) {
 
 // blame names the line behind a refused batch, or failing that its lines.
 func blame(records []Record, err error) error {
-	byTime := func(a, b Record) int { return cmp.Compare(a.Time, b.Time) }
-	switch client.ReasonOf(err) {
-	case client.TooOld:
-		return fmt.Errorf("line %d is too old, though it could be replayed (%w)", slices.MinFunc(records, byTime).Line, err)
-	case client.TooNew:
-		return fmt.Errorf("line %d is too far in the future (%w)", slices.MaxFunc(records, byTime).Line, err)
+	if e, ok := errors.AsType[*client.Error](err); ok && e.BadEvent != nil {
+		switch line := records[e.BadEvent.Index].Line; e.Reason {
+		case client.TooOld:
+			return fmt.Errorf("line %d is too old, though it could be replayed (%w)", line, err)
+		case client.TooNew:
+			return fmt.Errorf("line %d is too far in the future (%w)", line, err)
+		default:
+			return fmt.Errorf("line %d: %w", line, err)
+		}
 	}
 	return fmt.Errorf("lines %d to %d: %w", records[0].Line, records[len(records)-1].Line, err)
 }

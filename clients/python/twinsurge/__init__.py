@@ -1,7 +1,7 @@
 """A client for twinsurge. See Client, and Producer for sending."""
 
-from ._client import Client
+from ._client import Ack, Client
 from ._nodes import Error
 from ._producer import Producer
 
-__all__ = ["Client", "Error", "Producer"]
+__all__ = ["Ack", "Client", "Error", "Producer"]

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import threading
 import time
 from urllib.parse import quote
@@ -14,6 +15,24 @@ _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked fir
 _QUIET_STREAM = 10  # seconds after which a stream is opened anew, in case its node is frozen
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _TWINS = {"east": "west", "west": "east"}
+_EVENT_PATH = re.compile(r"batches\[0\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
+
+
+class Ack(int):
+    """Says that events are stored. It is their commit_ms, so it can be given as min_watermark_ms.
+
+    accepted counts those that were new, and duplicates those that the region had
+    already, perhaps from an attempt whose answer was lost.
+    """
+
+    def __new__(cls, commit_ms=0, accepted=0, duplicates=0):
+        ack = super().__new__(cls, commit_ms)
+        ack.commit_ms, ack.accepted, ack.duplicates = int(commit_ms), accepted, duplicates
+        return ack
+
+    def join(self, other):
+        """Returns the Ack of both sets of events."""
+        return Ack(max(self, other), self.accepted + other.accepted, self.duplicates + other.duplicates)
 
 
 class Client:
@@ -48,15 +67,22 @@ class Client:
         self.close()
 
     def send(self, source, first_seq, events):
-        """Stores events, of which the i-th is known as (source, first_seq + i), and returns the commit_ms.
+        """Stores events, of which the i-th is known as (source, first_seq + i), and returns an Ack.
 
         After an Error any of them may be stored. Sending them again is always safe.
         """
-        commit_ms = 0
+        ack = Ack()
         for i in range(0, len(events), _MAX_EVENTS):
             batch = {"source": source, "first_seq": first_seq + i, "events": events[i : i + _MAX_EVENTS]}
-            commit_ms = max(commit_ms, self._ask("/v1/events", {"batches": [batch]})["commit_ms"])
-        return commit_ms
+            try:
+                answer = self._ask("/v1/events", {"batches": [batch]})
+            except Error as error:
+                if path := _EVENT_PATH.match(error.message):
+                    index = i + int(path[1])
+                    raise Error(error.reason, f"events[{index}]{path[2]}", index=index, event=events[index], field=path[3]) from None
+                raise
+            ack = ack.join(Ack(answer["commit_ms"], answer["accepted"], answer["duplicates"]))
+        return ack
 
     def cell(self, cell, **options):
         """Reads a cell's windows. The options are window_end_ms and min_watermark_ms."""

@@ -14,11 +14,16 @@ _TEXT_FIELDS = {"cell", "name", "url", "owner_node"}  # which may be all digits
 
 
 class Error(Exception):
-    """A request that failed. reason is one of the API's, such as "too_old" or "not_owner"."""
+    """A request that failed. reason is one of the API's, such as "too_old" or "not_owner".
 
-    def __init__(self, reason, message, retry_after=0.0):
+    If a send was refused for one of its events, index is that event's place among
+    them, event the event itself, and field the name to blame. Otherwise they are None.
+    """
+
+    def __init__(self, reason, message, retry_after=0.0, *, index=None, event=None, field=None):
         super().__init__(f"{reason}: {message}")
         self.reason, self.message, self.retry_after = reason, message, retry_after
+        self.index, self.event, self.field = index, event, field
 
 
 def _decode(text):

@@ -2,6 +2,7 @@
 
 import secrets
 
+from ._client import Ack
 from ._nodes import Error
 
 _REFUSED_FOR_GOOD = ("invalid", "too_old", "too_new", "too_large", "identity_reused")
@@ -23,7 +24,7 @@ class Producer:
         self.source = source_prefix + (source or secrets.token_hex(16))
         self._client, self._batch_events = client, batch_events
         self._seq, self._events = first_seq, []  # the seq is that of _events[0]
-        self._commit_ms = 0
+        self._ack = Ack()
 
     def produce(self, **event):
         """Takes the fields of one event, and sends the batch if it is full."""
@@ -32,17 +33,17 @@ class Producer:
             self.flush()
 
     def flush(self):
-        """Returns once everything produced is stored, with a commit_ms that covers it all."""
+        """Returns once everything produced is stored, with an Ack that covers it all, since the first."""
         while self._events:
             batch = self._events[: self._batch_events]
             try:
-                self._commit_ms = max(self._commit_ms, self._client.send(self.source, self._seq, batch))
+                self._ack = self._ack.join(self._client.send(self.source, self._seq, batch))
             except Error as error:
                 if error.reason in _REFUSED_FOR_GOOD:
                     self._drop(len(batch))
                 raise
             self._drop(len(batch))
-        return self._commit_ms
+        return self._ack
 
     def _drop(self, count):
         self._seq += count

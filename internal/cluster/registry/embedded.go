@@ -22,6 +22,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 const (
@@ -121,7 +124,8 @@ func start(h Host, cfg *embed.Config) (*Embedded, error) {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	e.client = v3client.New(e.etcd.Server)
-	e.peers = &http.Server{Handler: etcdhttp.NewPeerHandler(logger, e.etcd.Server), ReadTimeout: 5 * time.Minute, ErrorLog: zap.NewStdLog(logger)}
+	e.peers = &http.Server{Handler: security.NoBrowsers(etcdhttp.NewPeerHandler(logger, e.etcd.Server)), ConnState: admission.BoundHandshakes(),
+		ReadTimeout: 5 * time.Minute, ErrorLog: zap.NewStdLog(logger)}
 	go e.peers.Serve(listener)
 	context.AfterFunc(life, e.etcd.Server.HardStop)
 	go func() {

@@ -677,13 +677,14 @@ func (x *AppendRequest_Part) GetSpans() []*AppendRequest_Span {
 }
 
 type AppendResponse_Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	CommitMs      int64                  `protobuf:"varint,2,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	Accepted      uint32                 `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Duplicates    uint32                 `protobuf:"varint,4,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Refusal          *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	CommitMs         int64                  `protobuf:"varint,2,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	Accepted         uint32                 `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Duplicates       uint32                 `protobuf:"varint,4,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	DuplicatesBySpan []uint32               `protobuf:"varint,5,rep,packed,name=duplicates_by_span,json=duplicatesBySpan,proto3" json:"duplicates_by_span,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendResponse_Receipt) Reset() {
@@ -742,6 +743,13 @@ func (x *AppendResponse_Receipt) GetDuplicates() uint32 {
 		return x.Duplicates
 	}
 	return 0
+}
+
+func (x *AppendResponse_Receipt) GetDuplicatesBySpan() []uint32 {
+	if x != nil {
+		return x.DuplicatesBySpan
+	}
+	return nil
 }
 
 type Quotes_Quote struct {
@@ -889,16 +897,17 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x1aA\n" +
 	"\x04Part\x129\n" +
-	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\"\xee\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\"\x9c\x02\n" +
 	"\x0eAppendResponse\x12C\n" +
-	"\breceipts\x18\x01 \x03(\v2'.twinsurge.relay.AppendResponse.ReceiptR\breceipts\x1a\x96\x01\n" +
+	"\breceipts\x18\x01 \x03(\v2'.twinsurge.relay.AppendResponse.ReceiptR\breceipts\x1a\xc4\x01\n" +
 	"\aReceipt\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x1b\n" +
 	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\rR\baccepted\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x04 \x01(\rR\n" +
-	"duplicates\"a\n" +
+	"duplicates\x12,\n" +
+	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"a\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +

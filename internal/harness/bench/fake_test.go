@@ -53,7 +53,7 @@ func (f *fake) start(t *testing.T) {
 }
 
 func (f *fake) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {
-	routes, only := &apiv1.Routes{}, []*apiv1.Routes_Choice{{Nodes: []uint32{0}}}
+	routes, only := &apiv1.Routes{Resolution: 9}, []*apiv1.Routes_Choice{{Nodes: []uint32{0}}}
 	for _, name := range []string{"east", "west"} {
 		routes.Regions = append(routes.Regions, &apiv1.Routes_Region{Name: name, Nodes: []*apiv1.Routes_Node{{Url: f.url}}, Shards: only, Ranges: only})
 	}

@@ -110,7 +110,13 @@ func (l *leader) accept(p *proposal) {
 		ack := pendingAck{Ack: Ack{Commit: event.Millis(p.Closed)}, done: request.Done}
 		before := len(p.Accepted)
 		for i := range request.Spans {
-			l.acceptSpan(p, &request.Spans[i], &ack)
+			known := ack.Duplicates
+			if l.acceptSpan(p, &request.Spans[i], &ack); ack.Duplicates > known {
+				if ack.DuplicatesBySpan == nil {
+					ack.DuplicatesBySpan = make([]uint32, len(request.Spans))
+				}
+				ack.DuplicatesBySpan[i] = uint32(ack.Duplicates - known)
+			}
 		}
 		l.throttle.spend(len(p.Accepted) - before)
 		p.acks = append(p.acks, ack)

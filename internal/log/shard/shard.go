@@ -68,6 +68,8 @@ type Append struct {
 type Ack struct {
 	Commit               event.Millis
 	Accepted, Duplicates int
+	// DuplicatesBySpan splits Duplicates among the spans, in order. It is nil if there are none.
+	DuplicatesBySpan []uint32
 }
 
 const (
