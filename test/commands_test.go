@@ -142,6 +142,18 @@ func TestSendGetAndWatch(t *testing.T) {
 	l.record(a, b)
 	c.verify(l)
 
+	// A file of another shape, with a row that doesn't fit.
+	mapping := file("trips.yaml", `{time: {from: ended, format: unix_s}, cell: h3, kind: {always: TRIP_COMPLETED}, actor: {from: cab}, fare: {from: total, unit: decimal}}`)
+	trip, dead := event{TimeMs: time.Now().Unix() * 1000, Cell: cells[0], Kind: "TRIP_COMPLETED", Actor: 7, FareCents: 1229}, file("dead", "")
+	trips := file("trips.csv", fmt.Sprintf("Cab,Ended,H3,Total,Tip\n7,%d,%s,free,0\n7,%[1]d,%[2]s,12.29,1\n", trip.TimeMs/1000, trip.Cell))
+	fails(t, `line 2: total: "free"`, "send", trips, "--mapping", mapping, "--dir", c.dir)
+	must(t, json.Unmarshal([]byte(c.run("send", trips, "--mapping", mapping, "--dead-letters", dead, "--json")), &a))
+	l.record(a, batch{Events: []event{trip}})
+	c.verify(l)
+	letters, err := os.ReadFile(dead)
+	must(t, err)
+	contains(t, string(letters), `{"line":2,"message":"total: `, `,free,0"}`)
+
 	// A crowd from years ago, in another city.
 	const place, cell = "37.775938728915946,-122.41795063018799", "8928308280fffff"
 	csv := "time,lat,lng,kind,actor\n"

@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -41,6 +45,7 @@ func TestKafka(t *testing.T) {
 	p.sourcesCountOnceThroughCrashes()
 	p.deadLettersSayWhy()
 	p.aProtobufSourceSkipsAbortedRecords()
+	p.mappedSourcesReadOtherShapes()
 	p.aSinkKeepsOrderAndCatchesUp()
 }
 
@@ -177,6 +182,42 @@ func (p *pipeline) aProtobufSourceSkipsAbortedRecords() {
 	must(p.t, source.Wait())
 }
 
+func (p *pipeline) mappedSourcesReadOtherShapes() {
+	const settings = `{time: {from: at, format: unix_s}, cell: %s, kind: {from: type, values: {hail: RIDE_REQUEST, opened: skip}}, actor: {from: who}, %s}`
+	for format, shape := range map[string]struct{ mapping, record string }{
+		"json": {fmt.Sprintf(settings, "geo.h3", ""), `{"type": %q, "at": %d, "geo": {"h3": %q}, "who": "%d", "app": "2.1"}`},
+		"csv":  {fmt.Sprintf(settings, "h3", "columns: [type, at, h3, who]"), "%s,%d,%s,%d"},
+	} {
+		topic, metrics, now := "own-"+format, freeAddress(p.t), time.Now().Unix()
+		p.broker.create(2, topic, topic+".dead")
+		b := batch{Source: topic}
+		var records []*kgo.Record
+		for i, kind := range append(slices.Repeat([]string{"hail", "opened", "hail"}, 50), "waved") {
+			records = append(records, &kgo.Record{Topic: topic, Value: fmt.Appendf(nil, shape.record, kind, now, cells[i%7], i)})
+			if kind == "hail" {
+				b.Events = append(b.Events, event{TimeMs: now * 1000, Cell: cells[i%7], Kind: "RIDE_REQUEST", Actor: uint64(i)})
+			}
+		}
+		must(p.t, p.producer.ProduceSync(p.t.Context(), records...).FirstErr())
+		p.ledger.record(ack{}, b)
+		file := filepath.Join(p.t.TempDir(), "mapping.yaml")
+		must(p.t, os.WriteFile(file, []byte(shape.mapping), 0o600))
+		p.connector("source", topic, "--format", format, "--mapping", file, "--group", topic, "--metrics-listen", metrics)
+		p.settle(topic, 0, topic)
+		letters := p.broker.follow(topic + ".dead")
+		eventually(p.t, "the unknown kind is a dead letter", func() error {
+			got := letters()
+			return unless(len(got) == 1 && strings.HasPrefix(header(got[0], "message"), `type: "waved"`), "got %v", got)
+		})
+		_, text, err := knock(nil, "http://"+metrics+"/metrics", "", "")
+		must(p.t, err)
+		for outcome, n := range map[string]int{"skipped": 50, "invalid": 1, "accepted": 100} {
+			contains(p.t, text, fmt.Sprintf("twinsurge_kafka_source_records_total{outcome=%q,topic=%q} %d\n", outcome, topic, n))
+		}
+		contains(p.t, text, "twinsurge_kafka_source_lag_records{")
+	}
+}
+
 func (p *pipeline) aSinkKeepsOrderAndCatchesUp() {
 	const cell = "892a1072893ffff" // which nothing else has touched
 	records := p.broker.follow("prices")
@@ -201,8 +242,11 @@ func (p *pipeline) aSinkKeepsOrderAndCatchesUp() {
 			return unless(last[cell].Multiplier == price, "it has %+v", last[cell])
 		})
 	}
-	sink := p.connector("sink", "prices")
+	metrics := freeAddress(p.t)
+	sink := p.connector("sink", "prices", "--metrics-listen", metrics)
 	reaches(5, func() { crowd("RIDE_REQUEST", 5) })
+	_, text, err := knock(nil, "http://"+metrics+"/metrics", "", "")
+	must(p.t, cmp.Or(err, unless(regexp.MustCompile(`sink_records_total.* [1-9]`).MatchString(text), "the sink counts nothing:\n%s", text)))
 	must(p.t, sink.Process.Kill())
 
 	crowd("DRIVER_AVAILABLE", 5000)

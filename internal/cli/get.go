@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
-	"github.com/twinsurge/twinsurge/internal/trace"
+	"github.com/twinsurge/twinsurge/internal/mapping"
 )
 
 // usualResolution serves for a point of which only the zone matters.
@@ -56,7 +56,7 @@ one line, as the API gives it, under "cell" and "multiplier".`,
 // parsePlace reads a cell in hex, or as LAT,LNG.
 func parsePlace(s string, resolution int) (client.Cell, error) {
 	if lat, lng, ok := strings.Cut(s, ","); ok {
-		return trace.CellAt(lat, lng, resolution)
+		return mapping.CellAt(lat, lng, resolution)
 	}
 	return client.ParseCell(s)
 }

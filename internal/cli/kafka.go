@@ -7,9 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -40,8 +45,9 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags.StringVar(&source.DeadLetters, "dead-letters", "", "the `topic` for bad records (default: TOPIC.dead)")
 	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-REGION)")
 	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "goes before TOPIC/PARTITION in the events' source; the same wherever this topic is read")
+	mappingFlag(cmd, &source.Mapping)
 	return runConnector(cmd, func(ctx context.Context, c connector) error {
-		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger = c.kafka, c.cluster, c.topic, c.format, c.logger
+		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger, source.Metrics = c.kafka, c.cluster, c.topic, c.format, c.logger, c.metrics
 		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
 		source.Group = cmp.Or(source.Group, "twinsurge-"+c.cluster.Region())
 		if source.DeadLetters == c.topic {
@@ -63,7 +69,10 @@ Ctrl-C. The topic must exist, and is best compacted. See docs/guides/kafka.md.`,
 	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
 	refresh := cmd.Flags().Duration("refresh", time.Minute, "how often to read the prices of the topic's cells, in case the stream missed one")
 	return runConnector(cmd, func(ctx context.Context, c connector) error {
-		sink := kafka.Sink{Kafka: c.kafka, Cluster: c.cluster, Topic: c.topic, Format: c.format, Refresh: *refresh, Logger: c.logger}
+		if c.format == kafka.CSV {
+			return errors.New("a sink's --format must be json or protobuf")
+		}
+		sink := kafka.Sink{Kafka: c.kafka, Cluster: c.cluster, Topic: c.topic, Format: c.format, Refresh: *refresh, Logger: c.logger, Metrics: c.metrics}
 		if *place != "" {
 			cell, err := parsePlace(*place, usualResolution)
 			if err != nil {
@@ -82,17 +91,31 @@ type connector struct {
 	format  kafka.Format
 	cluster *client.Client
 	logger  *slog.Logger
+	metrics prometheus.Registerer
 }
 
 // runConnector gives cmd the flags for both ends, and makes run its work.
 func runConnector(cmd *cobra.Command, run func(context.Context, connector) error) *cobra.Command {
 	connection, brokers := connectionFlags(cmd), brokerFlags(cmd)
 	region := regionFlag(cmd, "region", "use only this region")
-	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json or protobuf")
+	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json, protobuf, or for a source with a --mapping, csv")
+	listen := cmd.Flags().String("metrics-listen", "", "serve /metrics at this `address`, in plain text and to anyone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		c := connector{topic: args[0], format: kafka.Format(*format), logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
-		if c.format != kafka.JSON && c.format != kafka.Protobuf {
-			return fmt.Errorf("--format must be json or protobuf, not %q", c.format)
+		if c.format != kafka.JSON && c.format != kafka.Protobuf && c.format != kafka.CSV {
+			return fmt.Errorf("--format must be json, protobuf or csv, not %q", c.format)
+		}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		c.metrics = prometheus.WrapRegistererWith(prometheus.Labels{"topic": c.topic}, registry)
+		if *listen != "" {
+			listener, err := net.Listen("tcp", *listen)
+			if err != nil {
+				return err
+			}
+			server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+			defer server.Close()
+			go server.Serve(listener)
 		}
 		if c.kafka, err = brokers.options(); err != nil {
 			return err

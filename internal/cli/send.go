@@ -9,14 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinsurge/twinsurge/internal/mapping"
 	"github.com/twinsurge/twinsurge/internal/trace"
 )
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
 object a line, or is CSV with headings. The fields are time_ms (or time, in RFC 3339),
-cell (or lat and lng), kind, actor and fare_cents. Any other is an error.
+cell (or lat and lng), kind, actor and fare_cents. Any other is an error. For records
+of your own shape, give a --mapping: see docs/guides/mapping.md.
 
 The whole file is checked first, so a malformed record stops it before anything is sent.
+With --dead-letters such records are written there, each with its reason, and the rest go.
 
 It is safe to run twice, or again after a failure: an event's identity is the file's
 content and its place in it, so it counts once. A file that has changed is another
@@ -35,7 +38,9 @@ func newSendCommand() *cobra.Command {
 	}
 	connection, asJSON, flags := connectionFlags(cmd), jsonFlag(cmd), cmd.Flags()
 	region := regionFlag(cmd, "region", "send only to this region")
-	load := trace.Load{}
+	load := trace.Load{Mapping: mapping.Native()}
+	mappingFlag(cmd, &load.Mapping)
+	deadLetters := flags.String("dead-letters", "", "append the records that make no event to this `file` (default: stop at the first)")
 	flags.StringVar(&load.Source, "source", "", "the events' source (default: from the file's content)")
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
@@ -56,7 +61,15 @@ func newSendCommand() *cobra.Command {
 		}
 		defer c.Close()
 		load.Resolution = c.Resolution()
-		survey, err := trace.Check(file, load.Resolution)
+		if *deadLetters != "" {
+			letters, err := os.OpenFile(*deadLetters, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+			if err != nil {
+				return err
+			}
+			defer letters.Close()
+			load.DeadLetters = letters
+		}
+		survey, err := load.Check(file)
 		if err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}
@@ -70,12 +83,23 @@ func newSendCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w; %d of %d events are known to be stored", args[0], err, result.Events, survey.Events)
 		}
+		if survey.Misfits > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d records made no event, and are in %s\n", survey.Misfits, *deadLetters)
+		}
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), result)
 		}
 		return confirmed(cmd, nil, "%d events are stored, under the source %s.", result.Events, result.Source)
 	}
 	return cmd
+}
+
+// mappingFlag replaces *m if it is given.
+func mappingFlag(cmd *cobra.Command, m **mapping.Mapping) {
+	cmd.Flags().Func("mapping", "a YAML `file` that says where an event's fields are in your own JSON or CSV", func(path string) (err error) {
+		*m, err = mapping.Load(path)
+		return err
+	})
 }
 
 // openSeekable opens a file to be read twice, copying it aside if it is a pipe.

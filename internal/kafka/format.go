@@ -3,25 +3,28 @@
 package kafka
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/csv"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/mapping"
 	"github.com/twinsurge/twinsurge/internal/schema"
 )
 
-// Format is how a record's value holds one message of the API.
+// Format is how a record's value is written.
 type Format string
 
 // The formats.
 const (
 	JSON     Format = "json"
 	Protobuf Format = "protobuf"
+	CSV      Format = "csv" // only with a mapping
 )
 
 const (
@@ -37,13 +40,41 @@ func (f Format) marshal(m proto.Message) ([]byte, error) {
 }
 
 func (f Format) unmarshal(value []byte, m proto.Message, discardUnknown bool) error {
-	switch {
-	case len(value) > maxValueBytes:
-		return fmt.Errorf("the value has %d bytes, and the most is %d", len(value), maxValueBytes)
-	case f == Protobuf:
+	if f == Protobuf {
 		return proto.UnmarshalOptions{DiscardUnknown: discardUnknown}.Unmarshal(value, m)
 	}
 	return protojson.UnmarshalOptions{DiscardUnknown: discardUnknown}.Unmarshal(value, m)
+}
+
+// decoder returns the function that makes an event of a record's value, by a mapping unless that is nil.
+func (f Format) decoder(m *mapping.Mapping, resolution int) (func([]byte) (event.Event, error), error) {
+	if m == nil && f != CSV {
+		return func(value []byte) (event.Event, error) { return f.decodeEvent(value, resolution) }, nil
+	}
+	if m == nil || f == Protobuf || (f == CSV) != (m.Columns != nil) {
+		return nil, errors.New("a --mapping goes with --format json, or if it has columns with --format csv, which needs one")
+	}
+	split := m.JSON
+	if f == CSV {
+		table, err := m.Table(m.Columns)
+		if err != nil {
+			return nil, err
+		}
+		split = func(value []byte) (mapping.Record, error) {
+			rows, err := csv.NewReader(bytes.NewReader(value)).ReadAll()
+			if err != nil || len(rows) != 1 {
+				return nil, errors.New("not one row of CSV")
+			}
+			return table.Row(rows[0])
+		}
+	}
+	return func(value []byte) (event.Event, error) {
+		record, err := split(value)
+		if err != nil {
+			return event.Event{}, err
+		}
+		return m.Event(record, resolution)
+	}, nil
 }
 
 // decodeEvent depends on nothing but its arguments, so that every reader of a

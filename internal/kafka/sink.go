@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -34,8 +35,10 @@ type Sink struct {
 	Format  Format
 	Refresh time.Duration
 	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 
 	kafka   *kgo.Client
+	meters  sinkMeters
 	fail    context.CancelCauseFunc
 	mu      sync.Mutex // held while producing, which keeps a cell's records in order
 	written map[client.Cell]stamp
@@ -45,6 +48,7 @@ type stamp struct{ epoch, version uint64 }
 
 // Run returns when ctx ends, or on a failure that needs an operator.
 func (s *Sink) Run(ctx context.Context) (err error) {
+	s.meters = newSinkMeters(s.Metrics)
 	if s.kafka, err = kgo.NewClient(append(slices.Clone(s.Kafka), kgo.DefaultProduceTopic(s.Topic))...); err != nil {
 		return err
 	}
@@ -94,6 +98,7 @@ func (s *Sink) advance(m *apiv1.Multiplier) bool {
 		return false
 	}
 	s.written[cell] = stamp{m.Epoch, m.Version}
+	s.meters.cells.Set(float64(len(s.written)))
 	return true
 }
 
@@ -115,7 +120,10 @@ func (s *Sink) write(ctx context.Context, m *apiv1.Multiplier) {
 	}}, func(_ *kgo.Record, err error) {
 		if err != nil {
 			s.fail(err)
+			return
 		}
+		s.meters.written.Inc()
+		s.meters.delay.Observe(time.Since(time.UnixMilli(m.PublishedMs)).Seconds())
 	})
 }
 

@@ -10,16 +10,18 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/mapping"
 )
 
 const (
 	maxPollRecords = 50_000
-	maxRunsAtOnce  = 256
+	maxRunsAtOnce  = 4096 // a skipped record ends a run, and each waits for a beat
 	stalledAfter   = 10 * time.Second
 	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
 )
@@ -38,7 +40,12 @@ type Source struct {
 	Group       string
 	Prefix      string // of the events' sources
 	Format      Format
+	Mapping     *mapping.Mapping // nil if the records are the API's events
 	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+
+	eventOf func(value []byte) (event.Event, error)
+	meters  *sourceMeters
 }
 
 // run is records of one partition with consecutive offsets, and their events.
@@ -50,12 +57,17 @@ type run struct {
 func (r run) slice(from, to int) run { return run{r.records[from:to], r.events[from:to]} }
 
 // Run returns when ctx ends, or on a failure that needs an operator.
-func (s *Source) Run(ctx context.Context) error {
+func (s *Source) Run(ctx context.Context) (err error) {
 	if len(s.sourceOf(1<<31-1)) > event.MaxSourceBytes {
 		return fmt.Errorf("the prefix and the topic's name are too long for a source of %d bytes", event.MaxSourceBytes)
 	}
+	if s.eventOf, err = s.Format.decoder(s.Mapping, s.Cluster.Resolution()); err != nil {
+		return err
+	}
+	s.meters = newSourceMeters(s.Metrics)
 	kafka, err := kgo.NewClient(append(slices.Clone(s.Kafka), kgo.ConsumeTopics(s.Topic), kgo.ConsumerGroup(s.Group),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.SessionTimeout(sessionTimeout),
+		kgo.OnPartitionsAssigned(func(context.Context, *kgo.Client, map[string][]int32) { s.meters.lag.Reset() }), // some may be another's now
 		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(time.Second))...)
 	if err != nil {
 		return err
@@ -72,6 +84,11 @@ func (s *Source) Run(ctx context.Context) error {
 		}
 		fetches.EachError(func(_ string, partition int32, err error) {
 			s.Logger.Warn("fetching", "partition", partition, "error", err)
+		})
+		fetches.EachPartition(func(p kgo.FetchTopicPartition) {
+			if n := len(p.Records); n > 0 {
+				s.meters.lag.WithLabelValues(fmt.Sprint(p.Partition)).Set(float64(p.HighWatermark - p.Records[n-1].Offset - 1))
+			}
 		})
 		records := fetches.Records()
 		if err := s.deliver(ctx, kafka, records); err != nil {
@@ -91,6 +108,8 @@ func (s *Source) deliver(ctx context.Context, kafka *kgo.Client, records []*kgo.
 		s.Logger.Warn("still waiting for acknowledgements, and retrying; see 'twinsurge status'", "records", len(records))
 	})
 	defer stalled.Stop()
+	s.meters.since.Store(new(time.Now()))
+	defer s.meters.since.Store(nil)
 	runs, dead := s.decode(records)
 	refused := make([][]*kgo.Record, len(runs))
 	sends, sending := errgroup.WithContext(ctx)
@@ -115,8 +134,15 @@ func (s *Source) deliver(ctx context.Context, kafka *kgo.Client, records []*kgo.
 func (s *Source) decode(records []*kgo.Record) (runs []run, dead []*kgo.Record) {
 	var last *kgo.Record
 	for _, record := range records {
-		e, err := s.Format.decodeEvent(record.Value, s.Cluster.Resolution())
-		if err != nil {
+		if size := len(record.Value); size > maxValueBytes {
+			dead = append(dead, s.deadLetter(record, client.Invalid, fmt.Sprintf("the value has %d bytes, and the most is %d", size, maxValueBytes)))
+			continue
+		}
+		e, err := s.eventOf(record.Value)
+		if err == mapping.ErrSkipped {
+			s.meters.count(skipped, 1)
+			continue
+		} else if err != nil {
 			dead = append(dead, s.deadLetter(record, client.Invalid, err.Error()))
 			continue
 		}
@@ -159,7 +185,9 @@ func (s *Source) allTooOld(ctx context.Context, r run) bool {
 // send tells a refusal that some event is to blame for from any other failure.
 func (s *Source) send(ctx context.Context, r run) (refusal *client.Error, _ error) {
 	first := r.records[0]
-	_, err := s.Cluster.Send(ctx, client.Batch{Source: s.sourceOf(first.Partition), FirstSeq: uint64(first.Offset), Events: r.events})
+	ack, err := s.Cluster.Send(ctx, client.Batch{Source: s.sourceOf(first.Partition), FirstSeq: uint64(first.Offset), Events: r.events})
+	s.meters.count(accepted, ack.Accepted)
+	s.meters.count(duplicate, ack.Duplicates)
 	if e, ok := errors.AsType[*client.Error](err); ok && (e.Reason == client.Invalid || e.Reason == client.TooOld || e.Reason == client.TooNew) {
 		return e, nil
 	}
@@ -168,6 +196,7 @@ func (s *Source) send(ctx context.Context, r run) (refusal *client.Error, _ erro
 
 // deadLetter clips what it copies, so that the broker can't refuse it for its size and stop the topic.
 func (s *Source) deadLetter(of *kgo.Record, reason client.Reason, message string) *kgo.Record {
+	s.meters.count(reason, 1)
 	clip := func(b []byte) []byte { return b[:min(len(b), maxValueBytes)] }
 	return &kgo.Record{Topic: s.DeadLetters, Key: clip(of.Key), Value: clip(of.Value), Headers: []kgo.RecordHeader{
 		{Key: "reason", Value: []byte(reason)},

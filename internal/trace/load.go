@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/mapping"
 )
 
 const (
@@ -20,45 +22,52 @@ const (
 	replayStep = 50 * time.Millisecond
 )
 
-// Survey describes a file whose records are all well-formed.
+// Survey describes a file that has been checked.
 type Survey struct {
 	Events   int
+	Misfits  int
 	Bytes    int64
 	Digest   []byte
 	Earliest event.Millis
 }
 
-// Check reads a whole file.
-func Check(file io.ReadSeeker, resolution int) (s Survey, err error) {
+// Check reads a whole file. It stops at the first misfit, unless there is a place for DeadLetters.
+func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
 	digest := sha256.New()
-	for record, err := range Read(io.TeeReader(file, digest), resolution) {
+	for record, err := range Read(io.TeeReader(file, digest), l.Mapping, l.Resolution) {
+		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
+			s.Misfits, err = s.Misfits+1, json.NewEncoder(l.DeadLetters).Encode(misfit)
+		} else if err == nil {
+			if s.Events++; s.Events == 1 || record.Time < s.Earliest {
+				s.Earliest = record.Time
+			}
+		}
 		if err != nil {
 			return s, err
 		}
-		if s.Events == 0 || record.Time < s.Earliest {
-			s.Earliest = record.Time
-		}
-		s.Events++
 	}
 	s.Digest = digest.Sum(nil)
 	s.Bytes, err = file.Seek(0, io.SeekCurrent)
 	return s, err
 }
 
-// Load says how to send a file. The i-th record has seq i, so sending the same
+// Load says how to send a file. The i-th event has seq i, so sending the same
 // file in the same way again adds nothing.
 type Load struct {
-	Source     string // if empty, a digest of the file and of the fields below
-	Resolution int
-	Start      time.Time // if set, replay: the earliest event is moved to this time
-	Speed      float64   // and the others follow this many times faster than they did
-	Progress   func(stored int)
+	Source      string // if empty, a digest of the file, Resolution, Start and Speed
+	Mapping     *mapping.Mapping
+	DeadLetters io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
+	Resolution  int
+	Start       time.Time // if set, replay: the earliest event is moved to this time
+	Speed       float64   // and the others follow this many times faster than they did
+	Progress    func(stored int)
 }
 
 // Result says what is known to be stored.
 type Result struct {
-	Source string `json:"source"`
-	Events int    `json:"events"`
+	Source      string `json:"source"`
+	Events      int    `json:"events"`
+	DeadLetters int    `json:"dead_letters"`
 	// Read with this as min_watermark_ms to see them all.
 	Commit event.Millis `json:"commit_ms,string"`
 }
@@ -68,7 +77,7 @@ type Result struct {
 func (l Load) Send(ctx context.Context, c *client.Client, file io.Reader, survey Survey) (Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	u := &upload{client: c, fail: fail, result: Result{Source: cmp.Or(l.Source, l.identity(survey))}}
+	u := &upload{client: c, fail: fail, result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits}}
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
@@ -89,8 +98,10 @@ func (l Load) identity(survey Survey) string {
 
 func (l Load) queueAll(ctx context.Context, u *upload, file io.Reader, survey Survey) error {
 	var batch []Record
-	for record, err := range Read(file, l.Resolution) {
-		if err != nil {
+	for record, err := range Read(file, l.Mapping, l.Resolution) {
+		if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
+			continue
+		} else if err != nil {
 			return err
 		}
 		var wait time.Duration

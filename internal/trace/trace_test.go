@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/mapping"
 )
 
 func readAll(input string) (records []Record, _ error) {
-	for record, err := range Read(strings.NewReader(input), 9) {
+	for record, err := range Read(strings.NewReader(input), mapping.Native(), 9) {
 		if err != nil {
 			return records, err
 		}
@@ -45,21 +46,21 @@ func TestBothFormatsGiveTheSameRecords(t *testing.T) {
 func TestBadRecordIsNamedByLine(t *testing.T) {
 	const headings, good = "time_ms,lat,lng,kind,actor,fare_cents\n", "1,0,0,DRIVER_BUSY,1,\n"
 	for input, want := range map[string]string{
-		headings + good + "1,91,0,DRIVER_BUSY,1,":         `line 3: lat "91"`,
-		headings + good + "1,NaN,0,DRIVER_BUSY,1,":        `line 3: lat "NaN"`,
-		headings + "1,0,0,TAXI,1,":                        `line 2: kind is "TAXI"`,
-		headings + "1,0,0,DRIVER_BUSY,,":                  "line 2: actor is missing",
-		headings + "1,0,0,DRIVER_BUSY,1,4294967296":       "line 2: fare_cents",
-		headings + good + good + "1,0":                    "line 4: wrong number of fields",
-		headings + good + `"` + strings.Repeat(good, 1e5): "line 3: a record is over",
-		"kind,actor,time_ms,cell,fare\n":                  "line 1: fare: unknown field",
-		"kind,actor,actor\n":                              "line 1: two columns have the same heading",
-		`{"time_ms": 1, "rider_id": 1}`:                   "line 1: rider_id: unknown field",
-		`{"time_ms": 1, "cell": "882a100d2dfffff"}`:       "line 1: cell: 882a100d2dfffff has resolution 8",
-		good:                           "line 1: expected a JSON object, or CSV headings",
-		asJSON + `{"time_ms": 1`:       "line 5: not a JSON object",
-		`{"time_ms": 1, "cell": "12"}`: `line 1: cell: "12" is not an H3 cell`,
-		`{"time": "yesterday"}`:        `line 1: time is "yesterday"`,
+		headings + good + "1,91,0,DRIVER_BUSY,1,":                          `line 3: lat: "91"`,
+		headings + good + "1,NaN,0,DRIVER_BUSY,1,":                         `line 3: lat: "NaN"`,
+		headings + "1,0,0,TAXI,1,":                                         `line 2: kind: "TAXI"`,
+		headings + "1,0,0,DRIVER_BUSY,,":                                   "line 2: actor: it is missing",
+		headings + "1,0,0,DRIVER_BUSY,1,4294967296":                        "line 2: fare_cents",
+		headings + good + good + "1,0":                                     "line 4: wrong number of fields",
+		headings + good + `"` + strings.Repeat(good, 1e5):                  "line 3: a record is over",
+		"kind,actor,time_ms,cell,fare\n":                                   "line 1: fare: unknown field",
+		"kind,actor,actor\n":                                               "line 1: two columns have the heading",
+		`{"time_ms": 1, "rider_id": 1}`:                                    "line 1: rider_id: unknown field",
+		`{"time_ms": 1, "kind": "DRIVER_BUSY", "cell": "882a100d2dfffff"}`: "line 1: cell: 882a100d2dfffff has resolution 8",
+		good:                     "line 1: expected a JSON object, or CSV headings",
+		asJSON + `{"time_ms": 1`: "line 5: not a JSON object",
+		`{"time_ms": 1, "kind": "DRIVER_BUSY", "cell": "12"}`: `line 1: cell: "12" is not an H3 cell`,
+		`{"time": "yesterday", "kind": "DRIVER_BUSY"}`:        `line 1: time: "yesterday"`,
 	} {
 		if _, err := readAll(input); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.80q: got %v, want %s", input, err, want)

@@ -1,0 +1,61 @@
+package kafka
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/twinsurge/twinsurge/client"
+)
+
+// The outcomes of a record, beside the reasons of dead letters.
+const accepted, duplicate, skipped = "accepted", "duplicate", "skipped"
+
+type sourceMeters struct {
+	records *prometheus.CounterVec
+	lag     *prometheus.GaugeVec
+	since   atomic.Pointer[time.Time] // when the records in hand were fetched
+}
+
+func newSourceMeters(registry prometheus.Registerer) *sourceMeters {
+	with := promauto.With(registry)
+	m := &sourceMeters{
+		records: with.NewCounterVec(prometheus.CounterOpts{Name: "twinsurge_kafka_source_records_total",
+			Help: "Records by what became of them: accepted, duplicate, skipped, or the reason of their dead letter."}, []string{"outcome"}),
+		lag: with.NewGaugeVec(prometheus.GaugeOpts{Name: "twinsurge_kafka_source_lag_records",
+			Help: "Offsets that lay beyond the last record fetched."}, []string{"partition"}),
+	}
+	for _, outcome := range []client.Reason{accepted, duplicate, skipped, client.Invalid, client.TooOld, client.TooNew} {
+		m.count(outcome, 0) // so that the first one shows as a rise
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_kafka_source_waiting_seconds",
+		Help: "How long the records in hand have waited to be stored."}, func() float64 {
+		if since := m.since.Load(); since != nil {
+			return time.Since(*since).Seconds()
+		}
+		return 0
+	})
+	return m
+}
+
+func (m *sourceMeters) count(outcome client.Reason, records int) {
+	m.records.WithLabelValues(string(outcome)).Add(float64(records))
+}
+
+type sinkMeters struct {
+	written prometheus.Counter
+	cells   prometheus.Gauge
+	delay   prometheus.Histogram
+}
+
+func newSinkMeters(registry prometheus.Registerer) sinkMeters {
+	with := promauto.With(registry)
+	return sinkMeters{
+		with.NewCounter(prometheus.CounterOpts{Name: "twinsurge_kafka_sink_records_total", Help: "Publications that Kafka has acknowledged."}),
+		with.NewGauge(prometheus.GaugeOpts{Name: "twinsurge_kafka_sink_cells", Help: "Cells that have a record in the topic."}),
+		with.NewHistogram(prometheus.HistogramOpts{Name: "twinsurge_kafka_sink_delay_seconds",
+			Help: "Time from a publication to Kafka's acknowledgement of it.", Buckets: []float64{.1, .25, .5, 1, 2, 5, 15, 60, 300}}),
+	}
+}
