@@ -89,17 +89,24 @@ Now a start ends when etcd gives up, and the port is ours to close; 23 more roun
 | what happened | now |
 |---|---|
 | etcd gave up while applying an entry, we ended that goroutine, and the next entry made the server panic. | The goroutine waits until the server has stopped. |
-| The database is mapped into memory, and a damaged length led to SIGBUS. | **Remains.** Only the damaged node exits, and it starts again cleanly. |
+| The database is mapped into memory, and a damaged length led to SIGBUS. | It ends only the member's own process: see below. |
 | The leader sent its database to a member that was joining, **whose** process ended on opening it. Seen with snapshots made frequent for the trial. | Before it invites anyone, the leader opens a copy as the newcomer would, and gives up if it can't. |
 
 For the last we first kept the whole Raft log, so that no database would ever be sent. But etcd drops the first entry after 100, whatever it is told. A child process would contain all three, but would go on
 leading while its node was frozen. With the check, and snapshots still frequent, 20 rounds on leaders ended the damaged node 4 times and no other; the check stopped 2 of them.
 
+### Then a child process after all
+
+A node that exits takes its logs and prices with it, which is too much for a scratch file. So a member is now a child of its node: the same program under another name, called over its
+standard input and output. It ends when that pipe closes. The hooks that turned etcd's fatal errors into the end of a goroutine are gone, and so is the table's first row.
+Keeping etcd's files in memory was the other way out, but it needs a file system that not every machine has, and leaves a bare `panic` as it was.
+
+The objection about a frozen node is met by the calls with which a node watches its member: a leader that gets none for a second or two passes the lead on.
+The check of the database stays, since without it a damaged leader would keep every newcomer out. A member's CPU time and private memory count as its node's, in `status` and in `bench`.
+
 ## Limits
 
-- etcd gives up by logging at a fatal level, and we turn that into the end of one goroutine; a test deletes its directory under it. A bare
-  `panic` inside etcd or bbolt would still end the process. Only a child process would close that gap.
-- A member that has only lagged is sent the leader's database unchecked, so damage can end its process once. Damage within a value passes the check, and keeps newcomers out of etcd until the leader changes.
+- A member that has only lagged is sent the leader's database unchecked, so damage can end that member once. Damage within a value passes the check, and keeps newcomers out of etcd until the leader changes.
 - If every seed is wiped at once while all the other nodes are down, the seeds found a new region. The twin refuses to pair with it.
 - A founder on a disk from before a rebuild reckons its majority by its old plan. If that had twice as many nodes, the region waits a minute for a planner, and until three nodes are up.
 - A node is marked down after 2.5 report intervals: 2.5 s up to 333 nodes, 3.75 s at 500, and in proportion beyond.

@@ -72,6 +72,31 @@ func TestThePlannerCanBeLostInEveryWay(t *testing.T) {
 	c.verify(l)
 }
 
+func TestADamagedEtcdDatabaseEndsNoNode(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	load := c.startLoad(l, everyday, east)
+	planner := c.awaitPlanner("east-1", "").withRole("planner")[0]
+	other := slices.DeleteFunc(c.names(east), func(name string) bool { return name == planner })[0]
+	database := filepath.Join(c.Node(planner).DataDir, "coordinator/etcd/member/snap/db")
+	damaged, err := os.Open(database) // so that no later one gets its inode
+	must(t, err)
+	defer damaged.Close()
+	before, err := damaged.Stat()
+	must(t, err)
+	must(t, os.Truncate(database, 0))
+	c.kill(other) // which gives etcd something to write
+	c.start(other)
+
+	eventually(t, "the node runs another member", func() error {
+		must(t, unless(c.Node(planner).Running, "%s has ended", planner))
+		now, err := os.Stat(database)
+		return unless(err == nil && !os.SameFile(before, now), "it has the same database, or none")
+	})
+	c.waitUntilHealthy()
+	load.stop()
+	c.verify(l)
+}
+
 func TestAllOfEtcdIsLostDuringAMove(t *testing.T) {
 	long(t)
 	c, l := newCluster(t), new(ledger)

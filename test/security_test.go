@@ -20,6 +20,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/platform/children"
 	reasons "github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -107,6 +108,9 @@ func listeningPorts(t *testing.T, pid int) (ports []int) {
 		if s.St == listening && strings.Contains(strings.Join(files, ""), fmt.Sprintf("socket:[%d]", s.Inode)) {
 			ports = append(ports, int(s.LocalPort))
 		}
+	}
+	for _, child := range children.Of(pid) {
+		ports = append(ports, listeningPorts(t, child)...)
 	}
 	return ports
 }

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/children"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 )
 
@@ -23,7 +24,8 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 		MachineBusy: n.machine.busy(n.clock.Uptime())}
 	if self, err := procfs.Self(); err == nil {
 		if stat, err := self.Stat(); err == nil {
-			status.RssBytes = uint64(stat.ResidentMemory())
+			cpu, rss := children.Usage(stat)
+			status.CpuSeconds, status.RssBytes = status.CpuSeconds+cpu, uint64(stat.ResidentMemory())+rss
 		}
 	}
 	if disk, err := n.FS.GetDiskUsage(n.Dir); err == nil {

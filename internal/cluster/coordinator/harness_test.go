@@ -236,7 +236,7 @@ func (r *testRegion) awaitWhole(nodes ...*testNode) {
 				return false
 			}
 			if t := n.term.Load(); t != nil {
-				if planners++; !t.settled() || t.roster != nil && t.roster.Voters() != countMembers(p, func(m plan.Member) bool { return m.Coordinator }) {
+				if planners++; !t.settled() || t.etcd != nil && t.etcd.Voters(r.t.Context()) != countMembers(p, func(m plan.Member) bool { return m.Coordinator }) {
 					return false
 				}
 			}

@@ -40,7 +40,7 @@ func (s *seat) memberID() uint64 {
 
 func (c *Coordinator) etcdHost() registry.Host {
 	return registry.Host{Name: c.self.Name, Dir: filepath.Join(c.cfg.Dir, "etcd"),
-		Listen: c.cfg.EtcdListen, Advertise: c.cfg.EtcdAdvertise, TLS: c.cfg.EtcdTLS, Logger: c.log}
+		Listen: c.cfg.EtcdListen, Advertise: c.cfg.EtcdAdvertise, TLS: c.cfg.EtcdTLS}
 }
 
 // foundSeat starts a new generation, or stands for election in the user's etcd.
@@ -53,7 +53,9 @@ func (c *Coordinator) foundSeat(ctx context.Context) {
 	}
 	generation := &pb.Generation{Version: c.local.latest().version(), Nonce: rand.Uint64()}
 	c.log.Info("founding a generation of etcd", "plan", generation.Version)
-	c.occupy(ctx, generation, 0, func() (registry.Registry, error) { return registry.Found(c.etcdHost(), fmt.Sprint(generation.Nonce)) })
+	c.occupy(ctx, generation, 0, func() (registry.Registry, error) {
+		return registry.Found(c.etcdHost(), fmt.Sprint(generation.Nonce), c.log)
+	})
 }
 
 // takeSeat starts or stops this node's etcd member, as the planner says.
@@ -65,7 +67,7 @@ func (c *Coordinator) takeSeat(ctx context.Context, told *pb.SyncResponse) {
 		c.vacate(false)
 		return
 	}
-	c.occupy(ctx, told.Planner.GetGeneration(), told.EtcdId, func() (registry.Registry, error) { return registry.Join(c.etcdHost(), told.EtcdPeers) })
+	c.occupy(ctx, told.Planner.GetGeneration(), told.EtcdId, func() (registry.Registry, error) { return registry.Join(c.etcdHost(), told.EtcdPeers, c.log) })
 }
 
 func (c *Coordinator) vacate(wait bool) {

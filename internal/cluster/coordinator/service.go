@@ -79,7 +79,7 @@ func (c *Coordinator) introduce() *pb.HelloResponse {
 	return h
 }
 
-func (s service) Sync(_ context.Context, request *connect.Request[pb.SyncRequest]) (*connect.Response[pb.SyncResponse], error) {
+func (s service) Sync(ctx context.Context, request *connect.Request[pb.SyncRequest]) (*connect.Response[pb.SyncResponse], error) {
 	r := request.Msg
 	t, err := s.asPlanner(r.From)
 	if err != nil {
@@ -95,8 +95,8 @@ func (s service) Sync(_ context.Context, request *connect.Request[pb.SyncRequest
 	if listed || r.Local != nil {
 		reply.Local = s.c.local.deltaFor(r.Local)
 	}
-	if t.roster != nil && listed {
-		reply.EtcdId, reply.EtcdPeers = t.roster.Seat(etcdNode(member, r))
+	if t.etcd != nil && listed {
+		reply.EtcdId, reply.EtcdPeers = t.etcd.Seat(ctx, etcdNode(member, r))
 	}
 	reply.Settled = reply.Settled && listed && reply.EtcdPeers == nil
 	return connect.NewResponse(reply), nil

@@ -26,7 +26,7 @@ const maxKnocks = 8
 type term struct {
 	c       *Coordinator
 	planner *pb.Planner
-	roster  *registry.Roster // nil with the user's etcd
+	etcd    *registry.Embedded // nil with the user's etcd
 	census  *census
 
 	publishing sync.Mutex // held from reading the current plan to shelving the next
@@ -38,14 +38,10 @@ type term struct {
 }
 
 func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
-	t := &term{c: c, store: store, problems: map[string]*apiv1.Problem{},
+	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
 		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
 			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, Self: c.self.Name})}
-	if embedded != nil {
-		t.roster = &registry.Roster{Embedded: embedded}
-	}
-	return t
 }
 
 func (t *term) run(ctx context.Context) error {
@@ -60,7 +56,7 @@ func (t *term) run(ctx context.Context) error {
 	group.Go(func() error { return t.keepPlanning(ctx) })
 	group.Go(func() error { return t.keepKnocking(ctx) })
 	group.Go(func() error { return t.keepFetchingTwin(ctx) })
-	if t.roster != nil {
+	if t.etcd != nil {
 		group.Go(func() error { return t.keepRoster(ctx) })
 	}
 	return group.Wait()
@@ -220,7 +216,7 @@ func (t *term) keepRoster(ctx context.Context) error {
 		if wait = planner.Pace(0); len(members) == 0 {
 			continue
 		}
-		done, err := t.roster.Step(ctx, t.census.etcdNodes(members))
+		done, err := t.etcd.Step(ctx, t.census.etcdNodes(members))
 		if err != nil {
 			t.c.log.Debug("changing etcd's members", "error", err)
 		}

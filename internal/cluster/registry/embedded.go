@@ -1,40 +1,22 @@
 package registry
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"net"
-	"net/http"
+	"net/rpc"
 	"net/url"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
-
-	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
-const (
-	heartbeat    = 200 * time.Millisecond
-	closeTimeout = 2 * time.Second
-)
-
-func init() {
-	wal.SegmentSizeBytes = 2 << 20 // etcd preallocates two, of 64 MB by default
-}
+const closeTimeout = 2 * time.Second
 
 // Host is where a node runs its etcd member.
 type Host struct {
@@ -42,7 +24,6 @@ type Host struct {
 	Dir               string // emptied at every start
 	Listen, Advertise string
 	TLS               TLSFiles
-	Logger            *slog.Logger
 }
 
 // URL is where other members reach this one.
@@ -55,131 +36,109 @@ func (h Host) url(addr string) *url.URL {
 	return &url.URL{Scheme: "http", Host: addr}
 }
 
-// Embedded is an etcd member inside this process. It has no client port, and
+// Embedded is an etcd member that this node runs. It has no client port, and
 // its Raft leader is the planner, so an idle region commits nothing.
+//
+// It is a child process (member.go), because etcd maps its database into memory and
+// panics over what it can't read or write: no handler in this process could survive that.
 //
 // A member never restarts. Each begins on an empty directory under a new ID, so
 // it needs no fsync, and no old or damaged disk can make it vote twice.
 type Embedded struct {
-	etcd     *embed.Etcd
-	client   *clientv3.Client
-	listener net.Listener
-	peers    *http.Server
-	dir      string
-	life     context.Context // ends, with the cause, if etcd gives up
-	fail     context.CancelCauseFunc
+	id      uint64
+	dir     string
+	process *os.Process
+	client  *rpc.Client
+	life    context.Context // ends, with the cause, once the process has
 }
 
 // Found starts a cluster of one. The token must never have been used before.
-func Found(h Host, token string) (*Embedded, error) {
-	cfg := h.config(map[string]string{h.Name: h.URL()})
-	cfg.InitialClusterToken = token
-	return start(h, cfg)
+func Found(h Host, token string, logger *slog.Logger) (*Embedded, error) {
+	return launch(start{Host: h, Peers: map[string]string{h.Name: h.URL()}, Token: token}, logger)
 }
 
 // Join starts a member that the leader has just added, as a learner.
-func Join(h Host, peers map[string]string) (*Embedded, error) {
-	cfg := h.config(peers)
-	cfg.ClusterState = embed.ClusterStateFlagExisting
-	return start(h, cfg)
+func Join(h Host, peers map[string]string, logger *slog.Logger) (*Embedded, error) {
+	return launch(start{Host: h, Peers: peers}, logger)
 }
 
-func (h Host) config(peers map[string]string) *embed.Config {
-	cfg := embed.NewConfig()
-	cfg.Name, cfg.Dir = h.Name, h.Dir
-	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{*h.url(h.Advertise)}
-	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
-	cfg.PeerTLSInfo = h.TLS.info()
-	var cluster []string
-	for name, peer := range peers {
-		cluster = append(cluster, name+"="+peer)
-	}
-	cfg.InitialCluster = strings.Join(cluster, ",")
-	cfg.TickMs, cfg.ElectionMs = uint(heartbeat.Milliseconds()), uint(5*heartbeat.Milliseconds())
-	cfg.UnsafeNoFsync = true
-	cfg.StrictReconfigCheck = false // it wants 5 s of calm before each change; see Roster
-	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 64, 32
-	cfg.MaxSnapFiles, cfg.MaxWalFiles = 2, 2
-	cfg.QuotaBackendBytes = 256 << 20
-	cfg.BackendBatchInterval = time.Second
-	return cfg
+// pipes joins a process's input and output.
+type pipes struct {
+	io.Reader
+	io.WriteCloser
 }
 
-// start serves the peers' port itself, since an etcd that gives up while starting would keep it.
-func start(h Host, cfg *embed.Config) (*Embedded, error) {
-	if err := os.RemoveAll(h.Dir); err != nil {
+func launch(s start, logger *slog.Logger) (*Embedded, error) {
+	program, err := ownProgram()
+	if err = errors.Join(err, os.RemoveAll(s.Dir)); err != nil {
 		return nil, err
 	}
-	listener, err := transport.NewListenerWithOpts(h.Listen, h.url(h.Listen).Scheme,
-		transport.WithTLSInfo(new(h.TLS.info())), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
-	if err != nil {
+	cmd := &exec.Cmd{Path: program, Args: []string{memberName, s.Name}, Env: append(os.Environ(), "GOMAXPROCS=2")}
+	calls, errIn := cmd.StdinPipe()
+	replies, errOut := cmd.StdoutPipe()
+	log, errLog := cmd.StderrPipe()
+	if err := errors.Join(errIn, errOut, errLog); err != nil {
+		return nil, err
+	}
+	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	life, fail := context.WithCancelCause(context.Background())
-	e, stopping := &Embedded{dir: h.Dir, life: life, fail: fail, listener: listener}, make(chan struct{})
-	logger := newLogger(h.Logger, giveUp{fail, stopping})
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
-	if e.etcd, err = launch(life, cfg); err != nil {
-		listener.Close()
-		return nil, fmt.Errorf("starting etcd: %w", err)
-	}
-	e.client = v3client.New(e.etcd.Server)
-	e.peers = &http.Server{Handler: security.NoBrowsers(etcdhttp.NewPeerHandler(logger, e.etcd.Server)), ConnState: admission.BoundHandshakes(),
-		ReadTimeout: 5 * time.Minute, ErrorLog: zap.NewStdLog(logger)}
-	go e.peers.Serve(listener)
-	context.AfterFunc(life, e.etcd.Server.HardStop)
+	life, end := context.WithCancelCause(context.Background())
+	e := &Embedded{dir: s.Dir, process: cmd.Process, client: rpc.NewClient(pipes{replies, calls}), life: life}
 	go func() {
-		<-e.etcd.Server.StoppingNotify()
-		close(stopping)
-		fail(errors.New("etcd has stopped"))
+		reason := relayLog(log, logger)
+		end(fmt.Errorf("etcd ended (%v): %s", cmd.Wait(), reason))
 	}()
+	if e.id, err = call[uint64](context.Background(), e, "Start", s); err != nil {
+		e.kill()
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
 	return e, nil
 }
 
-// launch returns as soon as etcd gives up. If that is over a database that it
-// can't create, the call that starts it never returns.
-func launch(life context.Context, cfg *embed.Config) (*embed.Etcd, error) {
-	var etcd *embed.Etcd
-	started := make(chan error)
-	go func() {
-		err := contain(func() (err error) {
-			etcd, err = embed.StartEtcd(cfg)
-			return err
-		})
-		select {
-		case started <- err:
-		case <-life.Done():
-			if err == nil {
-				etcd.Server.HardStop()
-			}
+// ownProgram returns a path to the running program: on Linux, even if an upgrade has since replaced the file.
+func ownProgram() (string, error) {
+	if runtime.GOOS == "linux" {
+		return "/proc/self/exe", nil
+	}
+	return os.Executable()
+}
+
+// relayLog passes a member's errors on for debugging: etcd logs some at every start
+// and stop. It returns the first line of a crash, or else the last that was logged.
+func relayLog(log io.Reader, logger *slog.Logger) (reason string) {
+	for lines := bufio.NewReader(log); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return reason
 		}
-	}()
-	select {
-	case err := <-started:
-		return etcd, err
-	case <-life.Done():
-		return nil, context.Cause(life)
+		if line = strings.TrimSpace(line); reason == "" || strings.HasPrefix(reason, logPrefix) {
+			reason = line
+		}
+		logger.Debug(line)
 	}
 }
 
-// contain runs f on a goroutine of its own, which etcd may end or panic.
-func contain(f func() error) error {
-	result := make(chan error, 1)
-	go func() {
-		err := errors.New("etcd gave up")
-		defer func() {
-			if p := recover(); p != nil {
-				err = fmt.Errorf("etcd panicked: %v", p)
-			}
-			result <- err
-		}()
-		err = f()
-	}()
-	return <-result
+// call calls a method of member.
+func call[R any](ctx context.Context, e *Embedded, method string, argument any) (R, error) {
+	var reply, zero R
+	done := make(chan error, 1)
+	go func() { done <- e.client.Call("Member."+method, argument, &reply) }() // even sending blocks, if the member is frozen
+	select {
+	case err := <-done:
+		if _, answered := errors.AsType[rpc.ServerError](err); err == nil || answered {
+			return reply, err
+		}
+		_ = e.process.Kill() // the pipe is broken, so it has ended or is of no use
+		<-e.life.Done()
+		return zero, context.Cause(e.life)
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
 }
 
 // ID is this member's.
-func (e *Embedded) ID() uint64 { return uint64(e.etcd.Server.MemberID()) }
+func (e *Embedded) ID() uint64 { return e.id }
 
 // Lead implements Registry.
 func (e *Embedded) Lead(ctx context.Context, lead func(context.Context, *Term)) error {
@@ -192,67 +151,39 @@ func (e *Embedded) Lead(ctx context.Context, lead func(context.Context, *Term)) 
 		_ = e.await(ctx, false) // whatever the reason, the term is over
 		cancel()
 	}()
-	lead(ctx, &Term{kv: e.client, compact: true})
+	lead(ctx, &Term{store: e, compact: true})
 	return nil
 }
 
-// await returns once this member is, or is not, the leader.
+// await returns once this member is, or is not, the leader. Its calls show the member that this process is running.
 func (e *Embedded) await(ctx context.Context, leading bool) error {
-	tick := time.NewTicker(heartbeat) // etcd announces a new leader, but not the loss of one
-	defer tick.Stop()
-	for {
-		changed := e.etcd.Server.LeaderChangedNotify()
-		if err := errors.Join(ctx.Err(), context.Cause(e.life)); err != nil || (e.etcd.Server.Lead() == e.ID()) == leading {
+	for now := !leading; now != leading; {
+		var err error
+		if now, err = call[bool](ctx, e, "Watch", now); err != nil {
 			return err
 		}
-		select {
-		case <-changed:
-		case <-tick.C:
-		case <-ctx.Done():
-		}
 	}
+	return nil
 }
 
-// Close hands over the lead and stops. It does not wait long for an etcd that
-// has failed or lost its peers, but always frees the port.
+func (e *Embedded) claim(ctx context.Context, name string) (claimed, error) {
+	return call[claimed](ctx, e, "Claim", name)
+}
+
+func (e *Embedded) save(ctx context.Context, s saving) (bool, error) {
+	return call[bool](ctx, e, "Save", s)
+}
+
+// Close hands over the lead and stops. It does not wait long for an etcd that has lost its peers.
 func (e *Embedded) Close() {
-	closed := make(chan error, 1)
-	go func() {
-		closed <- contain(func() error {
-			e.etcd.Close()
-			return nil
-		})
-	}()
-	select {
-	case <-closed:
-	case <-time.After(closeTimeout):
-		go e.etcd.Server.HardStop()
-	}
-	_, _ = e.listener.Close(), e.peers.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_, _ = call[none](ctx, e, "HandOver", none{})
+	e.kill()
+}
+
+func (e *Embedded) kill() {
+	_ = e.process.Kill() // fails only if it has ended
+	<-e.life.Done()
 	_ = os.RemoveAll(e.dir) // the next start tries again
-}
-
-// newLogger passes etcd's errors on for debugging: it logs some at every start
-// and stop. etcd gives up, say on a full disk, by logging at a level that ends
-// the process; here that ends only the member.
-func newLogger(logger *slog.Logger, end giveUp) *zap.Logger {
-	out := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer())
-	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message", ConsoleSeparator: " "})
-	return zap.New(zapcore.NewCore(encoder, out, zap.ErrorLevel), zap.WithFatalHook(end), zap.WithPanicHook(end)).Named("etcd:")
-}
-
-type giveUp struct {
-	fail     context.CancelCauseFunc
-	stopping <-chan struct{}
-}
-
-// OnWrite ends the goroutine that gave up, but lets the server stop first: it
-// panics if it has an entry to apply and the goroutine that does so is gone.
-func (g giveUp) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
-	g.fail(errors.New(entry.Message))
-	select {
-	case <-g.stopping:
-	case <-time.After(closeTimeout): // it has not started, or this is its own goroutine
-	}
-	runtime.Goexit()
 }

@@ -63,7 +63,7 @@ func (e *External) Lead(ctx context.Context, lead func(context.Context, *Term)) 
 		err = ctx.Err()
 	}
 	if err == nil {
-		lead(ctx, &Term{kv: e.client, prefix: e.prefix})
+		lead(ctx, &Term{store: kvStore{e.client, e.prefix}})
 	}
 	return err
 }

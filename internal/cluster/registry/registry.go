@@ -40,8 +40,7 @@ func (f TLSFiles) info() transport.TLSInfo {
 
 // Term is one planner's right to write the plan. It is for one goroutine at a time.
 type Term struct {
-	kv      clientv3.KV
-	prefix  string
+	store   store
 	compact bool
 	fence   int64 // the revision at which this term claimed the planner key
 	saves   int
@@ -51,31 +50,67 @@ type Term struct {
 func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	resp, err := t.kv.Txn(ctx).Then(clientv3.OpPut(t.prefix+"planner", name), clientv3.OpGet(t.prefix+"plan")).Commit()
-	if err != nil {
-		return nil, err
-	}
-	t.fence = resp.Header.Revision
-	if found := resp.Responses[1].GetResponseRange().GetKvs(); len(found) > 0 {
-		return found[0].Value, nil
-	}
-	return nil, nil
+	c, err := t.store.claim(ctx, name)
+	t.fence = c.Fence
+	return c.Plan, err
 }
 
 // Save stores a plan, unless a later term has been claimed.
 func (t *Term) Save(ctx context.Context, plan []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	resp, err := t.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(t.prefix+"planner"), "=", t.fence)).
-		Then(clientv3.OpPut(t.prefix+"plan", string(plan))).Commit()
-	if err != nil {
-		return err
-	}
-	if !resp.Succeeded {
+	t.saves++
+	saved, err := t.store.save(ctx, saving{Fence: t.fence, Plan: plan, Compact: t.compact && t.saves%compactEvery == 1})
+	if err == nil && !saved {
 		return ErrDeposed
 	}
-	if t.saves++; t.compact && t.saves%compactEvery == 1 {
-		_, _ = t.kv.Compact(ctx, resp.Header.Revision) // the next one makes up for a failure
+	return err
+}
+
+// store is the planner's two transactions, in this process or in a member's.
+type store interface {
+	claim(ctx context.Context, name string) (claimed, error)
+	save(context.Context, saving) (saved bool, _ error)
+}
+
+// These are aliases because net/rpc takes only types that are exported or have no name.
+type (
+	claimed = struct {
+		Fence int64
+		Plan  []byte
 	}
-	return nil
+	saving = struct {
+		Fence   int64
+		Plan    []byte
+		Compact bool
+	}
+)
+
+type kvStore struct {
+	kv     clientv3.KV
+	prefix string
+}
+
+func (s kvStore) claim(ctx context.Context, name string) (c claimed, _ error) {
+	resp, err := s.kv.Txn(ctx).Then(clientv3.OpPut(s.prefix+"planner", name), clientv3.OpGet(s.prefix+"plan")).Commit()
+	if err != nil {
+		return c, err
+	}
+	if found := resp.Responses[1].GetResponseRange().GetKvs(); len(found) > 0 {
+		c.Plan = found[0].Value
+	}
+	c.Fence = resp.Header.Revision
+	return c, nil
+}
+
+func (s kvStore) save(ctx context.Context, what saving) (bool, error) {
+	resp, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(s.prefix+"planner"), "=", what.Fence)).
+		Then(clientv3.OpPut(s.prefix+"plan", string(what.Plan))).Commit()
+	if err != nil {
+		return false, err
+	}
+	if resp.Succeeded && what.Compact {
+		_, _ = s.kv.Compact(ctx, resp.Header.Revision) // the next one makes up for a failure
+	}
+	return resp.Succeeded, nil
 }

@@ -11,14 +11,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
-
-	"go.etcd.io/etcd/server/v3/storage/schema"
 )
+
+const database = "member/snap/db"
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func newHost(t *testing.T) Host {
 	// A port that was found by listening on it may still be taken when etcd wants it: a parallel
@@ -28,13 +29,13 @@ func newHost(t *testing.T) Host {
 		ip = fmt.Sprintf("127.%d.%d.2", 100+rand.N(100), rand.N(256))
 	}
 	addr := fmt.Sprintf("%s:%d", ip, 20000+rand.N(10000))
-	return Host{Name: "a", Dir: filepath.Join(t.TempDir(), "etcd"), Listen: addr, Advertise: addr, Logger: slog.New(slog.DiscardHandler)}
+	return Host{Name: "a", Dir: filepath.Join(t.TempDir(), "etcd"), Listen: addr, Advertise: addr}
 }
 
 // leadOnce founds a cluster, and returns why its one term ended.
 func leadOnce(t *testing.T, h Host, lead func(context.Context, *Embedded, *Term)) error {
 	t.Helper()
-	e, err := Found(h, time.Now().String())
+	e, err := Found(h, time.Now().String(), quiet)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,15 +50,15 @@ func leadOnce(t *testing.T, h Host, lead func(context.Context, *Embedded, *Term)
 }
 
 // inOwnProcess reports whether the test is running in one. If not, it runs it
-// there, and fails unless that passes or prints one of the excuses.
-func inOwnProcess(t *testing.T, excuses ...string) bool {
+// there, and fails unless that passes.
+func inOwnProcess(t *testing.T) bool {
 	if os.Getenv("IN_OWN_PROCESS") != "" {
 		return true
 	}
 	cmd := exec.Command(os.Args[0], "-test.run", t.Name(), "-test.timeout", "1m")
 	cmd.Env = append(os.Environ(), "IN_OWN_PROCESS=1", "TMPDIR="+t.TempDir())
 	out, err := cmd.CombinedOutput()
-	if err != nil && !slices.ContainsFunc(excuses, func(excuse string) bool { return strings.Contains(string(out), excuse) }) {
+	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return false
@@ -65,14 +66,15 @@ func inOwnProcess(t *testing.T, excuses ...string) bool {
 
 func TestADeposedPlannerCannotSave(t *testing.T) {
 	t.Parallel()
-	_ = leadOnce(t, newHost(t), func(ctx context.Context, e *Embedded, old *Term) {
-		if len(e.etcd.Clients) > 0 {
+	h := newHost(t)
+	_ = leadOnce(t, h, func(ctx context.Context, _ *Embedded, old *Term) {
+		if len(h.config(nil).ListenClientUrls) > 0 {
 			t.Error("etcd has a client port")
 		}
 		if err := old.Save(ctx, []byte("first")); err != nil {
 			t.Fatal(err)
 		}
-		if plan, err := (&Term{kv: old.kv}).Claim(ctx, "b"); string(plan) != "first" {
+		if plan, err := (&Term{store: old.store}).Claim(ctx, "b"); string(plan) != "first" {
 			t.Fatalf("the next term found %q: %v", plan, err)
 		}
 		if err := old.Save(ctx, []byte("second")); !errors.Is(err, ErrDeposed) {
@@ -90,8 +92,8 @@ func TestOldPlansAreDropped(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if used := e.etcd.Server.Backend().Size(); used > saves*size/2 {
-			t.Fatalf("the database takes %d bytes", used)
+		if file, err := os.Stat(filepath.Join(e.dir, database)); err != nil || file.Size() > saves*size/2 {
+			t.Fatalf("the database is %+v: %v", file, err)
 		}
 	})
 }
@@ -105,6 +107,7 @@ func TestTheProcessOutlivesEtcd(t *testing.T) {
 		}
 		for term.Save(ctx, make([]byte, 100<<10)) == nil { // until etcd needs another file
 		}
+		<-ctx.Done()
 	})
 	if err == nil || !strings.Contains(err.Error(), "failed to") {
 		t.Fatalf("etcd ended with %v", err)
@@ -114,22 +117,19 @@ func TestTheProcessOutlivesEtcd(t *testing.T) {
 	}
 }
 
-// The goroutine that applies entries used to end at once, and the next entry then ended the process.
-func TestTheProcessOutlivesAnEntryThatCanNotBeApplied(t *testing.T) {
+// The database is mapped into memory, so reading what is no longer there raises a signal.
+func TestTheProcessOutlivesADamagedDatabase(t *testing.T) {
 	t.Parallel()
-	err := leadOnce(t, newHost(t), func(ctx context.Context, e *Embedded, term *Term) {
-		backend := e.etcd.Server.Backend()
-		tx := backend.BatchTx()
-		tx.LockOutsideApply()
-		tx.UnsafeDeleteBucket(schema.Key)
-		tx.Unlock()
-		for range 3 {
-			ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
-			_, _ = term.kv.Put(ctx, "key", "value")
-			cancel()
+	h := newHost(t)
+	err := leadOnce(t, h, func(ctx context.Context, _ *Embedded, term *Term) {
+		if err := os.Truncate(filepath.Join(h.Dir, database), 0); err != nil {
+			t.Fatal(err)
+		}
+		for ctx.Err() == nil {
+			_ = term.Save(ctx, []byte("plan"))
 		}
 	})
-	if err == nil || !strings.Contains(err.Error(), "failed to") {
+	if err == nil || !strings.Contains(err.Error(), "etcd ended") {
 		t.Fatalf("etcd ended with %v", err)
 	}
 }
@@ -137,15 +137,10 @@ func TestTheProcessOutlivesAnEntryThatCanNotBeApplied(t *testing.T) {
 // The newcomer used to be sent the database, and its process ended on opening it.
 func TestALeaderWithADamagedDatabaseStopsInsteadOfInviting(t *testing.T) {
 	t.Parallel()
-	if !inOwnProcess(t, "freepages") { // which bbolt may end
-		return
-	}
 	h := newHost(t)
 	err := leadOnce(t, h, func(ctx context.Context, e *Embedded, _ *Term) {
-		if err := e.checkDatabase(); err != nil {
-			t.Fatal(err)
-		}
-		path := filepath.Join(h.Dir, "member/snap/db")
+		time.Sleep(2 * h.config(nil).BackendBatchInterval) // until the database is in its file
+		path := filepath.Join(h.Dir, database)
 		data, err := os.ReadFile(path)
 		f, openErr := os.OpenFile(path, os.O_WRONLY, 0)
 		if err := errors.Join(err, openErr); err != nil {
@@ -156,12 +151,11 @@ func TestALeaderWithADamagedDatabaseStopsInsteadOfInviting(t *testing.T) {
 		if _, err := f.WriteAt(bytes.ReplaceAll(data, []byte("alarm"), []byte("zlarm")), 0); err != nil {
 			t.Fatal(err)
 		}
-		_ = (&Roster{Embedded: e}).invite(ctx, Node{Name: "b", URL: newHost(t).URL()})
-		if members := e.etcd.Server.Cluster().Members(); len(members) > 1 {
+		if _, err := e.Step(ctx, []Node{{Name: "a", Wanted: true}, {Name: "b", Wanted: true, Heard: true, URL: newHost(t).URL()}}); err == nil {
 			t.Fatal("it has invited a newcomer")
 		}
 	})
-	if err == nil || !strings.Contains(err.Error(), "unfit") {
+	if err == nil || !strings.Contains(err.Error(), "unfit") && !strings.Contains(err.Error(), "freepages") { // bbolt may find it first
 		t.Fatalf("etcd ended with %v", err)
 	}
 }
@@ -179,7 +173,7 @@ func TestAStartOnAFullDiskFailsAndLeavesNothingInTheWay(t *testing.T) {
 	}
 	for _, room := range []uint64{0, 1 << 20} { // for nothing, and for the database but not the log
 		_ = syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: room, Max: usual.Max})
-		if _, err := Found(h, "full"); err == nil || errors.Is(err, syscall.EADDRINUSE) {
+		if _, err := Found(h, "full", quiet); err == nil || strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
 			t.Fatalf("with room for %d bytes: %v", room, err)
 		}
 	}

@@ -2,14 +2,13 @@ package registry
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
 )
 
 // A learner that has not caught up in this time is dropped, and added afresh.
@@ -25,14 +24,6 @@ type Node struct {
 	ID     uint64 // the member that it runs, if any
 }
 
-// Roster makes etcd's members match the plan's coordinators, one change at a
-// time. It runs on etcd's leader. A change that loses the quorum costs only
-// the few seconds that it takes to found another cluster.
-type Roster struct {
-	*Embedded
-	offer atomic.Pointer[offer]
-}
-
 // An offer is a learner's place, kept for one process. If that restarts, it
 // may have used the ID already, so the place is not passed on.
 type offer struct {
@@ -42,82 +33,118 @@ type offer struct {
 
 // Seat returns the member that a process should be running, or zero. If that is
 // yet to be started, it also returns the peers to pass to Join.
-func (r *Roster) Seat(n Node) (id uint64, peers map[string]string) {
-	members := r.etcd.Server.Cluster().Members()
-	i := slices.IndexFunc(members, func(m *membership.Member) bool { return m.Name == n.Name })
+func (e *Embedded) Seat(ctx context.Context, n Node) (id uint64, peers map[string]string) {
+	if !n.Wanted && n.ID == 0 { // as most nodes of a large region are
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	defer cancel()
+	s, err := call[seat](ctx, e, "Seat", n)
+	if err != nil {
+		return n.ID, nil // it carries on as it is
+	}
+	return s.ID, s.Peers
+}
+
+// Step makes etcd's members match the plan's coordinators, by one change, and reports
+// whether none was due. It is for etcd's leader. A change that loses the quorum costs
+// only the few seconds that it takes to found another cluster.
+func (e *Embedded) Step(ctx context.Context, nodes []Node) (done bool, err error) {
+	return call[bool](ctx, e, "Step", nodes)
+}
+
+// Voters counts the members that vote, whether or not they are running. It is zero if this one has ended.
+func (e *Embedded) Voters(ctx context.Context) int {
+	voters, _ := call[int](ctx, e, "Voters", none{})
+	return voters
+}
+
+// The rest runs in the member's process.
+
+type seat = struct {
+	ID    uint64
+	Peers map[string]string
+}
+
+func (m *member) Seat(n Node, reply *seat) error {
+	reply.ID, reply.Peers = m.seat(n)
+	return nil
+}
+
+func (m *member) seat(n Node) (id uint64, peers map[string]string) {
+	members := m.etcd.Server.Cluster().Members()
+	i := slices.IndexFunc(members, func(p *membership.Member) bool { return p.Name == n.Name })
 	if i < 0 {
 		return 0, nil
 	}
 	if id = uint64(members[i].ID); id == n.ID {
 		return id, nil
 	}
-	if !r.offered(members[i], n) {
+	if !m.offered(members[i], n) {
 		return 0, nil
 	}
 	peers = map[string]string{}
-	for _, m := range members {
-		peers[m.Name] = m.PeerURLs[0]
+	for _, p := range members {
+		peers[p.Name] = p.PeerURLs[0]
 	}
 	return id, peers
 }
 
-func (r *Roster) offered(m *membership.Member, n Node) bool {
-	o := r.offer.Load()
-	return o != nil && o.id == uint64(m.ID) && o.boot == n.Boot && n.Heard && time.Now().Before(o.expires)
+func (m *member) offered(p *membership.Member, n Node) bool {
+	o := m.offer.Load()
+	return o != nil && o.id == uint64(p.ID) && o.boot == n.Boot && n.Heard && time.Now().Before(o.expires)
 }
 
-// Step makes the next change, and reports whether none was due.
-func (r *Roster) Step(ctx context.Context, nodes []Node) (done bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func (m *member) Step(nodes []Node, done *bool) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	server, members := r.etcd.Server, r.etcd.Server.Cluster().Members()
+	server, members := m.etcd.Server, m.etcd.Server.Cluster().Members()
 	var sound []uint64 // the voters that are running and wanted
-	for _, m := range members {
-		if n := find(nodes, m.Name); n.Wanted && n.runs(m) && !m.IsLearner {
-			sound = append(sound, uint64(m.ID))
+	for _, p := range members {
+		if n := find(nodes, p.Name); n.Wanted && n.runs(p) && !p.IsLearner {
+			sound = append(sound, uint64(p.ID))
 		}
 	}
-	for _, m := range members {
-		n, id := find(nodes, m.Name), uint64(m.ID)
+	for _, p := range members {
+		n, id := find(nodes, p.Name), uint64(p.ID)
 		switch {
-		case id == r.ID():
+		case id == m.id():
 			if !n.Wanted && len(sound) > 0 {
-				return false, server.MoveLeader(ctx, id, sound[0])
+				return server.MoveLeader(ctx, id, sound[0])
 			}
-		case m.IsLearner && r.offered(m, n):
-			if n.runs(m) {
+		case p.IsLearner && m.offered(p, n):
+			if n.runs(p) {
 				_, err = server.PromoteMember(ctx, id)
 			}
-			return false, err
-		case m.IsLearner, n.Heard && !n.runs(m), !n.Wanted && 2*len(sound) >= len(members):
+			return err
+		case p.IsLearner, n.Heard && !n.runs(p), !n.Wanted && 2*len(sound) >= len(members):
 			_, err = server.RemoveMember(ctx, id)
-			return false, err
+			return err
 		}
 	}
 	missing := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool {
-		return !n.Wanted || !n.Heard || slices.ContainsFunc(members, func(m *membership.Member) bool { return m.Name == n.Name })
+		return !n.Wanted || !n.Heard || slices.ContainsFunc(members, func(p *membership.Member) bool { return p.Name == n.Name })
 	})
-	if len(missing) == 0 {
-		return true, nil
+	if *done = len(missing) == 0; *done {
+		return nil
 	}
 	// At random, so that a node that can't run etcd does not keep the others out.
-	return false, r.invite(ctx, missing[rand.N(len(missing))])
+	return m.invite(ctx, missing[rand.N(len(missing))])
 }
 
-func (r *Roster) invite(ctx context.Context, n Node) error {
-	if err := r.checkDatabase(); err != nil {
-		r.fail(fmt.Errorf("etcd's database is unfit to pass on: %w", err))
-		return err
+func (m *member) invite(ctx context.Context, n Node) error {
+	if err := m.checkDatabase(); err != nil {
+		m.log.Fatal("the database is unfit to pass on", zap.Error(err))
 	}
 	o := &offer{id: rand.Uint64(), boot: n.Boot, expires: time.Now().Add(joinTimeout)}
-	r.offer.Store(o)
-	_, err := r.etcd.Server.AddMember(ctx, membership.Member{ID: types.ID(o.id),
+	m.offer.Store(o)
+	_, err := m.etcd.Server.AddMember(ctx, membership.Member{ID: types.ID(o.id),
 		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{n.URL}, IsLearner: true},
 		Attributes:     membership.Attributes{Name: n.Name}})
 	return err
 }
 
-func (n Node) runs(m *membership.Member) bool { return n.Heard && n.ID == uint64(m.ID) }
+func (n Node) runs(p *membership.Member) bool { return n.Heard && n.ID == uint64(p.ID) }
 
 func find(nodes []Node, name string) Node {
 	if i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
@@ -126,7 +153,7 @@ func find(nodes []Node, name string) Node {
 	return Node{}
 }
 
-// Voters counts the members that vote, whether or not they are running.
-func (r *Roster) Voters() int {
-	return len(slices.DeleteFunc(r.etcd.Server.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner }))
+func (m *member) Voters(_ none, voters *int) error {
+	*voters = len(slices.DeleteFunc(m.etcd.Server.Cluster().Members(), func(p *membership.Member) bool { return p.IsLearner }))
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/platform/children"
 )
 
 // Usage is a sample of what one region uses.
@@ -156,7 +157,8 @@ func (ps *processes) sample(cluster *local.Cluster) {
 	for _, n := range nodes {
 		if proc, err := procfs.NewProc(n.PID); err == nil && n.Running {
 			if stat, err := proc.Stat(); err == nil {
-				next[n.PID] = process{n.Region, stat.CPUTime(), uint64(stat.ResidentMemory())}
+				cpu, rss := children.Usage(stat)
+				next[n.PID] = process{n.Region, stat.CPUTime() + cpu, uint64(stat.ResidentMemory()) + rss}
 			}
 		}
 	}

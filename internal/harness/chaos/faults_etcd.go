@@ -50,7 +50,7 @@ func (n *nemesis) fullEtcd() (func() error, error) {
 
 // damagedEtcd flips bits in a member's log, database and any snapshot while it
 // runs. Another member then joins, and at last the first restarts on those files.
-// The database is mapped into memory, so damage may end that node, but no other.
+// Damage may end members, but no node.
 func (n *nemesis) damagedEtcd() (func() error, error) {
 	member, other, err := n.etcdVictims()
 	if err != nil {
@@ -60,7 +60,7 @@ func (n *nemesis) damagedEtcd() (func() error, error) {
 	n.hold += 5 * time.Second
 	return func() error {
 		if !n.cluster.Node(member.Name).Running {
-			n.say("  %s has stopped over the damage", member.Name)
+			n.fail(Crashed, "%s has stopped over the damage to its etcd", member.Name)
 		}
 		return errors.Join(n.cluster.Kill(member.Name), n.starter(member)())
 	}, err

@@ -1,0 +1,183 @@
+package registry
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/rpc"
+	"net/url"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/security"
+)
+
+const (
+	// memberName is the name under which a program that links this package runs a member instead of itself.
+	memberName = "twinsurge-etcd"
+	// logPrefix starts each line that a member logs. Any other line is from a crash.
+	logPrefix = "etcd:"
+
+	heartbeat       = 200 * time.Millisecond
+	electionTimeout = 5 * heartbeat
+)
+
+func init() {
+	if os.Args[0] == memberName {
+		serveMember()
+		os.Exit(0)
+	}
+}
+
+// serveMember is the child process of an Embedded. It answers calls until its node closes the pipe, or dies.
+func serveMember() {
+	signal.Ignore(syscall.SIGINT, syscall.SIGTERM) // a node that is asked to stop needs a planner while it hands over
+	wal.SegmentSizeBytes = 2 << 20                 // etcd preallocates two, of 64 MB by default
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message", ConsoleSeparator: " "})
+	m := &member{log: zap.New(zapcore.NewCore(encoder, os.Stderr, zap.ErrorLevel)).Named(logPrefix)}
+	server := rpc.NewServer()
+	_ = server.RegisterName("Member", m) // fails only for a type without methods
+	server.ServeConn(pipes{exitAtEOF{os.Stdin}, os.Stdout})
+}
+
+// exitAtEOF doesn't wait for calls in progress, as an rpc.Server would: the node's successor needs the port.
+type exitAtEOF struct{ io.Reader }
+
+func (r exitAtEOF) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil {
+		os.Exit(0)
+	}
+	return n, err
+}
+
+// member is one etcd server. Its exported methods are called by Embedded, Start first.
+type member struct {
+	log     *zap.Logger
+	etcd    *embed.Etcd
+	dir     string
+	store   store
+	offer   atomic.Pointer[offer]
+	watched atomic.Bool // the node has called Watch since abdicate last looked
+}
+
+// none is the argument or the result of a call that has none.
+type none = struct{}
+
+// start places a member in a new cluster if it has a Token, and else in a running one.
+type start = struct {
+	Host
+	Peers map[string]string
+	Token string
+}
+
+func (m *member) Start(s start, id *uint64) error {
+	listener, err := transport.NewListenerWithOpts(s.Listen, s.url(s.Listen).Scheme,
+		transport.WithTLSInfo(new(s.TLS.info())), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return err
+	}
+	cfg := s.config(s.Peers)
+	if cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.log); s.Token != "" {
+		cfg.InitialClusterToken = s.Token
+	} else {
+		cfg.ClusterState = embed.ClusterStateFlagExisting
+	}
+	if m.etcd, err = embed.StartEtcd(cfg); err != nil {
+		return err
+	}
+	m.dir, m.store, *id = s.Dir, kvStore{kv: v3client.New(m.etcd.Server)}, m.id()
+	peers := &http.Server{Handler: security.NoBrowsers(etcdhttp.NewPeerHandler(m.log, m.etcd.Server)), ConnState: admission.BoundHandshakes(),
+		ReadTimeout: 5 * time.Minute, ErrorLog: zap.NewStdLog(m.log)}
+	go peers.Serve(listener)
+	go m.abdicate()
+	go func() {
+		<-m.etcd.Server.StoppingNotify()
+		m.log.Fatal("the member has stopped")
+	}()
+	return nil
+}
+
+func (h Host) config(peers map[string]string) *embed.Config {
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = h.Name, h.Dir
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{*h.url(h.Advertise)}
+	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
+	cfg.PeerTLSInfo = h.TLS.info()
+	var cluster []string
+	for name, peer := range peers {
+		cluster = append(cluster, name+"="+peer)
+	}
+	cfg.InitialCluster = strings.Join(cluster, ",")
+	cfg.TickMs, cfg.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
+	cfg.UnsafeNoFsync = true
+	cfg.StrictReconfigCheck = false // it wants 5 s of calm before each change; see Roster
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 64, 32
+	cfg.MaxSnapFiles, cfg.MaxWalFiles = 2, 2
+	cfg.QuotaBackendBytes = 256 << 20
+	cfg.BackendBatchInterval = time.Second
+	return cfg
+}
+
+func (m *member) id() uint64    { return uint64(m.etcd.Server.MemberID()) }
+func (m *member) leading() bool { return m.etcd.Server.Lead() == m.id() }
+
+// Watch says whether this member leads, as soon as that differs from what the node knows, or after a heartbeat.
+func (m *member) Watch(known bool, leading *bool) error {
+	m.watched.Store(true)
+	if changed := m.etcd.Server.LeaderChangedNotify(); m.leading() == known {
+		select {
+		case <-changed:
+		case <-time.After(heartbeat): // etcd announces a new leader, but not the loss of one
+		}
+	}
+	*leading = m.leading()
+	return nil
+}
+
+// abdicate passes the lead on while the node is frozen, or the region would have no planner.
+func (m *member) abdicate() {
+	for range time.Tick(electionTimeout) {
+		if !m.watched.Swap(false) {
+			_ = m.HandOver(none{}, nil) // the next tick tries again
+		}
+	}
+}
+
+// HandOver passes the lead to another voter: any one, since some may be down or frozen.
+func (m *member) HandOver(none, *none) error {
+	others := slices.DeleteFunc(m.etcd.Server.Cluster().Members(), func(p *membership.Member) bool { return p.IsLearner || uint64(p.ID) == m.id() })
+	if !m.leading() || len(others) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+	defer cancel()
+	return m.etcd.Server.MoveLeader(ctx, m.id(), uint64(others[rand.N(len(others))].ID))
+}
+
+func (m *member) Claim(name string, reply *claimed) (err error) {
+	*reply, err = m.store.claim(context.Background(), name)
+	return err
+}
+
+func (m *member) Save(s saving, saved *bool) (err error) {
+	*saved, err = m.store.save(context.Background(), s)
+	return err
+}
