@@ -500,6 +500,12 @@ components:
                     description: The watermark at the latest time the value was found still right.
                 partial:
                     type: boolean
+                policy_version:
+                    type: string
+                    description: The version of the policy that it was priced by.
+                cap:
+                    type: string
+                    description: The id of the cap that held it down, if any.
         NodeStatus:
             type: object
             properties:
@@ -632,9 +638,7 @@ components:
                     format: uint32
                 unforwarded:
                     type: boolean
-                    description: |-
-                        Refuses the cells that this node can't answer by itself. It is for a second
-                         try, at the standby, while the publisher is slow.
+                    description: Refuses the cells that this node can't answer by itself.
         ReadMultipliersResponse:
             type: object
             properties:

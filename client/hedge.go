@@ -38,8 +38,7 @@ func (b *hedgeBudget) spend(cells int) bool {
 // from the node that first was sent to, succeeds sooner.
 //
 // It is for the pauses that any machine has, which are too short for race to notice
-// and say nothing of a node's health. Either replica may give out a cell's windows,
-// and for most of each second the standby may repeat the publisher's multiplier.
+// and say nothing of a node's health. Either replica may give out a cell's windows.
 func hedged[T any](ctx context.Context, c *Client, via route, cells int,
 	first func(context.Context) (T, error), second func(ctx context.Context, slow *node) (T, error)) (T, error) {
 	c.hedges.earn(cells)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/uber/h3-go/v4"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 )
 
@@ -97,25 +96,5 @@ func TestOnlyHedgesInVainStopAtTheirShareAndComeBackWithReads(t *testing.T) {
 	slow.frozen.Store(true)
 	if err := read(soon(ctx, t)); err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestASlowPublisherIsHedgedByItsStandby(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{Patience: time.Hour})
-	cell, publisher, standby := cellsOfOneRange(1)[0], f.regions[0][0], f.regions[0][1]
-	publisher.price.Store(&apiv1.Multiplier{Epoch: 1, Version: 5, OwnerRegion: "east"})
-	if _, err := c.Multiplier(ctx, cell); err != nil {
-		t.Fatal(err)
-	}
-	publisher.frozen.Store(true)
-	standby.price.Store(&apiv1.Multiplier{Epoch: 1, Version: 5})
-	if got, err := c.Multiplier(soon(ctx, t), cell); err != nil || got.Version != 5 {
-		t.Fatalf("got %v, %v", got, err)
-	}
-	standby.price.Store(&apiv1.Multiplier{Epoch: 1, Version: 4})
-	limited, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if got, err := c.Multiplier(limited, cell); err == nil {
-		t.Fatalf("went back to %v", got)
 	}
 }

@@ -16,27 +16,6 @@ import (
 // cut it asks the owning region itself, and fails with NotOwner if it can't
 // reach that region or is pinned to the other.
 func (c *Client) Multiplier(ctx context.Context, cell Cell) (*apiv1.Multiplier, error) {
-	if owner, _ := c.zoneOwners.Load(cell.Zone()); owner != c.Region() {
-		return c.askOwner(ctx, cell)
-	}
-	return hedged(ctx, c, cellRoute(cell), 1,
-		func(ctx context.Context) (*apiv1.Multiplier, error) { return c.askOwner(ctx, cell) },
-		func(ctx context.Context, slow *node) (*apiv1.Multiplier, error) { return c.askStandby(ctx, cell, slow) })
-}
-
-var errNotRepeated = errors.New("the standby can't repeat the multiplier now")
-
-// askStandby makes one try, which the standby won't pass on to the slow node.
-func (c *Client) askStandby(ctx context.Context, cell Cell, slow *node) (*apiv1.Multiplier, error) {
-	standby := c.best(c.table.Load().own, avoiding(slow)(cell))
-	p, err := inCompany(ctx, standby, &standby.shared.repeatedPrices, cell.String())
-	if err != nil || p.value == nil || !c.admit(cell, p.value) {
-		return nil, errNotRepeated
-	}
-	return p.value, nil
-}
-
-func (c *Client) askOwner(ctx context.Context, cell Cell) (*apiv1.Multiplier, error) {
 	get := func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
 		return c.getMultiplier(ctx, n, cell)
 	}

@@ -33,7 +33,6 @@ type sharedReads struct {
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
 	ownPrices, foreignPrices gather.Queue[string, portion[apiv1.Multiplier]]
-	repeatedPrices           gather.Queue[string, portion[apiv1.Multiplier]] // asked of a standby
 	stragglers               chan struct{}
 }
 
@@ -49,7 +48,6 @@ func (c *Client) prepareSharing(n *node) {
 	gap := c.cfg.GatherReads
 	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
 	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
-	s.repeatedPrices.Gap, s.repeatedPrices.LongestGap, s.repeatedPrices.Max = gap, slowGathers*gap, maxRequestCells
 	s.foreignPrices.Gap, s.foreignPrices.Max = foreignGathers*gap, maxRequestCells
 	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
 	s.ownPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
@@ -57,9 +55,6 @@ func (c *Client) prepareSharing(n *node) {
 	}
 	s.foreignPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: foreignPatienceMs})
-	}
-	s.repeatedPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
-		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, Unforwarded: true})
 	}
 }
 

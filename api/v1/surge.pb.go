@@ -977,8 +977,7 @@ type ReadMultipliersRequest struct {
 	// Refuses the cells that aren't had by then, so that one whose owner is
 	// changing doesn't hold up the rest. Left out: about 3 s.
 	PatienceMs uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
-	// Refuses the cells that this node can't answer by itself. It is for a second
-	// try, at the standby, while the publisher is slow.
+	// Refuses the cells that this node can't answer by itself.
 	Unforwarded   bool `protobuf:"varint,3,opt,name=unforwarded,proto3" json:"unforwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1160,8 +1159,12 @@ type Multiplier struct {
 	OwnerNode   string                 `protobuf:"bytes,9,opt,name=owner_node,json=ownerNode,proto3" json:"owner_node,omitempty"`
 	PublishedMs int64                  `protobuf:"varint,10,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
 	// The watermark at the latest time the value was found still right.
-	WatermarkMs   int64 `protobuf:"varint,11,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
-	Partial       bool  `protobuf:"varint,12,opt,name=partial,proto3" json:"partial,omitempty"`
+	WatermarkMs int64 `protobuf:"varint,11,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	Partial     bool  `protobuf:"varint,12,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The version of the policy that it was priced by.
+	PolicyVersion uint64 `protobuf:"varint,13,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	// The id of the cap that held it down, if any.
+	Cap           string `protobuf:"bytes,14,opt,name=cap,proto3" json:"cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1281,20 @@ func (x *Multiplier) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *Multiplier) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *Multiplier) GetCap() string {
+	if x != nil {
+		return x.Cap
+	}
+	return ""
 }
 
 type WatchMultipliersRequest struct {
@@ -1688,7 +1705,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aRefused\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
-	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\"\xde\x02\n" +
+	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\"\x97\x03\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -1706,7 +1723,9 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\fpublished_ms\x18\n" +
 	" \x01(\x03R\vpublishedMs\x12!\n" +
 	"\fwatermark_ms\x18\v \x01(\x03R\vwatermarkMs\x12\x18\n" +
-	"\apartial\x18\f \x01(\bR\apartial\"-\n" +
+	"\apartial\x18\f \x01(\bR\apartial\x12%\n" +
+	"\x0epolicy_version\x18\r \x01(\x04R\rpolicyVersion\x12\x10\n" +
+	"\x03cap\x18\x0e \x01(\tR\x03cap\"-\n" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"\x12\n" +
 	"\x10GetRoutesRequest\"\x95\x03\n" +

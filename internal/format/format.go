@@ -28,6 +28,7 @@ var (
 	Snapshot   = Format{"log snapshot", 1, 1}
 	Checkpoint = Format{"checkpoint", 1, 1}
 	Piece      = Format{"checkpoint piece", 1, 1}
+	Prices     = Format{"checkpointed prices", 1, 1}
 	View       = Format{"cached view", 1, 1}
 )
 

@@ -7,7 +7,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -19,24 +22,30 @@ type Log interface {
 	// once, on another goroutine that done must not block. The spans are
 	// valid, and belong to the log from then on.
 	Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error))
+	// History returns what this node's replica of a shard has committed.
+	History(s event.Shard) History
 }
 
 // State is this node's range replicas. Errors are refusals; Elsewhere means
-// that this node doesn't serve the range, or doesn't hold its lease.
+// that this node doesn't serve the range.
 type State interface {
 	// Read returns the cell's windows ending at end.
 	Read(cell event.Cell, end event.Second, into *replica.Reading) error
 	// Await returns once the range's least watermark has reached min, or ctx ends.
 	Await(ctx context.Context, r event.Range, min event.Millis)
-	// Multiplier returns the cell's multiplier, fenced by the lease. It
-	// refuses with NotOwner if the other region prices the cell.
-	Multiplier(cell event.Cell) (replica.Publication, error)
-	// Repeat returns the multiplier that another node of this region publishes,
-	// if that has vouched that it is still the latest.
-	Repeat(cell event.Cell) (p replica.Publication, publisher string, ok bool)
-	// Subscribe passes fn what this node publishes, fenced likewise, until
-	// cancel is called. fn must not block or keep the slice.
-	Subscribe(fn func([]replica.Publication)) (cancel func())
 	// Scan returns the totals of up to limit cells of r greater than after.
 	Scan(r event.Range, after event.Cell, limit int) ([]window.Row, replica.Watermarks, error)
+}
+
+// History is the part of a *shard.History that streams read.
+type History interface {
+	Extent() feed.Extent
+	Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step, through event.Millis)
+}
+
+// Prices is this node's publisher.
+type Prices interface {
+	// Multiplier returns the cell's multiplier. It refuses with Elsewhere unless this
+	// node holds the range's lease, and with NotOwner if the other region prices the cell.
+	Multiplier(cell event.Cell) (board.Publication, error)
 }

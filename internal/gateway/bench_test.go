@@ -15,7 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 )
 
-type instantLog struct{}
+type instantLog struct{ Log }
 
 func (instantLog) Append(_ event.Shard, _ admission.Client, _ []event.Span, done func(shard.Ack, error)) {
 	go done(shard.Ack{Commit: testNow}, nil)

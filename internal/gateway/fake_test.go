@@ -22,8 +22,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -56,13 +59,15 @@ type world struct {
 	mu         sync.Mutex
 	leader     [2]int // negative for none
 	publisher  [2]int
-	vouching   bool // node 2 of the east may repeat what node 1 publishes
 	owns       [2]func(event.Cell) bool
 	stored     map[identity]event.Event
 	blocks     [][]byte
 	refusing   map[event.Shard]error
-	quotes     map[event.Cell]replica.Publication
+	quotes     map[event.Cell]board.Publication
 	commitTime event.Millis
+
+	steps           []*leasepb.Step
+	closed, trimmed event.Millis // of the logs that hold them
 }
 
 type identity struct {
@@ -80,13 +85,12 @@ type node struct {
 	frozen    atomic.Bool
 	peerCalls atomic.Int64
 
-	watermarks  replica.Watermarks // guarded by the world's lock, as is what follows
-	subscribers map[*int]func([]replica.Publication)
+	watermarks replica.Watermarks // guarded by the world's lock
 }
 
 func newWorld(t testing.TB, options ...func(*Config)) *world {
 	w := &world{cluster: settings.Default(), leader: [2]int{1, 1}, publisher: [2]int{1, 1}, commitTime: testNow,
-		stored: map[identity]event.Event{}, refusing: map[event.Shard]error{}, quotes: map[event.Cell]replica.Publication{}}
+		stored: map[identity]event.Event{}, refusing: map[event.Shard]error{}, quotes: map[event.Cell]board.Publication{}}
 	w.browser = &http.Client{Transport: &http.Transport{DialContext: w.dial}}
 	w.cluster.Ranges = 8
 	w.giveAllTo(event.East)
@@ -122,10 +126,9 @@ func (w *world) each(fn func(*node)) {
 }
 
 func (w *world) startNode(t testing.TB, region event.Region, i int, options []func(*Config)) *node {
-	n := &node{world: w, index: i, watermarks: replica.Watermarks{testNow - 100, testNow - 100},
-		subscribers: map[*int]func([]replica.Publication){}}
+	n := &node{world: w, index: i, watermarks: replica.Watermarks{testNow - 100, testNow - 100}}
 	c := Config{Region: region, Node: fmt.Sprintf("%v-%d", region, i), Cluster: &w.cluster, Clock: stillClock{},
-		Log: n, State: n, PeerDial: w.dial, Cores: 4, Logger: slog.New(slog.DiscardHandler)}
+		Log: n, State: n, Prices: n, PeerDial: w.dial, Cores: 4, Logger: slog.New(slog.DiscardHandler)}
 	for _, option := range options {
 		option(&c)
 	}
@@ -259,49 +262,64 @@ func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 	}
 }
 
-func (n *node) Repeat(cell event.Cell) (p replica.Publication, publisher string, ok bool) {
-	w := n.world
-	w.set(func() { ok = w.vouching && n == w.nodes[event.East][2] })
-	p, err := w.nodes[event.East][1].Multiplier(cell)
-	return p, w.nodes[event.East][1].Node, ok && err == nil
-}
-
-func (n *node) Multiplier(cell event.Cell) (replica.Publication, error) {
+func (n *node) Multiplier(cell event.Cell) (board.Publication, error) {
 	w := n.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
 	case n.index != 0 && !w.owns[n.Region](cell):
-		return replica.Publication{}, refusal.New(refusal.NotOwner, "not ours")
+		return board.Publication{}, refusal.New(refusal.NotOwner, "not ours")
 	case n.index != w.publisher[n.Region]:
-		return replica.Publication{}, errElsewhere
+		return board.Publication{}, errElsewhere
 	}
 	if p, ok := w.quotes[cell]; ok {
 		return p, nil
 	}
-	return replica.Publication{Quote: price.Quote{Cell: cell, Value: 10, Previous: 10}, Epoch: 1, Watermark: testNow}, nil
+	return board.Publication{Quote: board.New(&w.cluster).Quote(cell), Epoch: 1, Watermark: testNow}, nil
 }
 
-func (n *node) Subscribe(fn func([]replica.Publication)) func() {
-	key := new(int)
-	n.world.set(func() { n.subscribers[key] = fn })
-	return func() { n.world.set(func() { delete(n.subscribers, key) }) }
+// publish commits a step for each publication, in both regions' logs at once.
+func (n *node) publish(published ...board.Publication) {
+	w := n.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range published {
+		w.quotes[p.Cell], w.closed = p, w.closed+1
+		step := board.Step{Node: n.Node, Watermark: p.Watermark, Published: []board.Dated{{Quote: p.Quote, ZoneTerm: zone.Term(p.Epoch >> 32)}}}
+		w.steps = append(w.steps, &leasepb.Step{Range: uint32(p.Cell.Range(w.cluster.Ranges)), Term: uint64(uint32(p.Epoch)),
+			Region: uint32(n.Region), CommitMs: int64(w.closed), Body: step.Body()})
+	}
 }
 
-func (n *node) subscriptions() (count int) {
-	n.world.set(func() { count = len(n.subscribers) })
-	return count
+// history is a shard's part of the world's steps. Time is closed whenever it is read.
+type history struct {
+	*world
+	shard event.Shard
 }
 
-func (n *node) publish(published ...replica.Publication) {
-	n.world.set(func() {
-		for _, p := range published {
-			n.world.quotes[p.Cell] = p
-		}
-		for _, fn := range n.subscribers {
-			fn(published)
-		}
+func (n *node) History(s event.Shard) History { return history{n.world, s} }
+
+func (h history) Extent() (e feed.Extent) {
+	h.set(func() {
+		h.closed++
+		e = feed.Extent{Trimmed: h.trimmed, Head: feed.Position{Closed: h.closed}}
 	})
+	return e
+}
+
+func (h history) Steps(after event.Millis, _ int) (steps []*leasepb.Step, through event.Millis) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, step := range slices.Backward(h.steps) {
+		if event.Millis(step.CommitMs) <= after {
+			break
+		}
+		if event.Range(step.Range).LeaseShard(h.cluster.Shards) == h.shard {
+			steps = append(steps, step)
+		}
+	}
+	slices.Reverse(steps)
+	return steps, h.closed
 }
 
 func (n *node) Scan(_ event.Range, after event.Cell, _ int) ([]window.Row, replica.Watermarks, error) {

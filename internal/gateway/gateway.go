@@ -28,6 +28,7 @@ type Config struct {
 	Clock   actor.Clock
 	Log     Log
 	State   State
+	Prices  Prices
 	Logger  *slog.Logger
 
 	// Admin serves the operators' calls, except ScanRange, which the gateway routes itself.

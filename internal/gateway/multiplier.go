@@ -3,13 +3,14 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/schema"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 // quote is a node's answer about a cell's multiplier.
 type quote struct {
-	replica.Publication
+	board.Publication
 	region  event.Region // the owner, as far as is known
 	node    string
 	refused *refusal.Error
@@ -47,7 +48,7 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 	if refused != nil {
 		return nil, refused
 	}
-	q := g.quoteAtOnce(cell)
+	q := g.quoteHere(cell)
 	if q.refused != nil {
 		if err := g.placed(); err != nil {
 			return nil, err
@@ -73,7 +74,7 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	}
 	quotes, open := make([]quote, len(cells)), []int(nil)
 	for i, cell := range cells {
-		if quotes[i] = g.quoteAtOnce(cell); quotes[i].refused != nil {
+		if quotes[i] = g.quoteHere(cell); quotes[i].refused != nil {
 			quotes[i].refused, open = errNoPublisher, append(open, i)
 		}
 	}
@@ -223,26 +224,21 @@ func (g *Gateway) quotesHere(cells []event.Cell) []quote {
 }
 
 func (g *Gateway) quoteHere(cell event.Cell) quote {
-	p, err := g.State.Multiplier(cell)
+	p, err := g.Prices.Multiplier(cell)
 	p.Cell = cell
 	return quote{p, g.Region, g.Node, refusalOf(err)}
 }
 
-// quoteAtOnce answers as the publisher or as its deputy. Only a client gets the
-// latter: a peer would take this node for the publisher.
-func (g *Gateway) quoteAtOnce(cell event.Cell) quote {
-	q := g.quoteHere(cell)
-	if q.refused != nil && q.refused.Reason == refusal.Elsewhere {
-		if p, publisher, ok := g.State.Repeat(cell); ok {
-			return quote{Publication: p, region: g.Region, node: publisher}
-		}
-	}
-	return q
-}
-
 func (q *quote) message(now event.Millis) *apiv1.Multiplier {
-	return &apiv1.Multiplier{Cell: q.Cell.String(), Multiplier: float64(q.Value) / 10, Previous: float64(q.Previous) / 10,
+	return &apiv1.Multiplier{Cell: q.Cell.String(), Multiplier: q.Value.Float(), Previous: q.Previous.Float(),
 		Demand: q.Demand, Supply: q.Supply, Epoch: uint64(q.Epoch), Version: q.Version,
 		OwnerRegion: q.region.String(), OwnerNode: q.node, PublishedMs: int64(q.Published),
-		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now)}
+		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now), PolicyVersion: q.Policy, Cap: capID(q.Cap)}
+}
+
+func capID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return strconv.FormatUint(id, 10)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
@@ -125,15 +126,15 @@ func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
 }
 
 // unpublished is the state of a node that has started in a cut, and waits for its twin.
-type unpublished struct{ State }
+type unpublished struct{}
 
-func (unpublished) Multiplier(event.Cell) (replica.Publication, error) {
-	return replica.Publication{}, errElsewhere
+func (unpublished) Multiplier(event.Cell) (board.Publication, error) {
+	return board.Publication{}, errElsewhere
 }
 
 func TestARangeThatIsNotYetPublishedStillServesItsWindows(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, func(c *Config) { c.State = unpublished{c.State} })
+		w := newWorld(t, func(c *Config) { c.Prices = unpublished{} })
 		loading := w.view[0].Successor()
 		for i := range loading.Members {
 			loading.Members[i].Warming = true

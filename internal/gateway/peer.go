@@ -54,7 +54,7 @@ type peer struct {
 	life      context.Context
 	transport *http.Transport
 	relay     relaypbconnect.RelayClient
-	oneOff    relaypbconnect.RelayClient // for probes and streams: dials afresh, and so waits behind nothing
+	oneOff    relaypbconnect.RelayClient // for probes: dials afresh, and so waits behind nothing
 	reads     gather.Queue[query, reading]
 	quotes    gather.Queue[event.Cell, quote]
 

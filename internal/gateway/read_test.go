@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
@@ -215,56 +216,39 @@ func TestAMultiplierReadWaitsWhileItsLeaseMoves(t *testing.T) {
 	})
 }
 
-func TestAStandbyRepeatsAMultiplierOnlyUnderAVoucher(t *testing.T) {
-	w := newWorld(t)
-	publisher, standby := w.nodes[0][1], w.nodes[0][2]
-	read := func(unforwarded bool) *apiv1.ReadMultipliersResponse {
+func TestAStandbyForwardsAMultiplierReadUnlessToldNotTo(t *testing.T) {
+	standby := newWorld(t).nodes[0][2]
+	for unforwarded, answers := range map[bool]int{true: 0, false: 1} {
 		res, err := standby.client.ReadMultipliers(t.Context(),
 			connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: []string{testCell.String()}, Unforwarded: unforwarded}))
-		if err != nil {
-			t.Fatal(err)
+		if err != nil || len(res.Msg.Multipliers) != answers || len(res.Msg.Refused) != 1-answers {
+			t.Errorf("unforwarded is %t: got %v, %v", unforwarded, res, err)
 		}
-		return res.Msg
-	}
-	if got := read(true); len(got.Refused) != 1 || got.Refused[0].Reason != "unavailable" {
-		t.Errorf("without a voucher: got %v", got)
-	}
-	if got := read(false); len(got.Multipliers) != 1 {
-		t.Errorf("forwarded: got %v", got)
-	}
-	w.set(func() { w.vouching = true })
-	publisher.frozen.Store(true)
-	if got := read(true); len(got.Multipliers) != 1 || got.Multipliers[0].OwnerNode != publisher.Node {
-		t.Errorf("with a voucher: got %v", got)
-	}
-	if m, err := standby.multiplier(testCell); err != nil || m.OwnerNode != publisher.Node {
-		t.Errorf("alone: got %v, %v", m, err)
 	}
 }
 
-// fadingState refuses every multiplier for a while, and then answers no more.
-type fadingState struct {
-	State
+// fadingPrices refuses every multiplier for a while, and then answers no more.
+type fadingPrices struct {
 	end         <-chan struct{}
 	first, last atomic.Pointer[time.Time] // of its answers
 }
 
-func (s *fadingState) Multiplier(event.Cell) (replica.Publication, error) {
+func (s *fadingPrices) Multiplier(event.Cell) (board.Publication, error) {
 	now := time.Now()
 	if s.first.CompareAndSwap(nil, &now); now.Sub(*s.first.Load()) > 2*wanHedge {
 		<-s.end
 	}
 	s.last.Store(&now)
-	return replica.Publication{}, errElsewhere
+	return board.Publication{}, errElsewhere
 }
 
 // The hedge that a frozen replica takes up used to be allowed for only at the start of a read.
 func TestTheTwinIsTakenForCutOffOnlyAHedgeAndASilenceAfterItsLastWord(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		fading := &fadingState{end: t.Context().Done()}
+		fading := &fadingPrices{end: t.Context().Done()}
 		w := newWorld(t, func(c *Config) {
 			if c.Node == "east-1" || c.Node == "east-2" {
-				fading.State, c.State = c.State, fading
+				c.Prices = fading
 			}
 		})
 		_, err := w.nodes[1][0].multiplier(testCell)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,7 +19,7 @@ import (
 const maxRelayBytes = 2 * maxSendBytes
 
 // MountPeer adds what other nodes' gateways call to the peer port, which must
-// accept HTTP/1.1, and set no time limit that would end a stream.
+// accept HTTP/1.1.
 func (g *Gateway) MountPeer(mux *http.ServeMux) {
 	path, handler := relaypbconnect.NewRelayHandler(relay{g}, withoutGzip, connect.WithReadMaxBytes(maxRelayBytes))
 	prefix := relayPrefix(g.Region)
@@ -122,33 +121,11 @@ func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteReques
 	return connect.NewResponse(encodeQuotes(r.g.quotesHere(cells), r.g.Node)), nil
 }
 
-func (r relay) Watch(ctx context.Context, req *connect.Request[relaypb.WatchRequest], stream *connect.ServerStream[relaypb.Quotes]) error {
-	beat := max(heartbeat, time.Duration(req.Msg.BeatMs)*time.Millisecond)
-	return r.g.publicationsHere(ctx, event.Cell(req.Msg.Zone), beat, inBatches(func(quotes []quote) error {
-		return stream.Send(encodeQuotes(quotes, r.g.Node))
-	}))
-}
-
-func (r relay) WatchAll(ctx context.Context, req *connect.Request[relaypb.WatchRequest], stream *connect.ServerStream[relaypb.Gathered]) error {
-	if err := r.g.placed(); err != nil {
-		return err
+func (r relay) Tail(_ context.Context, req *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error) {
+	if int(req.Msg.Shard) >= r.g.Cluster.Shards {
+		return nil, errMalformed
 	}
-	return r.g.gather(ctx, event.Cell(req.Msg.Zone), func(multipliers []*apiv1.Multiplier) error {
-		return stream.Send(&relaypb.Gathered{Multipliers: multipliers})
-	})
-}
-
-// inBatches keeps each message to maxBatch, and still sends an empty one.
-func inBatches(send func([]quote) error) func([]quote) error {
-	return func(all []quote) error {
-		for {
-			n := min(len(all), maxBatch)
-			if err := send(all[:n]); err != nil || n == len(all) {
-				return err
-			}
-			all = all[n:]
-		}
-	}
+	return connect.NewResponse(r.g.tailHere(req.Msg)), nil
 }
 
 func (r relay) Scan(_ context.Context, req *connect.Request[apiv1.ScanRangeRequest]) (*connect.Response[apiv1.ScanRangeResponse], error) {

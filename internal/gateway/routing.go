@@ -74,7 +74,6 @@ func (g *Gateway) SetView(v *plan.View) {
 		next[twin] = g.place(twin, v.Twin, old[twin])
 	}
 	g.routing.Store(&next)
-	g.watches.follow()
 }
 
 // fits reports whether p places every shard and range.

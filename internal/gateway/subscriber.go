@@ -3,19 +3,25 @@ package gateway
 import (
 	"math/bits"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 const (
 	cellsPerPage = 64 // the bits of a word
 	bytesPerPage = 64 // what it costs a subscriber to be behind on one
 
+	streamMemory = "memory for streams"
+
 	// quotesPerTake is small, since what has been taken no longer gives way to newer values.
 	quotesPerTake = 256
 )
 
-// latest holds each cell's newest publication, in a slot that the cell keeps.
+var errFellBehind = refusal.Exhausted(streamMemory, "too many of this client's streams are far behind: read faster, or watch at another node")
+
+// latest holds the newest publication of each cell that a subscriber waits for, in a slot that the cell keeps.
 // Its pages hold no pointers, so the collector needn't read millions of cells.
 type latest struct {
 	slots      map[event.Cell]int
@@ -25,7 +31,7 @@ type latest struct {
 }
 
 type lastWord struct {
-	replica.Publication
+	board.Publication
 	publisher int
 }
 
@@ -38,19 +44,17 @@ func newLatest() *latest {
 	return &latest{slots: map[event.Cell]int{}, numbers: map[publisher]int{}}
 }
 
-// keep stores q if it is newer than what its cell's slot holds.
-func (l *latest) keep(q *quote) (slot int, newer bool) {
+// keep stores q in place of its cell's last.
+func (l *latest) keep(q *quote) (slot int) {
 	slot, known := l.slots[q.Cell]
 	if !known {
 		if slot = len(l.slots); slot%cellsPerPage == 0 {
 			l.pages = append(l.pages, new([cellsPerPage]lastWord))
 		}
 		l.slots[q.Cell] = slot
-	} else if last := l.at(slot); !q.stamp().after(last.stamp()) {
-		return slot, false
 	}
 	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Publication, l.number(publisher{q.region, q.node})}
-	return slot, true
+	return slot
 }
 
 func (l *latest) number(p publisher) int {
@@ -68,40 +72,46 @@ func (l *latest) at(slot int) quote {
 	return quote{Publication: word.Publication, region: from.region, node: from.node}
 }
 
-// subscriber is one stream's place in a feed, and is guarded by the feed's lock.
+// subscriber is one stream's place in a hub, and is guarded by the hub's lock.
 //
 // It holds no values, only a bit for each cell that has changed since it was last
 // sent. So however slowly it reads, it costs about a byte a cell, and is given what
 // is newest when a cell's turn comes. Pages take turns, so that no cell starves.
 type subscriber struct {
 	zone   event.Cell // zero for every zone
-	budget *budget
+	client admission.Client
+	budget *admission.Budget
 	wake   chan struct{}
 
 	unsent map[int]uint64 // by page
 	queue  []int          // those pages, the longest waiting first
 	err    error
+
+	// unheard has the shards whose tails have yet to ask for its zone. Until they all have, it is not woken.
+	unheard map[event.Shard]bool
 }
 
-func newSubscriber(zone event.Cell, b *budget) *subscriber {
-	return &subscriber{zone: zone, budget: b, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
-}
-
-// mark notes that a cell's slot has changed.
-func (s *subscriber) mark(cell event.Cell, slot int) {
-	if s.err != nil || s.zone != 0 && cell.Zone() != s.zone {
+// mark notes that a slot has changed.
+func (s *subscriber) mark(slot int) {
+	if s.err != nil {
 		return
 	}
 	page := slot / cellsPerPage
 	if s.unsent[page] == 0 {
-		if !s.budget.take(bytesPerPage) {
+		if s.budget.Take(s.client, bytesPerPage) != nil {
 			s.close(errFellBehind)
 			return
 		}
 		s.queue = append(s.queue, page)
-		signal(s.wake)
+		s.rouse()
 	}
 	s.unsent[page] |= 1 << (slot % cellsPerPage)
+}
+
+func (s *subscriber) rouse() {
+	if len(s.unheard) == 0 {
+		signal(s.wake)
+	}
 }
 
 // take returns the next few cells' values, and wakes again if more are waiting.
@@ -112,7 +122,7 @@ func (s *subscriber) take(from *latest) (quotes []quote, err error) {
 			quotes = append(quotes, from.at(page*cellsPerPage+bits.TrailingZeros64(rest)))
 		}
 		delete(s.unsent, page)
-		s.budget.give(bytesPerPage)
+		s.budget.Give(s.client, bytesPerPage)
 	}
 	if len(s.queue) > 0 {
 		signal(s.wake)
@@ -124,7 +134,7 @@ func (s *subscriber) take(from *latest) (quotes []quote, err error) {
 
 // close frees the subscriber's share of the budget, and makes take return err.
 func (s *subscriber) close(err error) {
-	s.budget.give(len(s.queue) * bytesPerPage)
+	s.budget.Give(s.client, len(s.queue)*bytesPerPage)
 	s.unsent, s.queue, s.err = nil, nil, err
 	signal(s.wake)
 }

@@ -16,17 +16,20 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 )
 
-func publication(cell event.Cell, epoch lease.Epoch, version uint64, value price.Tenths) replica.Publication {
-	return replica.Publication{Epoch: epoch, Watermark: testNow - 100, Stepped: testNow - 600,
-		Quote: price.Quote{Cell: cell, Value: value, Previous: 12, Demand: 54, Supply: 30, Version: version, Published: testNow - 500}}
+func publication(cell event.Cell, epoch lease.Epoch, version uint64, value rule.Tenths) (p board.Publication) {
+	p.Epoch, p.Watermark, p.Published = epoch, testNow-100, testNow-500
+	p.Cell, p.Value, p.Previous, p.Demand, p.Supply, p.Version = cell, value, 12, 54, 30, version
+	return p
 }
 
 // watchers open a stream on testCell's zone, and return a function that takes its next publication.
@@ -71,9 +74,8 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 				next := open(ctx, t, w.nodes[1][2])
 				open(ctx, t, w.nodes[1][2])
 				first, second, local := w.nodes[0][1], w.nodes[0][2], w.nodes[1][2]
-				eventually(t, "one stream from each publisher", func() bool {
-					return first.subscriptions() == 1 && second.subscriptions() == 1 && local.subscriptions() == 1
-				})
+				eventually(t, "both streams are open", func() bool { return local.watches.subscribers() == 2 })
+				time.Sleep(time.Second)
 				expect := func(node string, cell event.Cell, epoch, version uint64) *apiv1.Multiplier {
 					t.Helper()
 					m := next()
@@ -92,59 +94,72 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 				local.publish(publication(testCell, 3, 1, 20))
 				expect("west-2", testCell, 3, 1)
 
-				w.cut.Store(true)
-				first.publish(publication(someCells[0], 1, 2, 10))
-				eventually(t, "the stream breaks", func() bool { return first.subscriptions() == 0 })
-				w.cut.Store(false)
-				if m := expect("east-1", someCells[0], 1, 2); m.WatermarkMs != int64(testNow-600) {
-					t.Errorf("what the stream missed came with the watermark of a read, not of its step: %v", m)
-				}
-
 				hangUp()
-				eventually(t, "everything is let go", func() bool {
-					return first.subscriptions()+local.subscriptions() == 0 && local.watches.budget.used.Load() == 0
-				})
+				eventually(t, "everything is let go", func() bool { return local.watches.subscribers()+local.watches.budget.Used() == 0 })
 			})
 		})
 	}
 }
 
-func TestInALargeRegionOnlyGatherersListenToEveryPublisher(t *testing.T) {
+// withoutLogs leaves the log to the other two nodes of the region.
+func (n *node) withoutLogs() *node {
+	p := *n.world.view[n.Region]
+	p.Shards = slices.Repeat([]plan.Shard{{Nodes: p.Shards[0].Nodes[:2]}}, len(p.Shards))
+	n.SetView(&plan.View{Local: &p})
+	return n
+}
+
+func TestAStreamMissesNothingWhenAReplicaOfTheLogFreezes(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
-		large := *w.view[event.West]
-		large.Members = append(slices.Clone(large.Members), make([]plan.Member, gatherFrom)...)
-		large.Members[0].Gatherer, large.Members[3] = true, plan.Member{Name: "dead", PeerAddr: "127.0.0.1:1", Gatherer: true}
-		for _, n := range w.nodes[event.West] {
-			n.SetView(&plan.View{Local: &large, Twin: w.view[event.East]})
-		}
-		ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
+		ctx, hangUp := context.WithTimeout(t.Context(), time.Minute)
 		defer hangUp()
-		var streams []func() *apiv1.Multiplier
-		for _, n := range w.nodes[event.West] {
-			streams = append(streams, watchers["REST"](ctx, t, n), watchers["gRPC"](ctx, t, n))
-		}
-		publisher := w.nodes[event.East][1]
-		eventually(t, "one stream from the publisher", func() bool { return publisher.subscriptions() == 1 })
-		publisher.publish(publication(testCell, 1, 8, 15))
-		for _, next := range streams {
-			if m := next(); m.OwnerNode != publisher.Node || m.Version != 8 {
+		next := watchers["REST"](ctx, t, w.nodes[0][0].withoutLogs())
+		for version := range uint64(4) {
+			replica := w.nodes[0][1+version%2]
+			replica.frozen.Store(true)
+			w.nodes[1][1].publish(publication(testCell, 1, version+1, 15))
+			if m := next(); m.Version != version+1 || m.OwnerRegion != "west" {
 				t.Fatalf("got %v", m)
 			}
-		}
-
-		stream, err := w.nodes[event.West][1].client.WatchMultipliers(ctx, connect.NewRequest(&apiv1.WatchMultipliersRequest{}))
-		if err != nil || stream.ResponseHeader() == nil {
-			t.Fatal(err)
-		}
-		w.nodes[event.West][0].Close()
-		if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
-			t.Fatalf("without its gatherer, a stream gave %v", stream.Err())
+			replica.frozen.Store(false)
 		}
 	})
 }
 
-func publications(cells []event.Cell, version uint64) (all []replica.Publication) {
+func TestAStreamEndsIfTheLogIsTrimmedPastIt(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		stream, err := w.nodes[0][0].client.WatchMultipliers(t.Context(), connect.NewRequest(&apiv1.WatchMultipliersRequest{}))
+		if err != nil || stream.ResponseHeader() == nil {
+			t.Fatal(err)
+		}
+		w.set(func() { w.closed, w.trimmed = w.closed+1000, w.closed+1000 })
+		if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
+			t.Fatalf("it gave %v", stream.Err())
+		}
+	})
+}
+
+// The former owner's last steps cross the link after the takeover, and were never in force.
+func TestAStreamLeavesOutWhatATakeoverOverruled(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		ctx, hangUp := context.WithTimeout(t.Context(), time.Minute)
+		defer hangUp()
+		next := watchers["REST"](ctx, t, w.nodes[1][0])
+		w.nodes[0][1].publish(publication(testCell, 1<<32|1, 7, 15))
+		w.set(func() {
+			w.steps[0].Overruled = &leasepb.Zones{Zones: []uint64{uint64(testCell.Zone())}, Terms: []uint32{4}}
+		})
+		w.nodes[1][1].publish(publication(testCell, 4<<32|1, 7, 12))
+		if m := next(); m.OwnerRegion != "west" {
+			t.Fatalf("got %v", m)
+		}
+	})
+}
+
+func publications(cells []event.Cell, version uint64) (all []board.Publication) {
 	for _, cell := range cells {
 		all = append(all, publication(cell, 1, version, 20))
 	}
@@ -186,8 +201,8 @@ func TestASubscriberStaysForAsLongAsItReads(t *testing.T) {
 
 		publisher.publish(publications(cells[:900], rounds+1)...)
 		time.Sleep(slowClientLimit + time.Second)
-		if n.watches.subscribers() != 0 || n.watches.budget.used.Load() != 0 {
-			t.Errorf("one that stopped reading is still there, with %d bytes", n.watches.budget.used.Load())
+		if n.watches.subscribers() != 0 || n.watches.budget.Used() != 0 {
+			t.Errorf("one that stopped reading is still there, with %d bytes", n.watches.budget.Used())
 		}
 	})
 }
@@ -209,19 +224,16 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer res.Body.Close()
-	eventually(t, "the feed listens", func() bool { return n.subscriptions() > 0 })
 
 	cells := cellsAround(20_000)
 	n.publish(publications(cells, 1)...)
 	time.Sleep(time.Second) // for the buffers to fill
 	n.publish(publications(cells, 2)...)
-	n.watches.mu.Lock()
-	f := n.watches.feeds[0]
-	n.watches.mu.Unlock()
-	eventually(t, "the feed has them", func() bool {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		return len(f.latest.slots) == len(cells) && f.latest.at(len(cells)-1).Version == 2
+	eventually(t, "the hub has them", func() bool {
+		n.watches.mu.Lock()
+		defer n.watches.mu.Unlock()
+		latest := n.watches.latest
+		return len(latest.slots) == len(cells) && latest.at(latest.slots[cells[len(cells)-1]]).Version == 2
 	})
 	staleBytes, lines := 0, bufio.NewScanner(res.Body)
 	for lines.Scan() && bytes.Contains(lines.Bytes(), []byte(`"version":"1"`)) {
@@ -232,37 +244,22 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	}
 }
 
-func TestASlowMailboxKeepsEachCellsNewestOrIsClosed(t *testing.T) {
+func TestTheStreamThatIsFurthestBehindIsEnded(t *testing.T) {
 	t.Parallel()
-	shared := newBudget(10 * bytesPerLetter)
-	box := newMailbox(0, shared)
-	for version := range uint64(1000) {
-		box.putLocked(&quote{Publication: publication(someCells[version%10], 1, version, 20)})
+	budget := admission.NewBudget(streamMemory, 20*bytesPerPage)
+	open := func(client admission.Client) *subscriber {
+		return &subscriber{client: client, budget: budget, unsent: map[int]uint64{}}
 	}
-	letters, err := box.take()
-	if err != nil || len(letters) != 10 || letters[9].Version != 999 {
-		t.Fatalf("got %v, %v", letters, err)
-	}
-	box.putLocked(&letters[0]) // those taken are still being written
-	if _, err := box.take(); !errors.Is(err, errFellBehind) || shared.used.Load() != 0 {
-		t.Errorf("got %v, with %d bytes held", err, shared.used.Load())
-	}
-}
-
-func TestStreamsThatAreBehindShareABudget(t *testing.T) {
-	t.Parallel()
-	shared, q := newBudget(10*bytesPerPage), quote{Publication: publication(testCell, 1, 1, 20)}
-	s := newSubscriber(0, shared)
+	slow, other := open("slow"), open("other")
 	for slot := range 10 * cellsPerPage {
-		s.mark(testCell, slot)
+		slow.mark(slot)
 	}
-	box := newMailbox(0, shared)
-	box.putLocked(&q)
-	if _, err := box.take(); s.err != nil || !errors.Is(err, errFellBehind) {
-		t.Errorf("got %v and %v", s.err, err)
+	other.mark(0)
+	if slow.err != nil || other.err != nil {
+		t.Errorf("got %v and %v", slow.err, other.err)
 	}
-	s.mark(testCell, 10*cellsPerPage)
-	if _, err := s.take(nil); !errors.Is(err, errFellBehind) || shared.used.Load() != 0 {
-		t.Errorf("got %v, with %d bytes held", err, shared.used.Load())
+	slow.mark(10 * cellsPerPage)
+	if _, err := slow.take(nil); !errors.Is(err, errFellBehind) || budget.Used() != bytesPerPage {
+		t.Errorf("got %v, with %d bytes held", err, budget.Used())
 	}
 }

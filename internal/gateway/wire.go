@@ -2,17 +2,13 @@ package gateway
 
 import (
 	"cmp"
-	"context"
-	"io"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -120,33 +116,6 @@ func (p *peer) quote(cells []event.Cell) ([]quote, error) {
 	return decodeQuotes(res, p.region), nil
 }
 
-// publications passes on what the peer publishes in a zone, until it fails or falls silent.
-func (p *peer) publications(ctx context.Context, zone event.Cell, beat time.Duration, deliver func([]quote) error) error {
-	return listen(ctx, p.oneOff.Watch, zone, beat, func(res *relaypb.Quotes) error { return deliver(decodeQuotes(res, p.region)) })
-}
-
-// listen opens one of a peer's streams, and hangs up if it misses its heartbeats.
-func listen[Res any](ctx context.Context, open func(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[Res], error),
-	zone event.Cell, beat time.Duration, deliver func(*Res) error) error {
-	silence := 2 * beat
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	watchdog := time.AfterFunc(silence, hangUp)
-	defer watchdog.Stop()
-	stream, err := open(ctx, connect.NewRequest(&relaypb.WatchRequest{Zone: uint64(zone), BeatMs: uint32(beat.Milliseconds())}))
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for ; stream.Receive(); watchdog.Reset(silence) {
-		watchdog.Stop() // a slow subscriber is no fault of the peer's
-		if err := deliver(stream.Msg()); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(stream.Err(), io.EOF)
-}
-
 func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
 	messages := make([]relaypb.Quotes_Quote, len(quotes))
 	res := &relaypb.Quotes{Quotes: make([]*relaypb.Quotes_Quote, len(quotes)), Node: node}
@@ -154,7 +123,7 @@ func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
 		q, m := &quotes[i], &messages[i]
 		m.Refusal, m.Cell, m.Tenths, m.PreviousTenths = encodeRefusal(q.refused), uint64(q.Cell), uint32(q.Value), uint32(q.Previous)
 		m.Demand, m.Supply, m.Epoch, m.Version = q.Demand, q.Supply, uint64(q.Epoch), q.Version
-		m.PublishedMs, m.WatermarkMs, m.SinceStepMs = int64(q.Published), int64(q.Watermark), int64(q.Watermark-q.Stepped)
+		m.PublishedMs, m.WatermarkMs, m.PolicyVersion, m.Cap = int64(q.Published), int64(q.Watermark), q.Policy, q.Cap
 		res.Quotes[i] = m
 	}
 	return res
@@ -163,11 +132,11 @@ func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
 func decodeQuotes(res *relaypb.Quotes, region event.Region) []quote {
 	quotes := make([]quote, len(res.Quotes))
 	for i, m := range res.Quotes {
-		quoted := price.Quote{Cell: event.Cell(m.Cell), Value: price.Tenths(m.Tenths), Previous: price.Tenths(m.PreviousTenths),
-			Demand: m.Demand, Supply: m.Supply, Version: m.Version, Published: event.Millis(m.PublishedMs)}
-		published := replica.Publication{Quote: quoted, Epoch: lease.Epoch(m.Epoch),
-			Watermark: event.Millis(m.WatermarkMs), Stepped: event.Millis(m.WatermarkMs - m.SinceStepMs)}
-		quotes[i] = quote{published, region, res.Node, decodeRefusal(m.Refusal)}
+		q := &quotes[i]
+		q.refused, q.Cell, q.Value, q.Previous = decodeRefusal(m.Refusal), event.Cell(m.Cell), rule.Tenths(m.Tenths), rule.Tenths(m.PreviousTenths)
+		q.Demand, q.Supply, q.Epoch, q.Version = m.Demand, m.Supply, lease.Epoch(m.Epoch), m.Version
+		q.Published, q.Watermark, q.Policy, q.Cap = event.Millis(m.PublishedMs), event.Millis(m.WatermarkMs), m.PolicyVersion, m.Cap
+		q.region, q.node = region, res.Node
 	}
 	return quotes
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
+	"github.com/twinsurge/twinsurge/internal/pricing/publisher"
 	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
@@ -30,6 +30,8 @@ type Core struct {
 	CheckpointEvery time.Duration
 	Loaders         int // ranges loaded at once
 	Courtesy        actor.Courtesy
+	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
+	Wall func() event.Millis
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.
@@ -37,7 +39,7 @@ type Actors struct {
 	Shards      []*shard.Shard
 	State       *replica.Host
 	Checkpoints *checkpoint.Custodian
-	Leases      *lease.Holder
+	Prices      *publisher.Publisher
 }
 
 // Addr returns the address of one of the node's actors.
@@ -57,9 +59,10 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History()) })
 	}
 	spawn(c.Addr(actor.Orders, 0), func(env actor.Env) actor.Actor { return shard.NewHerald(env) })
+	var leases *lease.Holder
 	spawn(c.Addr(actor.Lease, 0), func(env actor.Env) actor.Actor {
-		a.Leases = lease.NewHolder(env, c.Cluster)
-		return a.Leases
+		leases = lease.NewHolder(env, c.Wall, c.Cluster)
+		return leases
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		a.Checkpoints = checkpoint.NewCustodian(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
@@ -67,10 +70,13 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		return a.Checkpoints
 	})
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
-		p := c.Cluster.Price
-		policy := price.Policy{Weights: p.Weights, Cushion: p.Cushion, Min: price.Tenths(rule.Par), Max: price.Tenths(p.Max), MaxStep: price.Tenths(p.Step)}
-		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Policy: policy, Leases: a.Leases, Loaders: c.Loaders, Courtesy: c.Courtesy})
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, env.Logger()),
+			Loaders: c.Loaders, Courtesy: c.Courtesy})
 		return a.State
+	})
+	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {
+		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rule.Fixed(c.Cluster.Price), Leases: leases, State: a.State})
+		return a.Prices
 	})
 	return a
 }
@@ -83,6 +89,15 @@ func (a *Actors) ShardStatus() (replicas []*apiv1.ShardStatus) {
 		}
 	}
 	return replicas
+}
+
+// RangeStatus describes the node's copies of ranges.
+func (a *Actors) RangeStatus() []*apiv1.RangeCopy {
+	copies := a.State.Status()
+	for _, c := range copies {
+		c.PublisherTerm = a.Prices.Term(event.Range(c.Range))
+	}
+	return copies
 }
 
 // Close frees the ranges' memory. The actors must have stopped.

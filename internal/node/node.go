@@ -112,14 +112,14 @@ func (n *node) build() (err error) {
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
-	n.Courtesy = cores.Courtesy
+	n.Courtesy, n.Wall = cores.Courtesy, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
 	n.actors = Assemble(&n.Core, n.spawn)
 	self := n.member(n.credentials.Scheme())
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
 		PeerAddr: self.PeerAddr, WANAddr: self.WANAddr,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
-		Log: n, State: n.actors.State, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
+		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Ready: n.ready, PeerDial: n.dial,
 		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Resolution: n.Cluster.Resolution, Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report})})
 	fix := n.fixSettings
@@ -266,6 +266,9 @@ func (n *node) dial(ctx context.Context, network, addr string) (net.Conn, error)
 func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
 	n.runtime.Post(n.Addr(actor.Log, s), &shard.Append{Client: from, Spans: spans, Done: done})
 }
+
+// History implements gateway.Log.
+func (n *node) History(s event.Shard) gateway.History { return n.actors.Shards[s].History() }
 
 // ready is strict, so that a rolling restart that waits for it never takes a
 // second replica down before the first has its vote back.

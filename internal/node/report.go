@@ -31,7 +31,7 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 	if disk, err := n.FS.GetDiskUsage(n.Dir); err == nil {
 		status.DiskFreeBytes = disk.AvailBytes
 	}
-	return status, n.actors.ShardStatus(), n.actors.State.Status()
+	return status, n.actors.ShardStatus(), n.actors.RangeStatus()
 }
 
 // machineMeter measures all the machine's cores. Time that the kernel, another

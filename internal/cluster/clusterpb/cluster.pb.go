@@ -1247,7 +1247,6 @@ type Member struct {
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	Coordinator   bool                   `protobuf:"varint,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	Warming       bool                   `protobuf:"varint,9,opt,name=warming,proto3" json:"warming,omitempty"`
-	Gatherer      bool                   `protobuf:"varint,11,opt,name=gatherer,proto3" json:"gatherer,omitempty"`
 	SpeedPercent  uint32                 `protobuf:"varint,12,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
 	Cold          bool                   `protobuf:"varint,13,opt,name=cold,proto3" json:"cold,omitempty"`
 	Reads         uint32                 `protobuf:"varint,14,opt,name=reads,proto3" json:"reads,omitempty"`
@@ -1345,13 +1344,6 @@ func (x *Member) GetCoordinator() bool {
 func (x *Member) GetWarming() bool {
 	if x != nil {
 		return x.Warming
-	}
-	return false
-}
-
-func (x *Member) GetGatherer() bool {
-	if x != nil {
-		return x.Gatherer
 	}
 	return false
 }
@@ -1697,7 +1689,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\aremoved\x18\b \x03(\tR\aremoved\x12\x18\n" +
 	"\athrifty\x18\t \x01(\bR\athrifty\x12\x16\n" +
 	"\x06raised\x18\n" +
-	" \x01(\rR\x06raised\"\xf3\x02\n" +
+	" \x01(\rR\x06raised\"\xdd\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1707,12 +1699,11 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x04down\x18\x06 \x01(\bR\x04down\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12 \n" +
 	"\vcoordinator\x18\b \x01(\bR\vcoordinator\x12\x18\n" +
-	"\awarming\x18\t \x01(\bR\awarming\x12\x1a\n" +
-	"\bgatherer\x18\v \x01(\bR\bgatherer\x12#\n" +
+	"\awarming\x18\t \x01(\bR\awarming\x12#\n" +
 	"\rspeed_percent\x18\f \x01(\rR\fspeedPercent\x12\x12\n" +
 	"\x04cold\x18\r \x01(\bR\x04cold\x12\x14\n" +
 	"\x05reads\x18\x0e \x01(\rR\x05reads\x12\x16\n" +
-	"\x06marked\x18\x0f \x01(\rR\x06markedJ\x04\b\n" +
+	"\x06marked\x18\x0f \x01(\rR\x06markedJ\x04\b\v\x10\fJ\x04\b\n" +
 	"\x10\v\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +

@@ -49,7 +49,6 @@ type Member struct {
 	Marked format.Version // its data directory refuses programs that don't read this one
 
 	Coordinator bool // one of the few that run etcd, and may be the planner
-	Gatherer    bool // in a large region, one of the few that gather streams of multipliers
 }
 
 // Speed returns how much one of the member's cores does, against the region's usual.

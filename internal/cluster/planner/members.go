@@ -187,9 +187,6 @@ func (r *round) chooseCoordinators() {
 			}
 		}
 	}
-	for _, n := range r.nodes {
-		n.Gatherer = n.Coordinator && n.Name != r.cfg.Self
-	}
 }
 
 // dismissDrained removes the draining nodes on which nothing depends any more.

@@ -8,6 +8,7 @@ package relaypb
 
 import (
 	v1 "github.com/twinsurge/twinsurge/api/v1"
+	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -473,27 +474,31 @@ func (x *Quotes) GetNode() string {
 	return ""
 }
 
-type Gathered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Multipliers   []*v1.Multiplier       `protobuf:"bytes,1,rep,name=multipliers,proto3" json:"multipliers,omitempty"`
+type TailRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A commit time, or zero for the log's present end.
+	After int64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Zero stands for every zone.
+	Zones         []uint64 `protobuf:"fixed64,3,rep,packed,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Gathered) Reset() {
-	*x = Gathered{}
+func (x *TailRequest) Reset() {
+	*x = TailRequest{}
 	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Gathered) String() string {
+func (x *TailRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Gathered) ProtoMessage() {}
+func (*TailRequest) ProtoMessage() {}
 
-func (x *Gathered) ProtoReflect() protoreflect.Message {
+func (x *TailRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -505,42 +510,60 @@ func (x *Gathered) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Gathered.ProtoReflect.Descriptor instead.
-func (*Gathered) Descriptor() ([]byte, []int) {
+// Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
+func (*TailRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Gathered) GetMultipliers() []*v1.Multiplier {
+func (x *TailRequest) GetShard() uint32 {
 	if x != nil {
-		return x.Multipliers
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TailRequest) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *TailRequest) GetZones() []uint64 {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
 
-type WatchRequest struct {
+type TailResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero for every zone.
-	Zone uint64 `protobuf:"fixed64,1,opt,name=zone,proto3" json:"zone,omitempty"`
-	// The longest silence wanted of Watch, if that is over a second.
-	BeatMs        uint32 `protobuf:"varint,2,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`
+	// Where to go on from.
+	Through int64 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	// The replica's latest commit time; zero if it has no log.
+	Head int64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	// The log has been trimmed past `after`.
+	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// With only the quotes of the zones that were asked for.
+	Steps         []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WatchRequest) Reset() {
-	*x = WatchRequest{}
+func (x *TailResponse) Reset() {
+	*x = TailResponse{}
 	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WatchRequest) String() string {
+func (x *TailResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WatchRequest) ProtoMessage() {}
+func (*TailResponse) ProtoMessage() {}
 
-func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+func (x *TailResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -552,23 +575,37 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
-func (*WatchRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
+func (*TailResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *WatchRequest) GetZone() uint64 {
+func (x *TailResponse) GetThrough() int64 {
 	if x != nil {
-		return x.Zone
+		return x.Through
 	}
 	return 0
 }
 
-func (x *WatchRequest) GetBeatMs() uint32 {
+func (x *TailResponse) GetHead() int64 {
 	if x != nil {
-		return x.BeatMs
+		return x.Head
 	}
 	return 0
+}
+
+func (x *TailResponse) GetTrimmed() bool {
+	if x != nil {
+		return x.Trimmed
+	}
+	return false
+}
+
+func (x *TailResponse) GetSteps() []*leasepb.Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
 }
 
 type AppendRequest_Span struct {
@@ -764,10 +801,10 @@ type Quotes_Quote struct {
 	Version        uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	PublishedMs    int64                  `protobuf:"varint,9,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
 	WatermarkMs    int64                  `protobuf:"varint,10,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
-	// How far the watermark has moved since the last pricing step.
-	SinceStepMs   int64 `protobuf:"varint,11,opt,name=since_step_ms,json=sinceStepMs,proto3" json:"since_step_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PolicyVersion  uint64                 `protobuf:"varint,11,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	Cap            uint64                 `protobuf:"fixed64,12,opt,name=cap,proto3" json:"cap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Quotes_Quote) Reset() {
@@ -870,9 +907,16 @@ func (x *Quotes_Quote) GetWatermarkMs() int64 {
 	return 0
 }
 
-func (x *Quotes_Quote) GetSinceStepMs() int64 {
+func (x *Quotes_Quote) GetPolicyVersion() uint64 {
 	if x != nil {
-		return x.SinceStepMs
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *Quotes_Quote) GetCap() uint64 {
+	if x != nil {
+		return x.Cap
 	}
 	return 0
 }
@@ -881,7 +925,7 @@ var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"o\n" +
+	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\"o\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
@@ -919,10 +963,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xb0\x03\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xc5\x03\n" +
 	"\x06Quotes\x125\n" +
 	"\x06quotes\x18\x01 \x03(\v2\x1d.twinsurge.relay.Quotes.QuoteR\x06quotes\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xda\x02\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xef\x02\n" +
 	"\x05Quote\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x06R\x04cell\x12\x16\n" +
@@ -934,20 +978,24 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
 	"\fpublished_ms\x18\t \x01(\x03R\vpublishedMs\x12!\n" +
 	"\fwatermark_ms\x18\n" +
-	" \x01(\x03R\vwatermarkMs\x12\"\n" +
-	"\rsince_step_ms\x18\v \x01(\x03R\vsinceStepMs\"F\n" +
-	"\bGathered\x12:\n" +
-	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\";\n" +
-	"\fWatchRequest\x12\x12\n" +
-	"\x04zone\x18\x01 \x01(\x06R\x04zone\x12\x17\n" +
-	"\abeat_ms\x18\x02 \x01(\rR\x06beatMs2\xf1\x03\n" +
+	" \x01(\x03R\vwatermarkMs\x12%\n" +
+	"\x0epolicy_version\x18\v \x01(\x04R\rpolicyVersion\x12\x10\n" +
+	"\x03cap\x18\f \x01(\x06R\x03cap\"O\n" +
+	"\vTailRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
+	"\x05zones\x18\x03 \x03(\x06R\x05zones\"\x83\x01\n" +
+	"\fTailResponse\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\x03R\x04head\x12\x18\n" +
+	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12+\n" +
+	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps2\xab\x03\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12I\n" +
 	"\x06Append\x12\x1e.twinsurge.relay.AppendRequest\x1a\x1f.twinsurge.relay.AppendResponse\x12C\n" +
 	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12?\n" +
-	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12A\n" +
-	"\x05Watch\x12\x1d.twinsurge.relay.WatchRequest\x1a\x17.twinsurge.relay.Quotes0\x01\x12F\n" +
-	"\bWatchAll\x12\x1d.twinsurge.relay.WatchRequest\x1a\x19.twinsurge.relay.Gathered0\x01\x12G\n" +
+	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12C\n" +
+	"\x04Tail\x12\x1c.twinsurge.relay.TailRequest\x1a\x1d.twinsurge.relay.TailResponse\x12G\n" +
 	"\x04Scan\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponseB9Z7github.com/twinsurge/twinsurge/internal/gateway/relaypbb\x06proto3"
 
 var (
@@ -973,14 +1021,14 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*ReadResponse)(nil),           // 6: twinsurge.relay.ReadResponse
 	(*QuoteRequest)(nil),           // 7: twinsurge.relay.QuoteRequest
 	(*Quotes)(nil),                 // 8: twinsurge.relay.Quotes
-	(*Gathered)(nil),               // 9: twinsurge.relay.Gathered
-	(*WatchRequest)(nil),           // 10: twinsurge.relay.WatchRequest
+	(*TailRequest)(nil),            // 9: twinsurge.relay.TailRequest
+	(*TailResponse)(nil),           // 10: twinsurge.relay.TailResponse
 	(*AppendRequest_Span)(nil),     // 11: twinsurge.relay.AppendRequest.Span
 	(*AppendRequest_Part)(nil),     // 12: twinsurge.relay.AppendRequest.Part
 	(*AppendResponse_Receipt)(nil), // 13: twinsurge.relay.AppendResponse.Receipt
 	nil,                            // 14: twinsurge.relay.ReadResponse.RefusalsEntry
 	(*Quotes_Quote)(nil),           // 15: twinsurge.relay.Quotes.Quote
-	(*v1.Multiplier)(nil),          // 16: twinsurge.v1.Multiplier
+	(*leasepb.Step)(nil),           // 16: twinsurge.lease.Step
 	(*v1.ScanRangeRequest)(nil),    // 17: twinsurge.v1.ScanRangeRequest
 	(*v1.ScanRangeResponse)(nil),   // 18: twinsurge.v1.ScanRangeResponse
 }
@@ -989,7 +1037,7 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	13, // 1: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
 	14, // 2: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
 	15, // 3: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	16, // 4: twinsurge.relay.Gathered.multipliers:type_name -> twinsurge.v1.Multiplier
+	16, // 4: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
 	11, // 5: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
 	0,  // 6: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
 	0,  // 7: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
@@ -998,18 +1046,16 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	3,  // 10: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.AppendRequest
 	5,  // 11: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
 	7,  // 12: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	10, // 13: twinsurge.relay.Relay.Watch:input_type -> twinsurge.relay.WatchRequest
-	10, // 14: twinsurge.relay.Relay.WatchAll:input_type -> twinsurge.relay.WatchRequest
-	17, // 15: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	2,  // 16: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 17: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
-	6,  // 18: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	8,  // 19: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	8,  // 20: twinsurge.relay.Relay.Watch:output_type -> twinsurge.relay.Quotes
-	9,  // 21: twinsurge.relay.Relay.WatchAll:output_type -> twinsurge.relay.Gathered
-	18, // 22: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
+	9,  // 13: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	17, // 14: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	2,  // 15: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 16: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
+	6,  // 17: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	8,  // 18: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	10, // 19: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	18, // 20: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

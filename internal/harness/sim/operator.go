@@ -90,8 +90,21 @@ func (g *region) remove(n *server) bool {
 func (g *region) order(order *shardpb.Order, done func(error)) {
 	if n := g.anyNode(); n.Running() {
 		g.run.Note("%s is ordered: %v", n.Name, order)
+		if order.GetTakeOver() || order.GetRebuildTwin() || order.GetAbandon() != nil {
+			g.run.excusePrices(order)
+		}
 		n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: done})
 	}
+}
+
+// excusePrices lets a change of owner miss publications, for as long as the
+// order may be obeyed and the owner before it may then go on answering.
+func (r *run) excusePrices(order *shardpb.Order) {
+	lasts := orderTimeout + r.shape.weather.StraggleFor + r.shape.cluster.Lease
+	if order.GetAbandon() != nil {
+		lasts += abandonLasts
+	}
+	r.prices.Override(r.Elapsed(), r.Elapsed()+lasts)
 }
 
 // insist repeats a command until it succeeds.

@@ -12,8 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 )
 
 // crowd sends a hundred people to a cell.
@@ -28,10 +28,10 @@ func (r *run) crowdAt(g *region, cell event.Cell, kind event.Kind, at event.Mill
 }
 
 // expectPrice waits for a region's first multiplier of a cell.
-func (g *region) expectPrice(cell event.Cell, want price.Tenths) {
+func (g *region) expectPrice(cell event.Cell, want rule.Tenths) {
 	g.run.await(func() error {
 		for _, n := range g.nodes {
-			if got, err := n.State.Multiplier(cell); err == nil {
+			if got, err := n.Prices.Multiplier(cell); err == nil {
 				if got.Value != want {
 					g.run.fail(fmt.Errorf("%s published %+v, not %d tenths", n.Name, got, want))
 				}
@@ -81,30 +81,6 @@ func TestZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped(t *testing.T) {
 	})
 }
 
-// A takeover raises the epochs of zones that the region has already. A deputy that doesn't hear of it repeats the old ones.
-func TestAnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped(t *testing.T) {
-	scenario(t, 3, func(s *shape) { s.wildClocks, s.cluster.Lease = false, 2*time.Second }, func(r *run, east, west *region) {
-		for _, n := range west.nodes {
-			n.Kill()
-		}
-		for range 4 {
-			r.pass(10*time.Second + r.Between(0, time.Second))
-			deputy := east.find(east.plan.Ranges[0].Replicas[1])
-			heal := r.Network.Sever(func(from, to *world.Machine) bool { return from != to && to == deputy.Machine })
-			east.insist(takeOverOrder, func() {})
-			for range 200 {
-				r.readSomething()
-				r.pass(5 * ms)
-			}
-			heal()
-			r.await(r.ordersUnfinished)
-		}
-		for _, n := range west.nodes {
-			n.start()
-		}
-	})
-}
-
 // oneCell plays a script in calm weather, in the region that owns a cell, with its plan left to the script.
 func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id event.Range)) {
 	scenario(t, 3, func(s *shape) {
@@ -120,7 +96,7 @@ func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id ev
 // Each replica used to step at its own moments, and in a swing they were a few steps apart.
 func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
-		var last replica.Publication
+		var last board.Publication
 		handovers, surged := 0, 0
 		for tick := range 20_000 {
 			if r.pass(5 * ms); r.Chance(0.01) { // they are about to leave the longest window
@@ -135,7 +111,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 				}
 			}
 			for _, n := range g.nodes {
-				got, err := n.State.Multiplier(cell)
+				got, err := n.Prices.Multiplier(cell)
 				if err != nil {
 					continue
 				}
@@ -172,7 +148,7 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 				r.pass(3 * time.Second)
 				preferred.start()
 			}
-			if r.pass(7 * time.Second); preferred.State.Status()[0].PublisherTerm != 0 {
+			if r.pass(7 * time.Second); preferred.RangeStatus()[0].PublisherTerm != 0 {
 				r.fail(fmt.Errorf("it has the lease 7 s after fault %d", round))
 			}
 		}
@@ -196,7 +172,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 				fedAt = r.Elapsed() + starved
 			}
 			for _, n := range g.nodes {
-				if got, err := n.State.Multiplier(cell); err == nil {
+				if got, err := n.Prices.Multiplier(cell); err == nil {
 					if answers++; r.Now()-got.Watermark >= 2000 {
 						partial, lastPartial = partial+1, r.Elapsed()-start
 					}
@@ -207,7 +183,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 			r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
 		}
 		r.expect(45*time.Second, func() error {
-			if _, err := preferred.State.Multiplier(cell); err != nil {
+			if _, err := preferred.Prices.Multiplier(cell); err != nil {
 				return fmt.Errorf("%s has not got its prices back: %w", preferred.Name, err)
 			}
 			return nil
@@ -222,20 +198,112 @@ func (r *run) ordersUnfinished() error {
 	return nil
 }
 
-func TestAStandbyRepeatsPricesForMostOfEachSecond(t *testing.T) {
-	scenario(t, 1, func(s *shape) { s.wildClocks, s.cluster.Lease = false, 2*time.Second }, func(r *run, _, _ *region) {
-		r.pass(20 * time.Second)
-		tries, repeated := 0, 0
-		for ; tries < 1000; tries++ {
-			r.pass(7 * ms)
-			for _, n := range r.nodes() {
-				if r.repeatPrice(n, r.clients.cells[tries%len(r.clients.cells)]) {
-					repeated++
+// holders names the nodes that believe that they hold a range's lease.
+func (g *region) holders(id event.Range) (names []string) {
+	for _, n := range g.nodes {
+		if n.Running() && n.Prices.Term(id) != 0 {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// The holder's clocks are right, and the log's run fast by nearly all that leases allow for.
+func TestALeaseEndsBeforeALogWithAFastClockExpiresIt(t *testing.T) {
+	scenario(t, 2, func(s *shape) {
+		s.wildClocks, s.weather, s.cluster.Lease, s.local, s.disk, s.tuning.CloseEvery = false, world.Weather{}, 2*time.Second, ms/5, ms/2, 50*ms
+	}, func(r *run, east, _ *region) {
+		holder := east.find(east.plan.Ranges[0].Replicas[0])
+		for _, n := range east.nodes {
+			if n.Kill(); n != holder {
+				n.Drift = 48
+			} else {
+				n.Drift = 0
+			}
+			n.start()
+			r.await(r.unhealthy)
+		}
+		defer stopCoordinator(east, 0)()
+		for range 10 {
+			r.pass(15*time.Second + r.Between(0, time.Second))
+			heal := r.Network.Sever(func(from, to *world.Machine) bool { return from != to && from == holder.Machine })
+			for range 3000 {
+				if r.pass(ms); len(east.holders(0)) > 1 {
+					r.fail(fmt.Errorf("two holders: %v", east.holders(0)))
+				}
+			}
+			heal()
+		}
+	})
+}
+
+// When it wakes, its monotonic clock says that its lease has barely begun.
+func TestALeaseEndsWhileItsMachineIsSuspended(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
+		holder := g.find(g.plan.Ranges[id].Replicas[0])
+		for range 3 {
+			r.pass(15 * time.Second)
+			holder.Suspend(5 * time.Second)
+			for range 600 {
+				r.pass(10 * ms)
+				for _, n := range g.nodes {
+					n.do(func() { r.readPrice(n, cell) })
 				}
 			}
 		}
-		if repeated < tries*8/10 {
-			r.fail(fmt.Errorf("a standby answered %d of %d reads", repeated, tries))
+	})
+}
+
+// The taker never had the prices that its twin published in the cut. Those cross the link afterwards,
+// and the twin still has them when the zone comes home.
+func TestAZoneComesHomeAfterATakeoverWithTheTakersPrices(t *testing.T) {
+	oneCell(t, func(r *run, home *region, _ event.Cell, _ event.Range) {
+		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+		read := func(d time.Duration) {
+			for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(20 * ms) {
+				for _, n := range r.nodes() {
+					n.do(func() { r.readPrice(n, quiet) })
+				}
+			}
+		}
+		heal := cutRegions(home, 0)
+		r.crowdAt(home, quiet, event.RideRequest, r.Now()-897_000) // they leave the windows while the price is on its way up
+		read(2 * time.Second)
+		for _, n := range home.nodes {
+			n.Kill()
+		}
+		home.twin().insist(takeOverOrder, func() {})
+		read(10 * time.Second)
+		heal()
+		for _, n := range home.nodes {
+			n.start()
+		}
+		read(30 * time.Second)
+		home.twin().insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(quiet.Zone())}}, func() {})
+		read(10 * time.Second)
+		r.await(r.ordersUnfinished)
+		home.expectPrice(quiet, 10)
+	})
+}
+
+// A zone goes to and fro while its price swings.
+func TestAZoneMoveMovesNoPrice(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
+		for move := range 12 {
+			from := r.regions[(int(g.id)+move)%2]
+			from.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, func() {})
+			for range 1000 {
+				if r.pass(5 * ms); r.Chance(0.01) {
+					r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
+				}
+				for _, n := range r.nodes() {
+					r.readPrice(n, cell)
+				}
+			}
+			r.await(r.ordersUnfinished)
+		}
+		if r.prices.CarriedOn < 3 {
+			r.fail(fmt.Errorf("only %d moves were in a surge", r.prices.CarriedOn))
 		}
 	})
 }

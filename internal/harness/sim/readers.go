@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -17,11 +19,7 @@ import (
 func (r *run) readSomething() {
 	cell, nodes := world.Pick(r.World, r.clients.cells...), r.nodes()
 	for _, n := range nodes {
-		n.do(func() {
-			if !r.readPrice(n, cell) {
-				r.repeatPrice(n, cell)
-			}
-		})
+		n.do(func() { r.readPrice(n, cell) })
 	}
 	end := r.Now().Second() + 1
 	if r.Chance(0.3) {
@@ -32,24 +30,40 @@ func (r *run) readSomething() {
 }
 
 func (r *run) readPrice(n *server, cell event.Cell) bool {
-	got, err := n.State.Multiplier(cell)
+	got, err := n.Prices.Multiplier(cell)
 	if err == nil {
 		r.Reached["multiplier read"]++
-		r.fail(r.prices.Saw(n.id, got))
-		if windows := new(replica.Reading); n.State.Read(cell, r.Now().Second()+1, windows) == nil {
-			r.fail(r.prices.CarriedOn(n.id, got, windows.Watermarks[n.Region], r.Elapsed(), 2*r.shape.cluster.Lease))
-		}
+		r.fail(r.prices.Saw(n.id, got, r.Elapsed()))
 	}
 	return err == nil
 }
 
-func (r *run) repeatPrice(n *server, cell event.Cell) bool {
-	got, publisher, ok := n.State.Repeat(cell)
-	if ok {
-		r.Reached["multiplier repeated"]++
-		r.fail(r.prices.Repeated(n.id, publisher, got))
+// readSteps reads on in one replica of each of the region's logs, so that every publication is judged.
+func (g *region) readSteps() {
+	r, n := g.run, g.nodes[g.stepsRead%len(g.nodes)]
+	if g.stepsRead++; !n.Running() {
+		return
 	}
-	return ok
+	for s, replica := range n.Shards {
+		after := max(g.stepsThrough[s], replica.History().Extent().Trimmed)
+		steps, through := replica.History().Steps(after, 1<<20)
+		if through > after {
+			g.stepsThrough[s] = through
+		}
+		for _, logged := range steps {
+			var step board.Step
+			if r.fail(step.Parse(logged)); step.Region != g.id {
+				continue
+			}
+			if step.Claims() {
+				r.Reached["zone claimed"]++
+			}
+			for _, q := range slices.Concat(step.Restated, step.Published) {
+				r.Reached["multiplier logged"]++
+				r.fail(r.prices.Logged(g.id, step.Node, step.Publication(&q), r.Elapsed()))
+			}
+		}
+	}
 }
 
 func (r *run) readCell(n *server, cell event.Cell, end event.Second) (audit.Read, bool) {
@@ -67,7 +81,7 @@ func (r *run) behind(through replica.Watermarks) error {
 		if !n.Running() {
 			continue
 		}
-		for _, c := range n.State.Status() {
+		for _, c := range n.RangeStatus() {
 			if w := c.Watermarks; w != nil && (event.Millis(w.East) < through[event.East] || event.Millis(w.West) < through[event.West]) {
 				return fmt.Errorf("%s has range %d at %v, short of %v", n.Name, c.Range, w, through)
 			}

@@ -36,10 +36,13 @@ type region struct {
 	startedOver bool          // at some time
 	unsureUntil time.Duration // an order to start over may still arrive
 	diskBudget
+
+	stepsRead    int                  // how many times
+	stepsThrough map[int]event.Millis // by shard
 }
 
 func newRegion(r *run, id event.Region) *region {
-	g := &region{run: r, id: id}
+	g := &region{stepsThrough: map[int]event.Millis{}, run: r, id: id}
 	for range r.shape.nodes {
 		g.addNode()
 	}
@@ -100,7 +103,7 @@ func (g *region) adopt(next *plan.Plan) {
 
 // exchange takes a node's report, and gives it the latest plans.
 func (g *region) exchange(n *server) {
-	report := planner.Report{Member: plan.Member{Name: n.Name}, Cores: 1, Shards: n.shards(), Ranges: n.State.Status()}
+	report := planner.Report{Member: plan.Member{Name: n.Name}, Cores: 1, Shards: n.shards(), Ranges: n.RangeStatus()}
 	view := &plan.View{Local: g.plan}
 	if n.told != nil {
 		report.Version, view.Twin = n.told.Local.Version, n.told.Twin
@@ -161,7 +164,7 @@ func (g *region) lackingCopies() error {
 		if !n.Running() {
 			return fmt.Errorf("%s is down", n.Name)
 		}
-		for _, c := range n.State.Status() {
+		for _, c := range n.RangeStatus() {
 			if c.State == "serving" {
 				serving[c.Range]++
 			}
@@ -182,7 +185,7 @@ func (g *region) lackingCopies() error {
 func (r *run) describe() {
 	for _, n := range r.nodes() {
 		if n.Running() {
-			r.Note("%s: %v %v", n.Name, n.shards(), n.State.Status())
+			r.Note("%s: %v %v", n.Name, n.shards(), n.RangeStatus())
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (r *run) watchScale(oldest *event.Millis, busiest *int) {
 			if !n.Running() {
 				continue
 			}
-			for _, c := range n.State.Status() {
+			for _, c := range n.RangeStatus() {
 				if key := [2]uint32{uint32(n.Region), c.Range}; c.State == "serving" && min(c.Watermarks.East, c.Watermarks.West) > 0 {
 					best[key] = max(best[key], event.Millis(min(c.Watermarks.East, c.Watermarks.West)))
 				}

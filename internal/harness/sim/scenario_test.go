@@ -188,7 +188,7 @@ func TestLeaseGoesBackToThePreferredReplica(t *testing.T) {
 			preferred.Freeze(2 * time.Second)
 			r.pass(2 * time.Second)
 			r.await(func() error {
-				if r.expect(time.Second, r.unpriced); preferred.State.Status()[0].PublisherTerm == 0 {
+				if r.expect(time.Second, r.unpriced); preferred.RangeStatus()[0].PublisherTerm == 0 {
 					return errors.New("the preferred replica has no lease")
 				}
 				return nil

@@ -9,7 +9,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // server is a machine, and the process on it if there is one.
@@ -57,17 +56,9 @@ func (n *server) boot() {
 	n.lives++
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
 	n.life = l
-	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4,
+	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
 	l.OnExit = l.Close
-	if r.Chance(0.5) {
-		l.State.Subscribe(func(published []replica.Publication) {
-			for _, p := range published {
-				r.Reached["multiplier streamed"]++
-				r.fail(r.prices.Saw(l.id, p))
-			}
-		})
-	}
 	n.tell(n.view)
 }
 

@@ -55,7 +55,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 
 // play lets a test bend the seed's shape, and put its own script in place of the storm.
 func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run)) (result Result) {
-	r := &run{World: world.New(seed), ledger: audit.NewLedger(), prices: audit.NewPrices()}
+	r := &run{World: world.New(seed), ledger: audit.NewLedger()}
 	defer func() {
 		if crash := recover(); crash != nil {
 			r.fail(fmt.Errorf("panic: %v\n%s", crash, debug.Stack()))
@@ -64,11 +64,14 @@ func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run
 	}()
 	r.Transcript, r.shape = transcript, drawShape(r.World)
 	bend(&r.shape)
+	r.prices = audit.NewPrices(r.shape.cluster.Price.Step)
 	r.Note("%v", &r.shape)
 	r.build()
-	script(r)
-	r.mend()
-	r.converge()
+	untilFailed(func() {
+		script(r)
+		r.mend()
+		r.converge()
+	})
 	r.audit()
 	for _, n := range r.nodes() {
 		n.Kill()
@@ -77,10 +80,20 @@ func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run
 	return
 }
 
+func untilFailed(fn func()) {
+	defer func() {
+		if crash := recover(); crash != nil && crash != errFailed {
+			panic(crash)
+		}
+	}()
+	fn()
+}
+
 func (r *run) build() {
 	r.Network.Local, r.Network.Far = r.shape.local, r.shape.far
 	for id := range r.regions {
 		r.regions[id] = newRegion(r, event.Region(id))
+		r.every(200*ms, r.regions[id].readSteps)
 	}
 	r.startClients()
 	r.every(time.Second, r.attend)
@@ -101,9 +114,15 @@ func (r *run) every(interval time.Duration, fn func()) {
 	})
 }
 
-// pass lets d go by, unless the run fails first.
+// errFailed unwinds a script whose run has failed. Time stops then, and a script that waited for it would hang.
+var errFailed = errors.New("the run has failed")
+
+// pass lets d go by, or ends the script if the run fails first.
 func (r *run) pass(d time.Duration) {
-	for ; d > 0 && r.err == nil; d -= stride {
+	for ; d > 0; d -= stride {
+		if r.err != nil {
+			panic(errFailed)
+		}
 		r.Run(min(d, stride))
 	}
 }
@@ -155,7 +174,7 @@ func (r *run) converge() {
 }
 
 func (r *run) audit() {
-	r.Reached["epoch change"] = r.prices.EpochChanges
+	r.Reached["epoch change"], r.Reached["surge carried on by a new owner"] = r.prices.EpochChanges, r.prices.CarriedOn
 	for _, g := range r.regions {
 		if g.forfeited {
 			r.ledger.ExcuseReads(g.id)

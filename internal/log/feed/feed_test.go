@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -40,8 +41,8 @@ func (l *ticker) Next(after event.Millis) (Position, bool) {
 	return Position{Incarnation: incarnation, Closed: next}, after >= l.trimmed && next <= l.Now()
 }
 
-func (l *ticker) Batches(closed event.Millis) ([]Batch, error) {
-	return []Batch{{Block: event.AppendBlock(nil, eventsAt(closed))}}, nil
+func (l *ticker) Read(closed event.Millis) ([]Batch, []*leasepb.Step, error) {
+	return []Batch{{Block: event.AppendBlock(nil, eventsAt(closed))}}, nil, nil
 }
 
 func eventsAt(closed event.Millis) (events []event.Event) {

@@ -1,4 +1,4 @@
-// Package feed carries committed events from the log shards to the ranges.
+// Package feed carries committed events and prices from the log shards to the ranges.
 // Ranges pull: a server keeps nothing about them, any replica of a shard can
 // answer, and a slow range holds up nobody.
 package feed
@@ -6,6 +6,7 @@ package feed
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 )
 
 // Position is how far a range has read one shard's log. A range's positions,
@@ -35,6 +36,9 @@ type Part struct {
 	Range  event.Range
 	Events [][]event.Event
 	Late   digest.Sum // see digest.Step
+	// Steps are the prices that both regions published for the range, in its lease shard.
+	// After an override, one of the twin's may come twice.
+	Steps []*leasepb.Step
 }
 
 // Sink is the state that a Follower feeds. It is called as the owning actor.

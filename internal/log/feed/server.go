@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -33,8 +34,8 @@ type Log interface {
 	// Next returns the first entry after a commit time, unless there is none yet
 	// or some may have been trimmed.
 	Next(after event.Millis) (Position, bool)
-	// Batches returns the events of the entry at a commit time.
-	Batches(closed event.Millis) ([]Batch, error)
+	// Read returns the events and the steps of the entry at a commit time.
+	Read(closed event.Millis) ([]Batch, []*leasepb.Step, error)
 }
 
 // Extent says which positions a Log can go on from.
@@ -65,6 +66,7 @@ type Batch struct {
 type split struct {
 	closed    event.Millis
 	batches   []Batch
+	steps     []*leasepb.Step
 	firstTwin event.Millis
 	lastTwin  event.Millis
 	events    []event.Event
@@ -233,6 +235,11 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 		if r.at.Closed >= whole.closed {
 			continue
 		}
+		for _, step := range whole.steps {
+			if step.Range == uint32(r.Range) {
+				r.Steps = append(r.Steps, step)
+			}
+		}
 		// If an override lost entries that the range had read, the twin's events
 		// in them are merged a second time. The range must not see them again.
 		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
@@ -266,7 +273,7 @@ func (s *Server) keep(entry *split) {
 // read returns an entry of the log, split by range. One to keep gets memory of its
 // own size: a borrowed split may have room for far more than the cache reckons with.
 func (s *Server) read(closed event.Millis, keep bool, only []bool) (*split, error) {
-	batches, err := s.log.Batches(closed)
+	batches, steps, err := s.log.Read(closed)
 	if err != nil {
 		return nil, err
 	}
@@ -274,7 +281,8 @@ func (s *Server) read(closed event.Millis, keep bool, only []bool) (*split, erro
 	if !keep {
 		entry = spareSplits.take()
 	}
-	s.split(entry, batches, only).closed = closed
+	s.split(entry, batches, only)
+	entry.closed, entry.steps = closed, steps
 	return entry, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -15,7 +16,7 @@ import (
 // mixedLog is a ticker whose entries all differ, and hold a batch of the twin's too.
 type mixedLog struct{ ticker }
 
-func (l *mixedLog) Batches(closed event.Millis) ([]Batch, error) {
+func (l *mixedLog) Read(closed event.Millis) ([]Batch, []*leasepb.Step, error) {
 	rng, batches := rand.New(rand.NewPCG(uint64(closed), 0)), []Batch{{}, {Origin: 1, TwinClosed: closed}}
 	for b := range batches {
 		events := make([]event.Event, 1+rng.IntN(100))
@@ -24,13 +25,13 @@ func (l *mixedLog) Batches(closed event.Millis) ([]Batch, error) {
 		}
 		batches[b].Block = event.AppendBlock(nil, events)
 	}
-	return batches, nil
+	return batches, nil, nil
 }
 
 // after returns the events that a range at some position has yet to see.
 func (l *mixedLog) after(at Position, r event.Range, of int) (events []event.Event) {
 	for closed := at.Closed + entryEvery; closed <= l.Now(); closed += entryEvery {
-		batches, _ := l.Batches(closed)
+		batches, _, _ := l.Read(closed)
 		for _, b := range batches {
 			all, _ := event.DecodeBlock(nil, b.Block)
 			for _, e := range all {

@@ -25,7 +25,7 @@ type stretch struct {
 // release ends the use of the parts' events.
 func (s *stretch) release() {
 	for _, entry := range s.borrowed {
-		entry.batches = nil
+		entry.batches, entry.steps = nil, nil
 		spareSplits.give(entry)
 	}
 	s.borrowed = nil
@@ -43,6 +43,7 @@ func (s *stretch) marshal() *feedpb.Stretch {
 			w.add(pb, events)
 		}
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
+		pb.Steps = append(pb.Steps, part.Steps...)
 	}
 	w.flush(pb)
 	if slices.ContainsFunc(s.parts, func(p Part) bool { return p.Late != digest.Sum{} }) {
@@ -103,13 +104,16 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 			return nil, buf, err
 		}
 	}
-	rest, late := buf, pb.Late
+	rest, late, steps := buf, pb.Late, pb.Steps
 	for i, r := range pb.Ranges {
 		if i >= len(pb.Counts) || int(pb.Counts[i]) > len(rest) {
 			return nil, buf, errBadStretch
 		}
 		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}}
 		late = late[copy(part.Late[:], late):]
+		for ; len(steps) > 0 && steps[0].Range == r; steps = steps[1:] {
+			part.Steps = append(part.Steps, steps[0])
+		}
 		s.parts, rest = append(s.parts, part), rest[pb.Counts[i]:]
 	}
 	return s, buf, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 )
 
 // History finds a replica's committed entries by commit time. It implements
@@ -23,7 +24,7 @@ type History struct {
 	log      *wal.Log // nil while closed
 	extent   feed.Extent
 	lines    []line
-	accepted int64 // bytes of accepted spans in every line ever added
+	accepted int64 // bytes of this region's spans and steps in every line ever added
 	damage   error
 
 	// The latest entries, by index, which the feed would otherwise parse again. They are never changed.
@@ -37,7 +38,8 @@ type line struct {
 	closed, twinClosed event.Millis
 	index              uint64
 	acceptedBefore     int64
-	empty              bool
+	empty, hasSteps    bool
+	steps              []*leasepb.Step // only in the last recentStepEntries
 }
 
 func (h *History) attach(log *wal.Log) {
@@ -58,8 +60,12 @@ func (h *History) reset(at *frontier) {
 func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(e.Accepted)+len(e.Merged) == 0})
-	h.accepted += int64(len(e.Accepted))
+	steps := stepsOf(e)
+	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(e.Accepted)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
+	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
+		h.lines[old].steps = nil
+	}
+	h.accepted += int64(len(e.Accepted) + weighSteps(e.Steps))
 	h.recent[index%recentEntries] = e
 	h.moveHead(at)
 }
@@ -128,7 +134,7 @@ func (h *History) Next(after event.Millis) (feed.Position, bool) {
 	return feed.Position{Incarnation: h.extent.Head.Incarnation, Closed: h.lines[i].closed, TwinClosed: h.lines[i].twinClosed}, true
 }
 
-// entry returns at least the events of the entry at a commit time.
+// entry returns at least the events and steps of the entry at a commit time.
 func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
 	h.mu.Lock()
 	log, i := h.log, h.after(closed-1)
@@ -163,11 +169,11 @@ func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
 	return e, err
 }
 
-// Batches implements feed.Log.
-func (h *History) Batches(closed event.Millis) (batches []feed.Batch, _ error) {
+// Read implements feed.Log.
+func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.Step, _ error) {
 	e, err := h.entry(closed)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	collect := func(spans []byte, origin event.Origin, twinClosed int64) {
 		err = errors.Join(err, eachSpan(spans, func(s *event.Span) error {
@@ -180,5 +186,5 @@ func (h *History) Batches(closed event.Millis) (batches []feed.Batch, _ error) {
 		collect(m.Echoes, event.EchoFrom(h.region.Twin()), m.Closed)
 	}
 	collect(e.Accepted, event.From(h.region), 0)
-	return batches, err
+	return batches, stepsOf(e), err
 }

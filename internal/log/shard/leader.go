@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -31,7 +32,7 @@ const (
 // leader is a replica's extra state for one spell of leading.
 //
 // For each commit it gathers whatever has come into one entry, in this order: the
-// commit time, the twin's events, our own, then leases. It enters the entry's
+// commit time, the twin's events and prices, our own, then leases. It enters the entry's
 // identities in the dedupe table at once, so that the next entry is judged as
 // if this one were committed; if the spell ends first, it takes them back.
 //
@@ -53,6 +54,7 @@ type leader struct {
 	outbox
 	twin
 	drain
+	fence
 
 	judge     *digest.Judge
 	ownership *leasepb.Change // gathered for the next entry
@@ -62,7 +64,7 @@ type leader struct {
 	assessedAt time.Duration
 	lag        event.Millis
 	trimmable  event.Millis
-	steady     bool // the prices of the ranges whose leases are kept here
+	held       bool // every range whose lease is kept here
 }
 
 // proposal is an entry in the making, or on its way to being committed.
@@ -79,6 +81,7 @@ func newLeader(s *Shard) *leader {
 	l := &leader{Shard: s, tip: s.ledger.frontier, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
+	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed}
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
 	return l
@@ -101,6 +104,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		if l.open() && len(l.change().Renewals) < maxRenewalsWaiting {
 			l.ownership.Renewals = append(l.ownership.Renewals, msg)
 		}
+	case *leasepb.Proposal:
+		l.takeProposal(from, msg)
 	case *feedpb.Progress:
 		l.readers.Observe(from.Node, msg, l.ledger.closed, l.env.Uptime())
 	case *digestpb.Samples:
@@ -127,7 +132,7 @@ func (l *leader) tick() {
 	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
-		l.steady = l.ledger.ownership.Steady(l.env.Self().Shard, now, l.since)
+		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
 	}
 	l.regulate()
 	l.tendLink()
@@ -210,11 +215,16 @@ func (l *leader) commit() {
 	l.learnZones(p)
 	l.carryOut(p)
 	l.recordFindings(p)
+	l.acceptSteps(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
 		l.change().Expiries = expired
 	}
 	if p.Ownership, l.ownership = l.ownership, nil; p.Ownership != nil {
 		p.Ownership.Overrides, p.Ownership.OverrideEra = l.group.Overrides()
+		zones := l.leases.ZonesDigest()
+		if l.leases.Apply(p.Ownership, now); l.leases.ZonesDigest() != zones {
+			l.zonesAt = event.Millis(p.Closed)
+		}
 	}
 	l.propose(p)
 }

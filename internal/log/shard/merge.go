@@ -45,7 +45,7 @@ const (
 // gets an allowance on top, which grows while the log and the ranges keep up and
 // shrinks when they don't, up to a steady drainSpeed.
 type inbox struct {
-	queue       []*shardpb.Shipped // one without spans only moves the twin's closed time
+	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
 
@@ -69,11 +69,13 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 	}
 	for _, e := range append(slices.Clip(s.Entries), &shardpb.Shipped{Closed: s.Through, Saw: s.Saw}) {
 		if event.Millis(e.Closed) > l.received {
-			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+len(e.Spans), event.Millis(e.Closed)
+			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+sizeOf(e), event.Millis(e.Closed)
 		}
 	}
 	return true
 }
+
+func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighSteps(e.Steps) }
 
 func wellFormed(s *shardpb.Shipment) bool {
 	for _, e := range s.Entries {
@@ -86,7 +88,7 @@ func wellFormed(s *shardpb.Shipment) bool {
 
 func (l *leader) dequeue() *shardpb.Shipped {
 	next := l.queue[0]
-	l.queue[0], l.queue, l.queuedBytes = nil, l.queue[1:], l.queuedBytes-len(next.Spans)
+	l.queue[0], l.queue, l.queuedBytes = nil, l.queue[1:], l.queuedBytes-sizeOf(next)
 	return next
 }
 
@@ -107,14 +109,14 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	light := int(lightDrain*elapsed.Seconds()) / l.Cluster.Shards
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
 		atSpeed = event.Millis(p.TwinClosed) >= l.enough && bytes >= light
-		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+len(next.Spans)/2 > l.allowance) {
+		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+sizeOf(next)/2 > l.allowance) {
 			break
 		}
 		if !l.throttle.merge(len(l.queue[0].Spans)) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
 		}
-		bytes += weighAll(l.queue[0].Spans)
+		bytes += weighAll(l.queue[0].Spans) + weighSteps(l.queue[0].Steps)
 		if err := l.mergeEntry(p, l.dequeue()); err != nil {
 			return err
 		}
@@ -140,11 +142,12 @@ func (l *leader) adjustAllowance(atSpeed bool) {
 }
 
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
+	steps := l.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
-	if len(theirs.Spans) == 0 {
+	if len(theirs.Spans)+len(steps) == 0 {
 		return nil
 	}
-	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans))}
+	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
 	p.Merged = append(p.Merged, merged)
 	// The twin knew of our entries up to Saw, and would have turned a copy away.
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))

@@ -58,13 +58,13 @@ func (l *leader) objection(msg *shardpb.Order) string {
 	return ""
 }
 
-// ripe holds a zone back until both regions' prices are steady, and so the same.
-// After a cut or an outage the new owner would otherwise carry on from its own old ones.
+// ripe holds a zone back until the twin could price it at once. It may not before it
+// has merged our last price, so after a cut or an outage nobody would for a long time.
 // A takeover's term is the time of day, so it waits while that is in doubt.
 func (l *leader) ripe(msg *shardpb.Order) bool {
 	switch msg.What.(type) {
 	case *shardpb.Order_HandOver:
-		return l.settled(msg) || l.steady && l.theirsSteady
+		return l.settled(msg) || l.theirsHeld && l.linked() && l.ledger.closed-l.acked < hiccup
 	case *shardpb.Order_TakeOver:
 		return !l.group.TimeHeldBack()
 	}

@@ -42,7 +42,7 @@ type twin struct {
 
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64
-	theirsSteady     bool
+	theirsHeld       bool
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they have sent their zones since hearing from this leader
 
@@ -53,7 +53,7 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo,
-		ZonesDigest: l.ledger.ownership.ZonesDigest(), Steady: l.steady, Draining: l.draining()}
+		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt), Held: l.held, Draining: l.draining()}
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
 	}
@@ -78,7 +78,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	if !known || theirs.TwinIncarnation != ours.Incarnation {
 		return false
 	}
-	l.theirNonce, l.theirZones, l.theirsSteady = g.Nonce, g.ZonesDigest, g.Steady
+	l.theirNonce, l.theirZones, l.theirsHeld = g.Nonce, g.ZonesDigest, g.Held
 	if g.Draining {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}
@@ -87,7 +87,11 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 		l.answered = true
 	}
 	if !same && g.Zones != nil {
-		l.learned = lease.MergeZones(l.learned, g.Zones) // greetings can overtake each other
+		zones := g.Zones
+		if l.tip.twinClosed < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price
+			zones = lease.Withhold(zones, l.ledger.region)
+		}
+		l.learned = lease.MergeZones(l.learned, zones) // greetings can overtake each other
 	}
 	return true
 }

@@ -412,7 +412,7 @@ func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
 }
 
 // The bids of a region's dead holders used to count until their leases expired, so it
-// could be handed a zone just after a restart, with no recent price to go on from.
+// could be handed a zone just after a restart, with nobody to price it.
 func TestAZoneDoesNotMoveOnTheBidsOfDeadHolders(t *testing.T) {
 	w := newTwins(t, 1)
 	order := &shardpb.Order{Id: 1, What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(east))}}
@@ -423,7 +423,7 @@ func TestAZoneDoesNotMoveOnTheBidsOfDeadHolders(t *testing.T) {
 			seq++
 			for _, region := range holders {
 				l := w.leader(region)
-				l.receive(l.env.Self(), &leasepb.Renewal{Session: 1, Node: "a", Seq: seq, Bids: []*leasepb.Bid{{Load: 1, Steady: true}}})
+				l.receive(l.env.Self(), &leasepb.Renewal{Session: 1, Node: "a", Seq: seq, Bids: []*leasepb.Bid{{Load: 1}}})
 			}
 			if w.Run(repeatOrderEvery); order != nil {
 				w.Tell(w.leader(east).env.Self(), order)
@@ -440,6 +440,6 @@ func TestAZoneDoesNotMoveOnTheBidsOfDeadHolders(t *testing.T) {
 		t.Fatal("the zone went to a region with no holder")
 	}
 	if !moves(order, east, west) {
-		t.Fatal("the zone stayed, though both regions are steady")
+		t.Fatal("the zone stayed, though both regions have holders")
 	}
 }

@@ -24,7 +24,7 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
-// outbox sends this region's committed events to the twin shard. It keeps no
+// outbox sends this region's committed events and prices to the twin shard. It keeps no
 // queue: the log is the queue, and the twin says where to go on from. While the
 // twin's leader is unknown or silent, only probes are sent, to all its replicas.
 type outbox struct {
@@ -163,8 +163,8 @@ func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
 		return
 	}
 	s := &shardpb.Shipment{After: int64(before), Through: e.Closed, Saw: e.TwinClosed}
-	if len(e.Accepted) > 0 {
-		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: e.Accepted}}
+	if len(e.Accepted)+len(e.Steps) > 0 {
+		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: e.Accepted, Steps: e.Steps}}
 	}
 	l.ship(s)
 }
@@ -206,9 +206,9 @@ func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 			return
 		}
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
-		if len(e.Accepted) > 0 {
-			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted})
-			bytes += weighAll(e.Accepted)
+		if len(e.Accepted)+len(e.Steps) > 0 {
+			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted, Steps: e.Steps})
+			bytes += weighAll(e.Accepted) + weighSteps(e.Steps)
 		}
 	}
 }

@@ -148,7 +148,7 @@ func (w *twins) entries(region event.Region, after event.Millis, fn func([]event
 	w.t.Helper()
 	history := w.leader(region).history
 	for at, ok := history.Next(after); ok; at, ok = history.Next(at.Closed) {
-		batches, err := history.Batches(at.Closed)
+		batches, _, err := history.Read(at.Closed)
 		if err != nil {
 			w.t.Fatal(err)
 		}

@@ -53,13 +53,13 @@ func FuzzGrant(f *testing.F) {
 		s := newStage(t, 1)
 		s.await(2*time.Second, "a")
 		h := s.holders["a"]
-		grant := &leasepb.Grant{Session: h.session, Seq: h.shards[0].seq, Stamp: h.shards[0].stamp + 1}
+		grant := &leasepb.Grant{Session: h.session, Seq: h.shards[0].seq, Stamp: int64(h.Tenure(0, 1).Stamp) + 1}
 		if (proto.UnmarshalOptions{Merge: true}).Unmarshal(data, grant) != nil {
 			return
 		}
 		s.cutOff = "a"
 		h.Receive(actor.Addr{Node: "log", Service: actor.Log, Shard: event.Shard(shard)}, grant)
-		if s.Run(h.cluster.Lease); h.Right(0, 1, someZone).Epoch != 0 {
+		if s.Run(h.cluster.Lease); epochOf(h) != 0 {
 			t.Fatal("a grant lasted longer than a lease")
 		}
 	})

@@ -8,69 +8,49 @@ package lease
 import (
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
-// Epoch orders a cell's owners: the zone's region term, then the range's
-// publisher term.
-type Epoch uint64
-
-const publisherTermBits = 32
-
-// Candidacy tells the lease actor which ranges this node could publish: those
-// that are loaded and level with the log. The state actor sends it on every
-// change, and at least twice in a lease's length.
+// Candidacy tells the lease actor which ranges this node could publish. The
+// publisher sends it on every change, and at least twice in a lease's length.
 type Candidacy map[event.Range]Candidate
 
 // Candidate is one range of a Candidacy.
 type Candidate struct {
-	// Load is new whenever the range's prices were started afresh, so that one
-	// epoch never spans two runs of version numbers.
+	// Load is new each time that the range is loaded, so that a term never spans two copies of its prices.
 	Load    uint64
 	Fitness Fitness
-	// Ahead is a replica in step that has lately seen the other trail it in the log.
-	Ahead bool
-	// Priced is how far the region's logs had been read at the last step.
-	Priced event.Millis
-	// Steady prices have followed both regions' events for long enough to be the twin's too.
-	Steady bool
 }
 
-// Fitness ranks a bid before the plan does. A publisher that lags still bids,
-// because under overload all ranges do, and its prices are the latest there are.
+// Fitness ranks a bid before the plan does. A replica that lags still bids,
+// because under overload all do.
 type Fitness uint32
 
-// From best to worst. Nodes of different versions compare these numbers.
+// From best to worst.
 const (
-	// InStep has the holder's prices, and has kept up for a while.
-	InStep Fitness = iota
-	// OutOfStep is level with the log, but taking over might make prices jump.
-	OutOfStep
-	// Lagging is behind the log.
+	// Steady has kept up with the log for a while.
+	Steady Fitness = iota
+	// Recovering has lately started, stalled or fallen behind.
+	Recovering
+	// Lagging is far behind the log.
 	Lagging
 )
 
-// Right is this node's standing for one cell at one moment.
-type Right struct {
-	Owner event.Region // the region that prices the cell, as far as this node knows
-	Epoch Epoch        // zero unless this node may publish the cell now
-	Floor event.Millis // and then only from prices that have come this far
-}
+// places is how many ranks each Fitness has: one for each of a range's copies, and one for a node that the plan doesn't name.
+const places = plan.Copies + 1
 
 // Parts of a lease's length.
 const (
 	renewalsPerLease = 5
 	checksPerLease   = 20 // one of which is given up, for clocks that differ in rate
-	candidacyLeases  = 2  // a state actor that is silent this long is taken to be stuck
+	candidacyLeases  = 2  // a publisher that is silent this long is taken to be stuck
 )
 
 // Holder is the actor that gets and renews this node's leases, one in each
@@ -78,12 +58,11 @@ const (
 // stops using a range or a zone before it says so.
 type Holder struct {
 	env     actor.Env
+	wall    func() event.Millis
 	cluster *settings.Cluster
 	session uint64
 	view    *plan.View
 	shards  []tenancy
-	changes atomic.Uint64
-	terms   []atomic.Uint64 // by range: the highest ever granted
 
 	candidacy   Candidacy
 	candidacyAt time.Duration
@@ -93,16 +72,10 @@ type Holder struct {
 type tenancy struct {
 	standing atomic.Pointer[standing]
 
-	mu          sync.Mutex                    // held to replace the standing, or to vouch for it
-	vouched     map[event.Range]time.Duration // when each range's Voucher runs out
-	lastVouched time.Duration                 // the latest of those
-	vouchAgain  time.Duration
-
 	leader   string
 	seq      uint64
-	asked    [checksPerLease]time.Duration // when each recent seq was sent
-	answered uint64                        // the seq of the last grant
-	stamp    int64
+	asked    [checksPerLease]moment // when each recent seq was sent
+	answered uint64                 // the seq of the last grant
 	bids     map[event.Range]bid
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
@@ -114,25 +87,30 @@ type bid struct {
 	since uint64 // every renewal from this seq on has made the bid
 }
 
-// standing is what a grant allows. It is replaced, never changed.
-type standing struct {
-	until          time.Duration
-	holdings       map[event.Range]*leasepb.Holding
-	zones, leaving zone.Table
-	digest         uint64
-}
-
-// NewHolder starts with no leases.
-func NewHolder(env actor.Env, cluster *settings.Cluster) *Holder {
-	h := &Holder{env: env, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards),
-		terms: make([]atomic.Uint64, cluster.Ranges)}
+// NewHolder starts with no leases. wall reads the machine's own time of day, with all its jumps.
+func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluster) *Holder {
+	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
 		h.shards[s].standing.Store(new(standing))
-		h.shards[s].vouched = map[event.Range]time.Duration{}
 	}
 	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
 	return h
 }
+
+// moment is a reading of both of the machine's clocks. A lease ends by whichever is first, because
+// the time of day may be set back, and Uptime may stand still while the machine is suspended.
+type moment struct {
+	uptime time.Duration
+	wall   event.Millis
+}
+
+func (h *Holder) now() moment { return moment{h.env.Uptime(), h.wall()} }
+
+func (m moment) add(d time.Duration) moment {
+	return moment{m.uptime + d, m.wall + event.Millis(d.Milliseconds())}
+}
+
+func (m moment) before(end moment) bool { return m.uptime < end.uptime && m.wall < end.wall }
 
 // Receive implements actor.Actor.
 func (h *Holder) Receive(from actor.Addr, msg any) {
@@ -162,10 +140,10 @@ func (h *Holder) check() {
 	for s, ranges := range wants {
 		t := &h.shards[s]
 		held := t.standing.Load()
-		if len(ranges) == 0 && len(t.bids) == 0 && (t.answered == t.seq || h.env.Uptime() > held.until) {
+		if len(ranges) == 0 && len(t.bids) == 0 && (t.answered == t.seq || h.env.Uptime() > held.until.uptime) {
 			continue
 		}
-		age := h.env.Uptime() - t.asked[t.seq%checksPerLease]
+		age := h.env.Uptime() - t.asked[t.seq%checksPerLease].uptime
 		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
 			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].Load != h.candidacy[r].Load })
@@ -180,32 +158,25 @@ func (h *Holder) check() {
 
 func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	t, self := &h.shards[s], h.env.Self()
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	held := *t.standing.Load()
 	t.seq++
-	t.asked[t.seq%checksPerLease] = h.env.Uptime()
-	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: t.standing.Load().digest}
-	wanted := make(Candidacy, len(ranges))
+	t.asked[t.seq%checksPerLease] = h.now()
+	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest}
+	bids := make(map[event.Range]bid, len(ranges))
 	for _, r := range ranges {
-		if !slices.Contains(t.yield, uint32(r)) {
-			wanted[r] = h.candidacy[r]
+		if slices.Contains(t.yield, uint32(r)) {
+			continue
 		}
-	}
-	h.keepVouched(t, wanted)
-	bids := make(map[event.Range]bid, len(wanted))
-	for _, r := range slices.Sorted(maps.Keys(wanted)) {
-		b := bid{wanted[r], t.seq}
+		b := bid{h.candidacy[r], t.seq}
 		if last, ok := t.bids[r]; ok && last.Load == b.Load {
 			b.since = last.since
 		}
 		bids[r] = b
-		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.Load, Rank: h.rank(r, b.Fitness),
-			Priced: int64(b.Priced), Steady: b.Steady, Ahead: b.Ahead && !h.candidacyStale()})
+		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.Load, Rank: h.rank(r, b.Fitness)})
 	}
-	t.bids = bids
-	held := *t.standing.Load()
-	held.holdings = t.stillBidFor(slices.Collect(maps.Values(held.holdings)), t.answered)
-	h.install(t, &held)
+	t.bids, held.holdings = bids, maps.Clone(held.holdings)
+	maps.DeleteFunc(held.holdings, func(r event.Range, h holding) bool { return !t.stillBids(r, h.load, t.answered) })
+	t.standing.Store(&held)
 
 	nodes := []string{t.leader}
 	if t.leader == "" {
@@ -220,111 +191,48 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 func (h *Holder) candidacyStale() bool { return h.env.Uptime()-h.candidacyAt > h.cluster.Lease*3/4 }
 
 func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
-	const unplanned = plan.Copies + 1
 	place := slices.Index(h.view.Local.Ranges[r].Replicas, h.env.Self().Node)
 	if h.candidacyStale() {
 		fitness = Lagging
 	}
-	if place < 0 || fitness == Lagging { // nothing is gained by moving between laggards
-		place = unplanned
+	if place < 0 || place >= places || fitness == Lagging { // nothing is gained by moving between replicas that lag
+		place = places - 1
 	}
-	return uint32(fitness)*(unplanned+1) + uint32(place)
+	return uint32(fitness)*places + uint32(place)
 }
 
 func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	t := &h.shards[from.Shard]
+	last, stamp := t.standing.Load(), event.Millis(g.Stamp)
 	if g.Session != h.session || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
-		g.Seq == t.answered && g.Stamp <= t.stamp {
+		g.Seq == t.answered && stamp <= last.Stamp {
 		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	next := *t.standing.Load()
-	if g.Zones != nil {
-		next.zones, next.leaving, next.digest = decodeZones(g.Zones), decodeZones(g.Leaving), g.ZonesDigest
-	} else if g.ZonesDigest != next.digest {
-		return
+	next := *last
+	if g.ZonesDigest != last.Digest {
+		if g.Zones == nil {
+			return
+		}
+		next.Zones, next.leaving, next.Digest, next.ZonesSince = DecodeZones(g.Zones), DecodeZones(g.Leaving), g.ZonesDigest, stamp
 	}
-	next.until = t.asked[g.Seq%checksPerLease] + h.cluster.Lease - h.cluster.Lease/checksPerLease
-	if next.holdings = t.stillBidFor(g.Holdings, g.Seq); g.Muted {
-		next.holdings = nil
-	}
-	if h.upsets(t.standing.Load(), &next) && h.bound(t, t.lastVouched) {
-		return
-	}
-	t.leader, t.answered, t.stamp, t.yield = from.Node, g.Seq, g.Stamp, g.Yield
-	h.install(t, &next)
-}
-
-// stillBidFor returns those of the holdings granted for a renewal that this node has not let go of since.
-func (t *tenancy) stillBidFor(holdings []*leasepb.Holding, seq uint64) map[event.Range]*leasepb.Holding {
-	kept := make(map[event.Range]*leasepb.Holding, len(holdings))
-	for _, holding := range holdings {
-		if b, ok := t.bids[event.Range(holding.Range)]; ok && b.Load == holding.Load && b.since <= seq {
-			kept[event.Range(holding.Range)] = holding
+	next.until = t.asked[g.Seq%checksPerLease].add(h.cluster.Lease - h.cluster.Lease/checksPerLease)
+	next.Leader, next.Stamp, next.StampedAt = from.Node, stamp, h.env.Uptime()
+	next.holdings = make(map[event.Range]holding, len(g.Holdings))
+	for _, given := range g.Holdings {
+		r := event.Range(given.Range)
+		if g.Muted || !t.stillBids(r, given.Load, g.Seq) {
+			continue
+		}
+		if next.holdings[r] = last.holdings[r]; last.holdings[r].term != given.Term {
+			next.holdings[r] = holding{given.Load, given.Term, stamp}
 		}
 	}
-	return kept
+	t.leader, t.answered, t.yield = from.Node, g.Seq, g.Yield
+	t.standing.Store(&next)
 }
 
-// install puts a standing in force.
-func (h *Holder) install(t *tenancy, next *standing) {
-	for r, held := range next.holdings {
-		h.terms[r].Store(max(h.terms[r].Load(), held.Term))
-	}
-	last := t.standing.Swap(next)
-	lapsed := last.until != next.until && last.until <= h.env.Uptime()
-	if lapsed || last.digest != next.digest ||
-		!maps.EqualFunc(last.holdings, next.holdings, func(a, b *leasepb.Holding) bool { return a.Term == b.Term }) {
-		h.changes.Add(1)
-	}
+// stillBids reports whether every renewal from seq on has bid for that load of r.
+func (t *tenancy) stillBids(r event.Range, load, seq uint64) bool {
+	b, ok := t.bids[r]
+	return ok && b.Load == load && b.since <= seq
 }
-
-// Right may be called from any goroutine. It is the fence: call it before
-// reading a price and again after, and send the price only if both calls gave
-// the same non-zero Epoch.
-func (h *Holder) Right(r event.Range, load uint64, z event.Cell) Right {
-	s := h.standing(r)
-	right := h.right(s, h.term(s, r, load), z)
-	right.Floor = event.Millis(s.holdings[r].GetFloor())
-	return right
-}
-
-func (h *Holder) right(s *standing, publisherTerm uint64, z event.Cell) Right {
-	home := h.cluster.Home(z)
-	regionTerm := s.zones.Term(z, home)
-	right := Right{Owner: regionTerm.Owner()}
-	if right.Owner == h.env.Self().Region && publisherTerm != 0 && s.leaving.Term(z, home) <= regionTerm {
-		right.Epoch = Epoch(regionTerm)<<publisherTermBits | Epoch(publisherTerm)
-	}
-	return right
-}
-
-// Term returns the publisher term under which this node holds r now, or zero.
-// It may be called from any goroutine.
-func (h *Holder) Term(r event.Range, load uint64) uint64 { return h.term(h.standing(r), r, load) }
-
-// LastTerm returns the highest term under which this process may ever have published r.
-// It may be called from any goroutine.
-func (h *Holder) LastTerm(r event.Range) uint64 { return h.terms[r].Load() }
-
-// Floor returns how far r had been priced when this node was granted it, or zero.
-// It may be called from any goroutine.
-func (h *Holder) Floor(r event.Range) event.Millis {
-	return event.Millis(h.standing(r).holdings[r].GetFloor())
-}
-
-func (h *Holder) standing(r event.Range) *standing {
-	return h.shards[r.LeaseShard(len(h.shards))].standing.Load()
-}
-
-func (h *Holder) term(s *standing, r event.Range, load uint64) uint64 {
-	if held := s.holdings[r]; held != nil && held.Load == load && h.env.Uptime() < s.until {
-		return held.Term
-	}
-	return 0
-}
-
-// Changes counts the times that any Right may have changed other than by a
-// lease running out. It may be called from any goroutine.
-func (h *Holder) Changes() uint64 { return h.changes.Load() }

@@ -62,7 +62,7 @@ func newStage(t *testing.T, seed uint64) *stage {
 		Ranges: slices.Repeat([]plan.Range{{Replicas: []string{"a", "b"}}}, 2)}}
 	for _, node := range []string{"a", "b"} {
 		s.Start(actor.Addr{Node: node, Service: actor.Lease}, func(env actor.Env) actor.Actor {
-			s.holders[node] = NewHolder(env, &cluster)
+			s.holders[node] = NewHolder(env, env.Now, &cluster)
 			env.Send(env.Self(), view)
 			actor.OnBeat(env, 100*time.Millisecond, func() { env.Send(env.Self(), s.wants) })
 			return s.holders[node]
@@ -71,10 +71,18 @@ func newStage(t *testing.T, seed uint64) *stage {
 	return s
 }
 
+func epochOf(h *Holder) Epoch {
+	tenure := h.Tenure(0, 1)
+	if term, leaving := tenure.Zone(someZone, event.East); tenure.Term != 0 && term.Owner() == event.East && !leaving {
+		return EpochOf(term, tenure.Term)
+	}
+	return 0
+}
+
 // publishers returns who may publish now, and checks that nobody goes back.
 func (s *stage) publishers() (nodes []string) {
 	for node, h := range s.holders {
-		if epoch := h.Right(0, 1, someZone).Epoch; epoch != 0 {
+		if epoch := epochOf(h); epoch != 0 {
 			if epoch < s.highest || len(nodes) > 0 || s.table.Owner(someZone) != event.East {
 				s.t.Fatalf("%s publishes under %x, after %x, beside %v", node, epoch, s.highest, nodes)
 			}
@@ -164,89 +172,54 @@ func TestAnOverrideRevivesNoOldTerm(t *testing.T) {
 	}
 }
 
-// The publisher stops at once, so only the deputy's own lease holds the zone back.
-func TestAZoneLeavesOnlyOnceItsDeputyHasStopped(t *testing.T) {
-	for _, cutOff := range []string{"", "b"} {
-		s := newStage(t, 1)
-		s.await(2*time.Second, "a")
-		s.cutOff = cutOff
-		s.Run(1500 * time.Millisecond)
-		v := s.holders["a"].Vouch(0, 1, s.Uptime()+time.Hour)
-		if s.holders["b"].Redeem(0, v, someZone) != s.highest || v.Until > s.Uptime()+2*time.Second {
-			t.Fatalf("with %q cut off, the voucher is %+v", cutOff, v)
-		}
-		s.commit(&leasepb.Change{HandOver: []uint64{uint64(someZone)}})
-		if !s.RunUntil(time.Second, func() bool { return s.table.Owner(someZone) == event.West }) || s.Uptime() >= v.Until {
-			t.Fatalf("with %q cut off, the zone waited for the voucher", cutOff)
-		}
-		if s.holders["b"].Redeem(0, v, someZone) != 0 {
-			t.Fatalf("with %q cut off, the voucher outlived the zone", cutOff)
-		}
-	}
-}
-
-func TestNoEpochRisesUnderAVoucher(t *testing.T) {
-	for name, change := range map[string]func(*stage){
-		"takeover": func(s *stage) { s.commit(&leasepb.Change{TakeOver: true}) },
-		"rebuild":  func(s *stage) { s.commit(&leasepb.Change{TwinRebuilt: true}) },
-		"override": func(s *stage) { s.commit(&leasepb.Change{Overrides: 1}) },
-		"handover": func(s *stage) { s.holders["a"].view.Local.Ranges[0].Replicas = []string{"b", "a"} },
+func TestAHolderYieldsOnlyToABidThatIsWorthIt(t *testing.T) {
+	rank := func(f Fitness, place uint32) uint32 { return uint32(f)*places + place }
+	for name, c := range map[string]struct {
+		holder, other uint32
+		yields        bool
+	}{
+		"the plan prefers the other":       {rank(Steady, 1), rank(Steady, 0), true},
+		"the holder was late":              {rank(Recovering, 0), rank(Steady, 1), true},
+		"both were late":                   {rank(Recovering, 1), rank(Recovering, 0), false},
+		"the holder is far behind":         {rank(Lagging, places-1), rank(Recovering, 1), true},
+		"the preferred one has just begun": {rank(Steady, 1), rank(Recovering, 0), false},
 	} {
-		s := newStage(t, 1)
-		s.await(2*time.Second, "a")
-		first, last := s.highest, s.holders["a"].Vouch(0, 1, s.Uptime()+time.Second)
-		change(s)
-		risen := s.RunUntil(2*time.Second, func() bool {
-			if v := s.holders["a"].Vouch(0, 1, (s.Uptime()/time.Second+1)*time.Second); v.Term != 0 && len(s.publishers()) > 0 && s.highest == first {
-				last.Until = max(last.Until, v.Until)
-			}
-			nobody := len(s.publishers()) == 0
-			if nobody && s.Uptime() < last.Until {
-				t.Fatalf("%s: publishing paused for the voucher", name)
-			}
-			return s.highest != first
-		})
-		if !risen || s.Uptime() < last.Until {
-			t.Errorf("%s: the epoch is %x at %v; it was %x, and vouched for until %v", name, s.highest, s.Uptime(), first, last.Until)
-		}
-	}
-}
-
-// Nobody publishes a range from the step that gives it a new load until the old one is released.
-func TestANewLoadWaitsForNoOtherRangesVoucher(t *testing.T) {
-	s := newStage(t, 1)
-	s.wants = Candidacy{0: {Load: 1}, 1: {Load: 1}}
-	a := s.holders["a"]
-	s.await(2*time.Second, "a")
-	s.Run(time.Second)
-	v := a.Vouch(0, 1, s.Uptime()+time.Second)
-	s.wants = Candidacy{0: {Load: 2}, 1: {Load: 2}}
-	start := s.Uptime()
-	s.RunUntil(2*time.Second, func() bool { return a.Term(1, 2)+s.holders["b"].Term(1, 2) != 0 })
-	if pause := s.Uptime() - start; pause > 400*time.Millisecond || v.Term == 0 || a.Term(0, 1) != v.Term {
-		t.Fatalf("range 1 paused for %v, and range 0 has term %d under %+v", pause, a.Term(0, 1), v)
-	}
-}
-
-// During an upgrade, a bid of one version must rank against one of another.
-func TestRanksAreThoseOfEarlierVersions(t *testing.T) {
-	s := newStage(t, 1)
-	s.await(2*time.Second, "a")
-	for fitness, want := range map[Fitness]uint32{InStep: 1, OutOfStep: 6, Lagging: 14} {
-		if got := s.holders["b"].rank(0, fitness); got != want {
-			t.Errorf("a standby of fitness %d has rank %d, not %d", fitness, got, want)
-		}
-	}
-}
-
-func TestAHolderYieldsToABidThatIsAhead(t *testing.T) {
-	for _, c := range []struct{ holderAhead, otherAhead, yields bool }{{false, false, false}, {false, true, true}, {true, true, false}} {
 		table := NewTable(event.East, new(settings.Default()), nil)
-		table.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{
-			{Session: 1, Seq: 1, Bids: []*leasepb.Bid{{Load: 1, Ahead: c.holderAhead}}},
-			{Session: 2, Seq: 1, Bids: []*leasepb.Bid{{Load: 1, Rank: 1, Ahead: c.otherAhead}}}}}, 0)
+		for i, rank := range []uint32{c.holder, c.other} {
+			table.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{{Session: uint64(1 + i), Seq: 1, Bids: []*leasepb.Bid{{Load: 1, Rank: rank}}}}}, 0)
+		}
 		if _, g := table.Grant(1); len(g.Holdings) != 1 || (len(g.Yield) > 0) != c.yields {
-			t.Errorf("with %+v, it is granted %v", c, g)
+			t.Errorf("%s: it is granted %v", name, g)
 		}
 	}
+}
+
+func TestOnlyTheHoldersNextStepIsAccepted(t *testing.T) {
+	cluster := new(settings.Default())
+	table := NewTable(event.East, cluster, nil)
+	renew := func(session uint64) *leasepb.Change {
+		return &leasepb.Change{Renewals: []*leasepb.Renewal{{Session: session, Seq: 1, Bids: []*leasepb.Bid{{Load: 1}}}}}
+	}
+	try := func(what string, term, seq, digest uint64, want bool) {
+		t.Helper()
+		step := &leasepb.Step{Term: term, Seq: seq}
+		if table.Accepts(step, digest) != want {
+			t.Fatalf("%s: accepted is %t", what, !want)
+		} else if want {
+			table.Advance(step)
+		}
+	}
+	table.Apply(renew(1), 0)
+	table.Apply(renew(2), 0)
+	digest := table.digest
+	try("the first", 1, 1, digest, true)
+	table = NewTable(event.East, cluster, table.Snapshot())
+	try("its rival", 1, 1, digest, false)
+	try("one after a gap", 1, 3, digest, false)
+	try("the second", 1, 2, digest, true)
+	table.Apply(&leasepb.Change{HandOver: []uint64{uint64(zone.AllOf(event.East))}}, 0)
+	try("one that hasn't heard of a zone's leaving", 1, 3, digest, false)
+	table.Apply(&leasepb.Change{Expiries: []*leasepb.Expiry{{Session: 1, Seq: 1}}}, 0)
+	try("a deposed holder's", 1, 3, table.digest, false)
+	try("its successor's", 2, 1, table.digest, true)
 }

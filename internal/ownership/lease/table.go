@@ -12,11 +12,17 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
+const termsPerOverride = 1 << 24
+
+// Overridden reports whether an operator overrode the log between two of a range's terms.
+func Overridden(earlier, later uint64) bool {
+	return earlier/termsPerOverride != later/termsPerOverride
+}
+
 // termFloor keeps the terms after an operator's override, which may have lost
 // entries, clear of those before it. Counting overrides does that without a clock,
 // unless the count was lost too. Then the era does, which comes from the time of day.
 func termFloor(c *leasepb.Change) uint64 {
-	const termsPerOverride = 1 << 24
 	if c.Overrides == 0 {
 		return 0
 	}
@@ -33,12 +39,13 @@ func termFloor(c *leasepb.Change) uint64 {
 // A zone leaves the region in two steps. It is first marked as leaving, which
 // every grant from then on says. Its term is raised, for the twin to see, once
 // every session has renewed saying that it has heard.
+//
+// The table is also the fence for prices: see Accepts.
 type Table struct {
 	region   event.Region
 	cluster  *settings.Cluster
 	sessions map[uint64]*session
 	holdings map[event.Range]*leasepb.Holding
-	floors   map[event.Range]int64 // how far each range's holders have priced it
 	lastTerm uint64
 
 	zones, leaving zone.Table
@@ -54,7 +61,7 @@ type session struct {
 // NewTable returns the table that a snapshot describes; nil is an empty one.
 func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.Table) *Table {
 	t := &Table{region: region, cluster: cluster, lastTerm: snapshot.GetLastTerm(),
-		sessions: map[uint64]*session{}, holdings: map[event.Range]*leasepb.Holding{}, floors: map[event.Range]int64{}}
+		sessions: map[uint64]*session{}, holdings: map[event.Range]*leasepb.Holding{}}
 	for _, r := range snapshot.GetSessions() {
 		t.sessions[r.Session] = &session{Renewal: r}
 	}
@@ -63,24 +70,18 @@ func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.
 			t.holdings[event.Range(h.Range)] = h
 		}
 	}
-	for _, f := range snapshot.GetFloors() {
-		t.floors[event.Range(f.Range)] = f.Priced
-	}
-	t.setZones(decodeZones(snapshot.GetZones()), decodeZones(snapshot.GetLeaving()))
+	t.setZones(DecodeZones(snapshot.GetZones()), DecodeZones(snapshot.GetLeaving()))
 	return t
 }
 
 // Snapshot captures the table. The result shares nothing that will change.
 func (t *Table) Snapshot() *leasepb.Table {
-	snapshot := &leasepb.Table{LastTerm: t.lastTerm, Zones: t.Zones(), Leaving: encodeZones(t.leaving)}
+	snapshot := &leasepb.Table{LastTerm: t.lastTerm, Zones: t.Zones(), Leaving: EncodeZones(t.leaving)}
 	for _, s := range t.sortedSessions() {
 		snapshot.Sessions = append(snapshot.Sessions, s.Renewal)
 	}
 	for _, r := range slices.Sorted(maps.Keys(t.holdings)) {
 		snapshot.Holdings = append(snapshot.Holdings, t.holdings[r])
-	}
-	for _, r := range slices.Sorted(maps.Keys(t.floors)) {
-		snapshot.Floors = append(snapshot.Floors, &leasepb.Floor{Range: uint32(r), Priced: t.floors[r]})
 	}
 	return snapshot
 }
@@ -94,7 +95,15 @@ func (t *Table) setZones(zones, leaving zone.Table) {
 }
 
 // Zones returns the zone terms, for the twin.
-func (t *Table) Zones() *leasepb.Zones { return encodeZones(t.zones) }
+func (t *Table) Zones() *leasepb.Zones { return EncodeZones(t.zones) }
+
+// OwnZones returns the raised terms that are this region's, or nil.
+func (t *Table) OwnZones() *leasepb.Zones {
+	if own := t.zones.OwnedBy(t.region); own != nil {
+		return EncodeZones(own)
+	}
+	return nil
+}
 
 // ZonesDigest differs whenever Zones does.
 func (t *Table) ZonesDigest() uint64 { return t.zonesDigest }
@@ -124,7 +133,6 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 		if s := t.sessions[r.Session]; s == nil || r.Seq > s.Seq {
 			reshuffle = reshuffle || s == nil || !slices.EqualFunc(s.Bids, r.Bids, sameBid)
 			t.sessions[r.Session] = &session{r, seen}
-			t.raiseFloors(r)
 			notify = append(notify, r.Session)
 		}
 	}
@@ -141,24 +149,27 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	return slices.Compact(notify)
 }
 
-func (t *Table) raiseFloors(renewal *leasepb.Renewal) {
-	for _, bid := range renewal.Bids {
-		if r := event.Range(bid.Range); t.holdings[r] != nil && t.holdings[r].Session == renewal.Session {
-			t.floors[r] = max(t.floors[r], bid.Priced)
-		}
+// Accepts reports whether a step, made under the zone tables with that digest, may be the log's next.
+// It must come from the range's holder and follow that holder's last. So a range's steps
+// form one chain, each made by a node that had all those before it, however proposals are lost or repeated.
+func (t *Table) Accepts(step *leasepb.Step, zonesSeen uint64) bool {
+	h := t.holdings[event.Range(step.Range)]
+	return h != nil && h.Term == step.Term && h.Steps+1 == step.Seq && zonesSeen == t.digest
+}
+
+// Advance records a step that was accepted.
+func (t *Table) Advance(step *leasepb.Step) {
+	if h := t.holdings[event.Range(step.Range)]; h != nil {
+		t.holdings[event.Range(step.Range)] = &leasepb.Holding{Range: h.Range, Session: h.Session, Load: h.Load, Term: h.Term, Steps: step.Seq}
 	}
 }
 
-// Steady reports whether each of the shard's ranges has a holder whose prices are steady.
-// A dead holder's last bid stands until its lease expires, so only a recent one counts,
-// and none from a snapshot or the disk, which were read at since.
-func (t *Table) Steady(shard event.Shard, now, since time.Duration) bool {
-	steady := func(h *leasepb.Holding) bool {
-		s := t.sessions[h.Session]
-		return s.seen > max(since, now-t.cluster.Lease/2) && s.bid(h.Range).GetSteady()
-	}
+// Held reports whether each of the shard's ranges has a living holder. A dead one's last renewal stands
+// until it expires, so only a recent one counts, and none from a snapshot or the disk, which were read at since.
+func (t *Table) Held(shard event.Shard, now, since time.Duration) bool {
 	for r := range event.Range(t.cluster.Ranges) {
-		if h := t.holdings[r]; r.LeaseShard(t.cluster.Shards) == shard && (h == nil || !steady(h)) {
+		h := t.holdings[r]
+		if r.LeaseShard(t.cluster.Shards) == shard && (h == nil || t.sessions[h.Session].seen <= max(since, now-t.cluster.Lease/2)) {
 			return false
 		}
 	}
@@ -170,7 +181,7 @@ func (t *Table) Steady(shard event.Shard, now, since time.Duration) bool {
 func (t *Table) renumber(floor uint64) (sessions []uint64) {
 	t.lastTerm = floor + 1
 	for r, h := range t.holdings {
-		t.holdings[r] = &leasepb.Holding{Range: h.Range, Session: h.Session, Load: h.Load, Term: t.lastTerm, Floor: h.Floor}
+		t.holdings[r] = &leasepb.Holding{Range: h.Range, Session: h.Session, Load: h.Load, Term: t.lastTerm}
 		sessions = append(sessions, h.Session)
 	}
 	return sessions
@@ -211,8 +222,7 @@ func (t *Table) assign() (gained []uint64) {
 	for _, o := range offers {
 		if t.holdings[event.Range(o.Range)] == nil {
 			t.lastTerm++
-			t.holdings[event.Range(o.Range)] = &leasepb.Holding{Range: o.Range, Session: o.session, Load: o.Load, Term: t.lastTerm,
-				Floor: t.floors[event.Range(o.Range)]}
+			t.holdings[event.Range(o.Range)] = &leasepb.Holding{Range: o.Range, Session: o.session, Load: o.Load, Term: t.lastTerm}
 			gained = append(gained, o.session)
 		}
 	}
@@ -221,7 +231,7 @@ func (t *Table) assign() (gained []uint64) {
 
 func (t *Table) applyZones(c *leasepb.Change) {
 	if c.Learned != nil {
-		t.setZones(t.zones.Merge(decodeZones(c.Learned)), t.leaving)
+		t.setZones(t.zones.Merge(DecodeZones(c.Learned)), t.leaving)
 	}
 	for _, z := range c.HandOver {
 		t.setZones(t.zones, t.leaving.Merge(t.zones.Give(event.Cell(z), t.home(event.Cell(z)), t.region.Twin())))
@@ -254,7 +264,7 @@ func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
 	s := t.sessions[id]
 	grant = &leasepb.Grant{Session: id, Seq: s.Seq, ZonesDigest: t.digest}
 	if s.ZonesSeen != t.digest {
-		grant.Zones, grant.Leaving = t.Zones(), encodeZones(t.leaving)
+		grant.Zones, grant.Leaving = t.Zones(), EncodeZones(t.leaving)
 	}
 	for _, bid := range s.Bids {
 		if h := t.holdings[event.Range(bid.Range)]; h != nil && h.Session == id {
@@ -277,19 +287,31 @@ func (t *Table) outbid(holder *session, bid *leasepb.Bid) bool {
 	return false
 }
 
+// beats reports whether bid a is worth a handover from b. One that is Recovering is not,
+// unless b is Lagging: after a stall of the log every replica recovers, each at its own moment.
 func beats(a, b *leasepb.Bid) bool {
-	if a.Ahead != b.Ahead {
-		return a.Ahead
-	}
-	return a.Rank < b.Rank
+	return a.Rank < b.Rank && (Fitness(a.Rank/places) == Steady || Fitness(b.Rank/places) == Lagging)
 }
 
 // MergeZones merges two zone tables as they travel.
 func MergeZones(a, b *leasepb.Zones) *leasepb.Zones {
-	return encodeZones(decodeZones(a).Merge(decodeZones(b)))
+	return EncodeZones(DecodeZones(a).Merge(DecodeZones(b)))
 }
 
-func encodeZones(t zone.Table) *leasepb.Zones {
+// Withhold returns the twin's zones with each of r's terms put back by one, to a term of the twin's.
+// That stops r wherever the whole table would, and gives it nothing yet.
+func Withhold(zones *leasepb.Zones, r event.Region) *leasepb.Zones {
+	table := DecodeZones(zones)
+	for z, term := range table {
+		if term > 0 && term.Owner() == r {
+			table[z]--
+		}
+	}
+	return EncodeZones(table)
+}
+
+// EncodeZones returns a zone table as it travels.
+func EncodeZones(t zone.Table) *leasepb.Zones {
 	pb := new(leasepb.Zones)
 	for _, z := range t.Zones() {
 		pb.Zones, pb.Terms = append(pb.Zones, uint64(z)), append(pb.Terms, uint32(t[z]))
@@ -297,7 +319,8 @@ func encodeZones(t zone.Table) *leasepb.Zones {
 	return pb
 }
 
-func decodeZones(pb *leasepb.Zones) zone.Table {
+// DecodeZones undoes EncodeZones.
+func DecodeZones(pb *leasepb.Zones) zone.Table {
 	t := zone.Table{}
 	for i := range min(len(pb.GetZones()), len(pb.GetTerms())) {
 		t[event.Cell(pb.Zones[i])] = zone.Term(pb.Terms[i])

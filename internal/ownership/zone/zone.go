@@ -50,6 +50,34 @@ func (t Table) Merge(other Table) Table {
 	return merged
 }
 
+// Above returns the terms that are higher than the other table has them.
+func (t Table) Above(other Table) (above Table) {
+	for zone, term := range t {
+		if term > other[zone] {
+			above = above.with(zone, term)
+		}
+	}
+	return above
+}
+
+// OwnedBy returns the terms that are r's.
+func (t Table) OwnedBy(r event.Region) (owned Table) {
+	for zone, term := range t {
+		if term.Owner() == r {
+			owned = owned.with(zone, term)
+		}
+	}
+	return owned
+}
+
+func (t Table) with(zone event.Cell, term Term) Table {
+	if t == nil {
+		t = Table{}
+	}
+	t[zone] = term
+	return t
+}
+
 // Give returns the raise that makes a zone r's: nothing if it already is.
 func (t Table) Give(zone event.Cell, home, r event.Region) Table {
 	if term := t.Term(zone, home); term.Owner() != r {

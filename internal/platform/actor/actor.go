@@ -26,6 +26,7 @@ const (
 	Checkpoints
 	Lease
 	Orders
+	Prices
 )
 
 // Addr names an actor anywhere in the two regions.

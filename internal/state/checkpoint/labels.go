@@ -51,6 +51,9 @@ func pieceLabels(fs vfs.FS, path string) (labels []format.Label) {
 	for _, m := range catalog.GetManifests() {
 		for _, p := range m.GetPieces() {
 			label := format.Label{Path: path, Format: format.Piece, Version: piece.VersionOf(p.GetMeta()), Proven: true}
+			if p.GetPrices() {
+				label.Format = format.Prices
+			}
 			if !slices.Contains(labels, label) {
 				labels = append(labels, label)
 			}

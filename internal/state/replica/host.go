@@ -1,5 +1,4 @@
-// Package replica hosts a node's copies of ranges: it loads them, feeds them,
-// prices them and reads from them.
+// Package replica hosts a node's copies of ranges: it loads them, feeds them and reads from them.
 package replica
 
 import (
@@ -14,12 +13,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
-	"github.com/twinsurge/twinsurge/internal/state/replica/deputypb"
 )
 
 const (
@@ -33,22 +29,10 @@ const (
 	endOfTime = event.Millis(math.MaxInt64)
 )
 
-// Leases is the part of a *lease.Holder that may be used from any goroutine.
-type Leases interface {
-	Right(r event.Range, load uint64, zone event.Cell) lease.Right
-	Term(r event.Range, load uint64) uint64
-	LastTerm(r event.Range) uint64
-	Floor(r event.Range) event.Millis
-	Changes() uint64
-	Vouch(r event.Range, load uint64, until time.Duration) lease.Voucher
-	Redeem(r event.Range, v lease.Voucher, zone event.Cell) lease.Epoch
-}
-
 // Config sets up a Host.
 type Config struct {
 	Cluster *settings.Cluster
-	Policy  price.Policy
-	Leases  Leases
+	Prices  LoadPrices
 	// MaxUnsaved bounds the memory of events that no checkpoint holds yet, however large the ranges; 1 GiB if zero.
 	MaxUnsaved int64
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
@@ -94,12 +78,6 @@ type Host struct {
 	startedAt time.Duration
 	ticking   bool
 	warnedAt  time.Duration // of being behind
-	candidacy candidacy
-	audience  audience
-
-	session     uint64 // tells its requests for briefings from those of an earlier process
-	requestedAt time.Duration
-	laggards    laggards
 
 	mu      sync.Mutex // guards what Status and Ready read
 	plan    *plan.Plan
@@ -109,11 +87,10 @@ type Host struct {
 // New returns a Host of no ranges yet.
 func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
-	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, session: env.Rand().Uint64(), startedAt: env.Uptime(),
+	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, startedAt: env.Uptime(),
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
-	h.laggards.nodes = map[string]laggard{}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
 	return h
 }
@@ -139,16 +116,11 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.retire(m.Range)
 	case []checkpoint.Report:
 		h.record(m)
-	case *deputypb.Request:
-		h.takeRequest(from.Node, m)
-	case *deputypb.Briefing:
-		h.takeBriefing(from.Node, m)
 	case *plan.View:
 		h.mu.Lock()
 		h.plan = m.Local
 		h.mu.Unlock()
 		h.noteWhatCanWait()
-		h.laggards.round = feed.Round(m.Local)
 		h.follower.Receive(from, msg)
 	default:
 		h.follower.Receive(from, msg)
@@ -177,7 +149,9 @@ func (h *Host) record(reports []checkpoint.Report) {
 func (h *Host) retire(id event.Range) {
 	h.endLoad(id)
 	if r := h.slots[id].Load(); r != nil && !r.retired {
+		r.mu.Lock()
 		r.retired = true
+		r.mu.Unlock()
 		h.env.After(linger, func() { h.drop(r) })
 	}
 }
@@ -220,7 +194,7 @@ func (s *sink) Apply(frame feed.Frame) {
 		part := &frame.Parts[i]
 		r := h.slots[part.Range].Load()
 		from := r.at[frame.Shard]
-		r.apply(frame.Shard, frame.Through, part.Events, now)
+		r.apply(frame.Shard, frame.Through, part, now)
 		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
 	})
 	h.sendSamples(samples)

@@ -42,7 +42,7 @@ func (h *Host) earlierTurnBusy(turn int) bool {
 	return slices.ContainsFunc(h.loading[:turn], func(n int) bool { return n > 0 }) ||
 		slices.ContainsFunc(h.parked, func(p parked) bool { return h.turn(p.Range) < turn }) ||
 		slices.ContainsFunc(h.running, func(r *running) bool {
-			return r.board == nil && h.turn(r.id) < turn && h.env.Uptime()-r.loadedAt < maxHeadStart
+			return !r.serving && h.turn(r.id) < turn && h.env.Uptime()-r.loadedAt < maxHeadStart
 		})
 }
 
@@ -51,6 +51,7 @@ func (h *Host) earlierTurnBusy(turn int) bool {
 type parked struct {
 	checkpoint.Load
 	windows *window.Range
+	prices  Prices
 	err     error
 }
 
@@ -80,7 +81,7 @@ func (h *Host) loadNext() {
 	h.unpark()
 	if len(h.queued) > 0 && h.underWay() == 0 && !h.retrying {
 		h.retrying = true
-		h.env.After(slot, func() {
+		h.env.After(tickEvery, func() {
 			h.retrying = false
 			h.loadNext()
 		})
@@ -103,7 +104,12 @@ func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn]
 func (h *Host) startLoad(m checkpoint.Load, turn int) {
 	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.courtesy(m.Range)
 	h.loading[turn]++
-	h.env.Go(func() { p.windows, p.err = window.Load(m.Pieces, m.Disk, history, giveWay) }, func() {
+	h.env.Go(func() {
+		windows, prices := splitPieces(m.Pieces)
+		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err == nil {
+			p.windows, p.err = window.Load(windows, m.Disk, history, giveWay)
+		}
+	}, func() {
 		h.loading[turn]--
 		h.parked = append(h.parked, p)
 		h.loadNext()
@@ -120,15 +126,16 @@ func (h *Host) unpark() {
 		if unfinished[h.turn(p.Range)] > 0 && p.err == nil {
 			return false
 		}
-		h.loaded(p.Load, p.windows, p.err)
+		h.loaded(p)
 		return true
 	})
 }
 
-func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
+func (h *Host) loaded(p parked) {
+	m, err := p.Load, p.err
 	if h.wanted[m.Range] != m.Attempt {
 		if err == nil {
-			windows.Close()
+			p.windows.Close()
 		}
 		return
 	}
@@ -139,9 +146,9 @@ func (h *Host) loaded(m checkpoint.Load, windows *window.Range, err error) {
 		return
 	}
 	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, origin: m, load: h.env.Rand().Uint64() | 1, windows: windows, loadedAt: h.env.Uptime(),
+	r := &running{id: m.Range, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
-	r.meter = digest.NewMeter(r.id, h.region, len(r.at), windows.Loaded())
+	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())
 	r.progress.awaited = h.awaited(r.id)
 	h.slots[r.id].Store(r)
 	h.running = append(h.running, r)

@@ -8,8 +8,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -30,19 +28,7 @@ type Reading struct {
 	Watermarks Watermarks
 }
 
-// Publication is a quote that this node was entitled to give out.
-type Publication struct {
-	price.Quote
-	Epoch     lease.Epoch
-	Watermark event.Millis // when the value was last found still right
-	Stepped   event.Millis // the watermark at the last pricing step; a read may have looked since
-}
-
-var (
-	errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
-	errNoLease    = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
-	errNotOwner   = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
-)
+var errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
 
 // lockServing returns the range locked, or nil if it isn't being served.
 func (h *Host) lockServing(id event.Range) *running {
@@ -53,7 +39,7 @@ func (h *Host) lockServing(id event.Range) *running {
 	if r == nil {
 		return nil
 	}
-	if r.mu.Lock(); r.board == nil || r.stopped {
+	if r.mu.Lock(); !r.serving || r.stopped {
 		r.mu.Unlock()
 		return nil
 	}
@@ -121,41 +107,8 @@ func (h *Host) Await(ctx context.Context, id event.Range, min event.Millis) {
 	}
 }
 
-// Multiplier implements gateway.State.
-func (h *Host) Multiplier(cell event.Cell) (Publication, error) {
-	r := h.lockServing(cell.Range(len(h.slots)))
-	if r == nil {
-		return Publication{}, errNotServing
-	}
-	zone, load, reach := cell.Zone(), r.load, r.succession.reach
-	before := h.cfg.Leases.Right(r.id, load, zone)
-	var p Publication
-	if before.Epoch != 0 {
-		p = r.publication(cell)
-		p.Epoch = before.Epoch
-	}
-	stale := p.Watermark == p.Stepped && h.owesStep(r) // a moment's wait spares the reader a partial answer
-	r.mu.Unlock()
-	switch after := h.cfg.Leases.Right(r.id, load, zone); {
-	case after.Owner != h.region:
-		return Publication{}, errNotOwner
-	case after.Epoch == 0 || after != before || reach < after.Floor || stale:
-		return Publication{}, errNoLease
-	}
-	return p, nil
-}
-
-// publication returns a cell's quote, with no epoch. The caller holds the lock.
-func (r *running) publication(cell event.Cell) Publication {
-	p := Publication{Quote: r.board.Quote(cell), Watermark: r.pricedAt, Stepped: r.pricedAt}
-	if r.board.Keeps(cell, p.Value) { // which spares most answers the age of the last step
-		p.Watermark = max(p.Watermark, r.leastMark())
-	}
-	return p
-}
-
 // Ready reports whether every range that the plan has this node serve is being served,
-// and has been priced from both regions' events, which in a new cluster takes a step more.
+// with both regions' events, which in a new cluster takes a moment more.
 func (h *Host) Ready() bool {
 	h.mu.Lock()
 	plan := h.plan
@@ -169,8 +122,8 @@ func (h *Host) Ready() bool {
 			if r == nil {
 				return false
 			}
-			priced := r.pricedAt > 0
-			if r.mu.Unlock(); !priced {
+			paired := r.leastMark() > 0
+			if r.mu.Unlock(); !paired {
 				return false
 			}
 		}
@@ -199,10 +152,9 @@ func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 		if loaded = !r.stopped; loaded {
 			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.windows.MemoryBytes())
 		}
-		if level = loaded && r.board != nil; level {
+		if level = loaded && r.serving; level {
 			marks := r.watermarks(h.region)
 			out.Watermarks = &apiv1.Watermarks{East: int64(marks[event.East]), West: int64(marks[event.West])}
-			out.PublisherTerm = h.cfg.Leases.Term(r.id, r.load)
 		}
 	}
 	out.State = stateName(report, loaded, level)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,12 +13,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 
 var cluster = &settings.Cluster{Shards: shards, Ranges: 3, History: time.Minute, Lease: 2 * time.Second}
 
-// rig is one node's Host and Custodian, with a made-up log and made-up leases.
+// rig is one node's Host and Custodian, with a made-up log.
 // Every 100 ms each shard commits an entry of ride requests in the stadium.
 type rig struct {
 	*actortest.World
@@ -40,8 +39,6 @@ type rig struct {
 	disk       *vfs.MemFS
 	full       errorfs.Toggle
 	maxUnsaved int64
-	leases     fakeLeases
-	candidacy  lease.Candidacy
 
 	log      [shards][]entry
 	perEntry int
@@ -68,8 +65,6 @@ func newRig(t *testing.T) *rig {
 		}
 		return nil
 	})
-	g.leases.term.Store(1)
-	g.leases.vouched = map[event.Range]time.Duration{}
 	g.commit()
 	t.Cleanup(func() { g.host.Close() })
 	return g
@@ -90,12 +85,11 @@ func (g *rig) start() *rig {
 	}
 	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
 	g.loading = map[event.Range][]feed.Position{}
-	g.Start(addr(actor.Lease), func(actor.Env) actor.Actor { return g })
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
 		return checkpoint.NewCustodian(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
-		g.host = New(env, Config{Cluster: cluster, Policy: price.Default(), Leases: &g.leases, MaxUnsaved: g.maxUnsaved})
+		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved})
 		g.host.follower = g
 		return g.host
 	})
@@ -157,15 +151,11 @@ func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
 func (g *rig) Unfollow(r event.Range)                     { delete(g.at, r) }
 func (g *rig) Saved(event.Range, []feed.Position)         {}
 
+func (g *rig) Receive(actor.Addr, any) {}
+
 func (g *rig) Loading(r event.Range, at []feed.Position) {
 	if g.loading[r] = at; at == nil {
 		delete(g.loading, r)
-	}
-}
-
-func (g *rig) Receive(_ actor.Addr, msg any) {
-	if c, ok := msg.(lease.Candidacy); ok {
-		g.candidacy = c
 	}
 }
 
@@ -190,39 +180,13 @@ func (g *rig) checkLevel() {
 	}
 }
 
-type fakeLeases struct {
-	term, zoneTerm atomic.Uint64
-	lapsed         uint64 // a term that it has had
-	floor          atomic.Int64
-	twinOwns       atomic.Bool
-	onRight        func()
-	vouched        map[event.Range]time.Duration
-}
+// noPrices stands in for a range's prices.
+type noPrices struct{}
 
-func (l *fakeLeases) Term(event.Range, uint64) uint64 { return l.term.Load() }
-func (l *fakeLeases) LastTerm(event.Range) uint64     { return max(l.lapsed, l.term.Load()) }
-func (l *fakeLeases) Floor(event.Range) event.Millis  { return event.Millis(l.floor.Load()) }
-func (l *fakeLeases) Changes() uint64                 { return l.zoneTerm.Load() }
+func loadNoPrices([]window.Piece, window.Disk) (Prices, error) { return noPrices{}, nil }
 
-func (l *fakeLeases) Vouch(r event.Range, _ uint64, until time.Duration) lease.Voucher {
-	l.vouched[r] = until
-	return lease.Voucher{Term: l.term.Load(), Until: until}
-}
+func (noPrices) Apply(*leasepb.Step) {}
+func (noPrices) Cut() PricesCut      { return noPrices{} }
+func (noPrices) End(bool)            {}
 
-func (l *fakeLeases) Redeem(_ event.Range, v lease.Voucher, _ event.Cell) lease.Epoch {
-	return lease.Epoch(v.Term)
-}
-
-func (l *fakeLeases) Right(event.Range, uint64, event.Cell) lease.Right {
-	if l.onRight != nil {
-		defer l.onRight()
-	}
-	switch term := l.term.Load(); {
-	case l.twinOwns.Load():
-		return lease.Right{Owner: event.East}
-	case term == 0:
-		return lease.Right{Owner: event.West}
-	default:
-		return lease.Right{Owner: event.West, Epoch: lease.Epoch(l.zoneTerm.Load()<<32 | term), Floor: l.Floor(0)}
-	}
-}
+func (noPrices) Encode(func([]byte) (window.PieceID, error)) ([]window.Piece, error) { return nil, nil }

@@ -8,7 +8,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -26,17 +25,14 @@ const sliceEvents = 2048
 type running struct {
 	id       event.Range
 	origin   checkpoint.Load
-	load     uint64 // names its run of price versions to the lease holder
 	loadedAt time.Duration
 
 	// The actor's alone.
-	unheard    []bool // shards that have delivered nothing since the load
-	meter      *digest.Meter
-	progress   progress
-	pricing    pricing
-	succession succession // but for its reach, which is written under mu for readers
-	paused     bool       // unfollowed until a checkpoint frees its unsaved events
-	retired    bool       // it serves a little longer, but no longer publishes
+	unheard  []bool // shards that have delivered nothing since the load
+	meter    *digest.Meter
+	progress progress
+	paused   bool // unfollowed until a checkpoint frees its unsaved events
+	ratedAt  time.Duration
 
 	// feeding is held, outside mu, while the windows may be ahead of the positions.
 	// That is no harm to a read, but a checkpoint would have events counted twice.
@@ -45,14 +41,14 @@ type running struct {
 	// Written only by the actor, which may therefore read them without the lock.
 	mu        sync.Mutex
 	at        checkpoint.Positions
-	board     *price.Board // nil until it is level; until then it serves nothing
-	pricedAt  event.Millis // the least watermark at the board's last step
-	applied   uint64       // events since the last step
+	serving   bool   // from when it is first level
+	retired   bool   // it has moved away, and serves only a little longer
+	applied   uint64 // events since ratedAt
 	eventRate float64
-	deputy    deputy
 
 	// Guarded by mu.
 	windows *window.Range
+	prices  Prices
 	waiters []waiter
 	stopped bool // the windows are closed
 }
@@ -86,14 +82,17 @@ func (r *running) newest() (closed event.Millis) {
 	return closed
 }
 
-func (r *running) apply(shard event.Shard, through feed.Position, events [][]event.Event, now event.Millis) {
+func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Part, now event.Millis) {
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.advance(now, through.Closed)
-	r.countInSlices(events)
-	r.at[shard], r.applied = through, r.applied+uint64(count(events))
+	r.countInSlices(part.Events)
+	for _, step := range part.Steps {
+		r.prices.Apply(step)
+	}
+	r.at[shard], r.applied = through, r.applied+uint64(count(part.Events))
 	if len(r.waiters) > 0 {
 		r.wake(r.leastMark())
 	}
@@ -161,20 +160,31 @@ func (r *running) Cut() checkpoint.Cut {
 	if r.stopped {
 		return nil
 	}
-	return &cut{Cut: r.windows.Cut(), of: r, at: slices.Clone(r.at)}
+	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(), of: r, at: slices.Clone(r.at)}
 }
 
 type cut struct {
 	*window.Cut
-	of *running
-	at checkpoint.Positions
+	prices PricesCut
+	of     *running
+	at     checkpoint.Positions
 }
 
 func (c *cut) At() checkpoint.Positions { return c.at }
 
+func (c *cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
+	windows, err := c.Cut.Encode(put)
+	if err != nil {
+		return nil, err
+	}
+	prices, err := c.prices.Encode(put)
+	return append(windows, prices...), err
+}
+
 func (c *cut) End(saved bool) {
 	c.of.mu.Lock()
 	defer c.of.mu.Unlock()
+	c.prices.End(saved)
 	if saved {
 		c.of.windows.Saved(c.Cut)
 	} else {

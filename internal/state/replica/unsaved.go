@@ -20,7 +20,7 @@ const (
 
 // warnIfBehind has checkpoints start early enough to end on time.
 func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
-	behind := func(r *running) bool { return r.board != nil && now-r.at.Least() > behindBy }
+	behind := func(r *running) bool { return r.serving && now-r.at.Least() > behindBy }
 	if uptime-h.warnedAt >= time.Second && slices.ContainsFunc(h.running, behind) {
 		h.warnedAt = uptime
 		h.tellCustodian(checkpoint.Behind{})

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -40,7 +39,6 @@ const (
 // hosted is one range, and a disk of its own in memory.
 type hosted struct {
 	*window.Range
-	board      *price.Board
 	checkpoint []window.Piece
 	pieces     map[window.PieceID][]byte
 	puts       uint64
@@ -66,7 +64,7 @@ type stateCopy struct {
 	ranges  [benchRanges]hosted
 	inbox   [benchShards][benchRanges][]event.Event
 	events  int
-	quotes  int
+	changes int
 	spent   map[string]time.Duration
 	longest time.Duration // of the calls made under a range's lock
 }
@@ -106,7 +104,6 @@ func newStateCopy(b *testing.B, s shape) *stateCopy {
 		h := &c.ranges[i]
 		h.pieces = map[window.PieceID][]byte{}
 		h.Range, _ = window.Load(nil, h, 900, func() {})
-		h.board = price.NewBoard(price.Default(), h.Range, c.now)
 		b.Cleanup(h.Close)
 	}
 	for range *fill {
@@ -157,14 +154,14 @@ func (c *stateCopy) second(behind event.Second) {
 		if behind > 0 {
 			c.deliver(c.rate/2, c.now-behind.Millis()+event.Millis(900*t))
 		}
-		c.timed("windows", func() { // first, so that pricing is timed alone
+		c.timed("windows", func() { // first, so that the look at changes is timed alone
 			for i := t; i < benchRanges; i += 1000 / tick {
 				c.locked(c.ranges[i].CatchUp)
 			}
 		})
-		c.timed("price", func() {
+		c.timed("changes", func() {
 			for i := t; i < benchRanges; i += 1000 / tick {
-				c.locked(func() { c.ranges[i].board.Step(c.now, func(price.Quote) { c.quotes++ }) })
+				c.locked(func() { c.ranges[i].Changed(func(changes []window.Change) { c.changes += len(changes) }) })
 			}
 		})
 	}
@@ -193,7 +190,7 @@ func (c *stateCopy) save(h *hosted) {
 // measure reports the cost of the seconds that step runs.
 func (c *stateCopy) measure(step func()) {
 	clear(c.spent)
-	c.events, c.quotes, c.longest = 0, 0, 0
+	c.events, c.changes, c.longest = 0, 0, 0
 	for i := range c.ranges {
 		c.ranges[i].written = 0
 	}
@@ -215,7 +212,7 @@ func (c *stateCopy) measure(step func()) {
 	c.ReportMetric(0, "ns/op")
 	c.ReportMetric(float64(memory)/float64(900*(c.rate+c.crowd)), "memory-B/event")
 	c.ReportMetric(float64(written)/float64(c.events), "disk-B/event")
-	c.ReportMetric(float64(c.quotes)/float64(c.events), "quotes/event")
+	c.ReportMetric(float64(c.changes)/float64(c.events), "changes/event")
 	c.ReportMetric(c.longest.Seconds()*1000, "longest-call-ms")
 }
 

@@ -18,6 +18,8 @@ type Piece struct {
 	ID   PieceID
 	Size int64
 	Meta []byte
+	// Prices marks a piece that is saved with the windows, and isn't this package's.
+	Prices bool
 }
 
 // Disk reads stored pieces. It may be used from any goroutine. It never

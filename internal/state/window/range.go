@@ -147,6 +147,9 @@ func (r *Range) Watch(release func(Slot) bool) {
 	copy(r.live.cells.changed, r.live.cells.used)
 }
 
+// Unwatch undoes Watch.
+func (r *Range) Unwatch() { r.mayEvict = nil }
+
 // Slot returns a cell's slot, or zero if it is not in memory.
 func (r *Range) Slot(cell event.Cell) Slot {
 	defer runtime.KeepAlive(r)

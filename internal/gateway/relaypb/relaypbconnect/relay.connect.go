@@ -42,10 +42,8 @@ const (
 	RelayReadProcedure = "/twinsurge.relay.Relay/Read"
 	// RelayQuoteProcedure is the fully-qualified name of the Relay's Quote RPC.
 	RelayQuoteProcedure = "/twinsurge.relay.Relay/Quote"
-	// RelayWatchProcedure is the fully-qualified name of the Relay's Watch RPC.
-	RelayWatchProcedure = "/twinsurge.relay.Relay/Watch"
-	// RelayWatchAllProcedure is the fully-qualified name of the Relay's WatchAll RPC.
-	RelayWatchAllProcedure = "/twinsurge.relay.Relay/WatchAll"
+	// RelayTailProcedure is the fully-qualified name of the Relay's Tail RPC.
+	RelayTailProcedure = "/twinsurge.relay.Relay/Tail"
 	// RelayScanProcedure is the fully-qualified name of the Relay's Scan RPC.
 	RelayScanProcedure = "/twinsurge.relay.Relay/Scan"
 )
@@ -56,10 +54,8 @@ type RelayClient interface {
 	Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
-	// Sends a message at once, and then at least once a beat, even if empty.
-	Watch(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Quotes], error)
-	// The same, of what the node gathers from every publisher's Watch.
-	WatchAll(context.Context, *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Gathered], error)
+	// Reads the publications in this node's replica of a log shard.
+	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 }
 
@@ -98,16 +94,10 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(relayMethods.ByName("Quote")),
 			connect.WithClientOptions(opts...),
 		),
-		watch: connect.NewClient[relaypb.WatchRequest, relaypb.Quotes](
+		tail: connect.NewClient[relaypb.TailRequest, relaypb.TailResponse](
 			httpClient,
-			baseURL+RelayWatchProcedure,
-			connect.WithSchema(relayMethods.ByName("Watch")),
-			connect.WithClientOptions(opts...),
-		),
-		watchAll: connect.NewClient[relaypb.WatchRequest, relaypb.Gathered](
-			httpClient,
-			baseURL+RelayWatchAllProcedure,
-			connect.WithSchema(relayMethods.ByName("WatchAll")),
+			baseURL+RelayTailProcedure,
+			connect.WithSchema(relayMethods.ByName("Tail")),
 			connect.WithClientOptions(opts...),
 		),
 		scan: connect.NewClient[v1.ScanRangeRequest, v1.ScanRangeResponse](
@@ -121,13 +111,12 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // relayClient implements RelayClient.
 type relayClient struct {
-	ping     *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
-	append   *connect.Client[relaypb.AppendRequest, relaypb.AppendResponse]
-	read     *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
-	quote    *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
-	watch    *connect.Client[relaypb.WatchRequest, relaypb.Quotes]
-	watchAll *connect.Client[relaypb.WatchRequest, relaypb.Gathered]
-	scan     *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
+	ping   *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
+	append *connect.Client[relaypb.AppendRequest, relaypb.AppendResponse]
+	read   *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
+	quote  *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
+	tail   *connect.Client[relaypb.TailRequest, relaypb.TailResponse]
+	scan   *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
 }
 
 // Ping calls twinsurge.relay.Relay.Ping.
@@ -150,14 +139,9 @@ func (c *relayClient) Quote(ctx context.Context, req *connect.Request[relaypb.Qu
 	return c.quote.CallUnary(ctx, req)
 }
 
-// Watch calls twinsurge.relay.Relay.Watch.
-func (c *relayClient) Watch(ctx context.Context, req *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Quotes], error) {
-	return c.watch.CallServerStream(ctx, req)
-}
-
-// WatchAll calls twinsurge.relay.Relay.WatchAll.
-func (c *relayClient) WatchAll(ctx context.Context, req *connect.Request[relaypb.WatchRequest]) (*connect.ServerStreamForClient[relaypb.Gathered], error) {
-	return c.watchAll.CallServerStream(ctx, req)
+// Tail calls twinsurge.relay.Relay.Tail.
+func (c *relayClient) Tail(ctx context.Context, req *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error) {
+	return c.tail.CallUnary(ctx, req)
 }
 
 // Scan calls twinsurge.relay.Relay.Scan.
@@ -171,10 +155,8 @@ type RelayHandler interface {
 	Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
-	// Sends a message at once, and then at least once a beat, even if empty.
-	Watch(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Quotes]) error
-	// The same, of what the node gathers from every publisher's Watch.
-	WatchAll(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Gathered]) error
+	// Reads the publications in this node's replica of a log shard.
+	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 }
 
@@ -209,16 +191,10 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(relayMethods.ByName("Quote")),
 		connect.WithHandlerOptions(opts...),
 	)
-	relayWatchHandler := connect.NewServerStreamHandler(
-		RelayWatchProcedure,
-		svc.Watch,
-		connect.WithSchema(relayMethods.ByName("Watch")),
-		connect.WithHandlerOptions(opts...),
-	)
-	relayWatchAllHandler := connect.NewServerStreamHandler(
-		RelayWatchAllProcedure,
-		svc.WatchAll,
-		connect.WithSchema(relayMethods.ByName("WatchAll")),
+	relayTailHandler := connect.NewUnaryHandler(
+		RelayTailProcedure,
+		svc.Tail,
+		connect.WithSchema(relayMethods.ByName("Tail")),
 		connect.WithHandlerOptions(opts...),
 	)
 	relayScanHandler := connect.NewUnaryHandler(
@@ -237,10 +213,8 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 			relayReadHandler.ServeHTTP(w, r)
 		case RelayQuoteProcedure:
 			relayQuoteHandler.ServeHTTP(w, r)
-		case RelayWatchProcedure:
-			relayWatchHandler.ServeHTTP(w, r)
-		case RelayWatchAllProcedure:
-			relayWatchAllHandler.ServeHTTP(w, r)
+		case RelayTailProcedure:
+			relayTailHandler.ServeHTTP(w, r)
 		case RelayScanProcedure:
 			relayScanHandler.ServeHTTP(w, r)
 		default:
@@ -268,12 +242,8 @@ func (UnimplementedRelayHandler) Quote(context.Context, *connect.Request[relaypb
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Quote is not implemented"))
 }
 
-func (UnimplementedRelayHandler) Watch(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Quotes]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Watch is not implemented"))
-}
-
-func (UnimplementedRelayHandler) WatchAll(context.Context, *connect.Request[relaypb.WatchRequest], *connect.ServerStream[relaypb.Gathered]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.WatchAll is not implemented"))
+func (UnimplementedRelayHandler) Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Tail is not implemented"))
 }
 
 func (UnimplementedRelayHandler) Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error) {

@@ -2,13 +2,13 @@ package audit
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
-	"github.com/twinsurge/twinsurge/internal/pricing/price"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 )
 
 // Prices judges multipliers as they are read. A simulated read takes no time,
@@ -17,27 +17,25 @@ type Prices struct {
 	// Unordered is set once an operator has taken over from a living region.
 	// Epochs may then go back, but are still never shared.
 	Unordered bool
-	// EpochChanges counts the times that a cell was seen under a new epoch.
-	EpochChanges int
+	// EpochChanges counts the times that a cell was seen under a new epoch, and
+	// CarriedOn those at which it was off par and had to go on from the value before.
+	EpochChanges, CarriedOn int
 
-	last   map[event.Cell]sighted
-	floors map[event.Cell]floor
-	owners map[cellEpoch]string
-	quotes map[cellVersion]price.Quote
+	step      rule.Tenths
+	overrides []span
+	last      map[event.Cell]sighted
+	owners    map[cellEpoch]string
+	values    map[cellVersion]rule.Tenths
+	chains    map[chainID]*chain
 }
 
 type sighted struct {
-	replica.Publication
+	board.Publication
 	owner string
+	at    time.Duration
 }
 
-// floor follows how far a cell's owner has priced it. What an owner had done a
-// whole lease ago it has since reported in a renewal.
-type floor struct {
-	epoch            lease.Epoch
-	at               time.Duration
-	recent, reported event.Millis
-}
+type span struct{ from, to time.Duration }
 
 type cellEpoch struct {
 	cell  event.Cell
@@ -49,37 +47,34 @@ type cellVersion struct {
 	version uint64
 }
 
-// NewPrices has seen nothing.
-func NewPrices() *Prices {
-	return &Prices{last: map[event.Cell]sighted{}, floors: map[event.Cell]floor{}, owners: map[cellEpoch]string{}, quotes: map[cellVersion]price.Quote{}}
+// chainID names a cell's publications under one zone term, as reads or one region's log show them.
+type chainID struct {
+	source   string
+	cell     event.Cell
+	zoneTerm uint64
 }
+
+// chain is the latest sighting, and the publications seen in the second before it.
+type chain struct {
+	sighted
+	recent []board.Quote
+}
+
+// NewPrices has seen nothing. step is the most that a price may move in a second.
+func NewPrices(step rule.Tenths) *Prices {
+	return &Prices{step: step, last: map[event.Cell]sighted{}, owners: map[cellEpoch]string{},
+		values: map[cellVersion]rule.Tenths{}, chains: map[chainID]*chain{}}
+}
+
+// Override says that a takeover, a rebuild or an abandonment may take effect between those
+// times. A change of epoch across that span may miss publications; no other may.
+func (p *Prices) Override(from, to time.Duration) { p.overrides = append(p.overrides, span{from, to}) }
 
 // Saw judges what one life of a node gave out.
-func (p *Prices) Saw(owner string, got replica.Publication) error {
-	epoch := cellEpoch{got.Cell, got.Epoch}
+func (p *Prices) Saw(owner string, got board.Publication, at time.Duration) error {
+	epoch, last := cellEpoch{got.Cell, got.Epoch}, p.last[got.Cell]
 	if known, ok := p.owners[epoch]; ok && known != owner {
 		return fmt.Errorf("two owners: %s and %s published %v under epoch %#x", known, owner, got.Cell, got.Epoch)
-	}
-	p.owners[epoch] = owner
-	return p.inOrder(owner, got)
-}
-
-// Repeated judges what a deputy gave out in the name of a node, whose lives' names begin with its own.
-func (p *Prices) Repeated(deputy, publisher string, got replica.Publication) error {
-	epoch := cellEpoch{got.Cell, got.Epoch}
-	if known, ok := p.owners[epoch]; ok && !strings.HasPrefix(known, publisher+" ") {
-		return fmt.Errorf("two owners: %s published %v under epoch %#x, but %s names %s", known, got.Cell, got.Epoch, deputy, publisher)
-	}
-	if known, ok := p.quotes[cellVersion{epoch, got.Version}]; ok && known != got.Quote {
-		return fmt.Errorf("two values: %s repeated %+v as %+v under epoch %#x", deputy, known, got.Quote, got.Epoch)
-	}
-	return p.inOrder(deputy, got)
-}
-
-func (p *Prices) inOrder(owner string, got replica.Publication) error {
-	epoch, last := cellEpoch{got.Cell, got.Epoch}, p.last[got.Cell]
-	if known, ok := p.quotes[cellVersion{epoch, got.Version}]; ok && known.Value != got.Value {
-		return fmt.Errorf("two values: %s published %+v and %+v under epoch %#x", owner, known, got.Quote, got.Epoch)
 	}
 	if !p.Unordered && (got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version) {
 		return fmt.Errorf("went back: %s gave %v as (%#x, %d), after %s had given (%#x, %d)",
@@ -88,25 +83,93 @@ func (p *Prices) inOrder(owner string, got replica.Publication) error {
 	if last.Epoch != 0 && got.Epoch != last.Epoch {
 		p.EpochChanges++
 	}
-	p.last[got.Cell], p.quotes[cellVersion{epoch, got.Version}] = sighted{got, owner}, got.Quote
+	p.owners[epoch], p.last[got.Cell] = owner, sighted{got, owner, at}
+	return p.extend("reads", p.last[got.Cell], true)
+}
+
+// Logged judges a publication that a region made, in the order of that region's log.
+func (p *Prices) Logged(region event.Region, node string, got board.Publication, at time.Duration) error {
+	return p.extend(region.String(), sighted{got, node, at}, false)
+}
+
+// extend holds a sighting against the last of its zone term. If there is none and the
+// source sees both regions, it is held against the last of the term before.
+func (p *Prices) extend(source string, got sighted, bothRegions bool) error {
+	version := cellVersion{cellEpoch{got.Cell, got.Epoch}, got.Version}
+	if known, ok := p.values[version]; ok && known != got.Value {
+		return fmt.Errorf("two values: %s published %v and %+v under epoch %#x", got.owner, known, got.Quote, got.Epoch)
+	}
+	p.values[version] = got.Value
+	id := chainID{source, got.Cell, uint64(got.Epoch >> 32)}
+	c := p.chains[id]
+	if c == nil {
+		c = new(chain)
+		if before := p.before(id); bothRegions && before != nil {
+			*c = chain{before.sighted, slices.Clone(before.recent)}
+		}
+		p.chains[id] = c
+	}
+	last := c.sighted
+	if c.sighted = got; last.Epoch == 0 || last.Epoch != got.Epoch && p.overridden(last.at, got.at) {
+		c.recent = append(c.recent[:0], got.Quote)
+		return nil
+	}
+	if last.Epoch != got.Epoch && last.Value != rule.Par {
+		p.CarriedOn++
+	}
+	if err := p.follows(c, &last.Quote, &got.Quote); err != nil {
+		return fmt.Errorf("%w: %s gave %+v under epoch %#x, after %s gave %+v under %#x", err, got.owner, got.Quote, got.Epoch, last.owner, last.Quote, last.Epoch)
+	}
 	return nil
 }
 
-// CarriedOn fails an owner that has read less of its region's logs than an earlier
-// one there had priced. reportedIn is how long an owner can publish without saying how far it is.
-func (p *Prices) CarriedOn(owner string, got replica.Publication, read event.Millis, at, reportedIn time.Duration) error {
-	const stepApart = 1200
-	f := p.floors[got.Cell]
-	switch {
-	case p.Unordered || got.Epoch>>32 != f.epoch>>32:
-		f = floor{got.Epoch, at, got.Stepped, 0}
-	case read+stepApart < f.reported:
-		return fmt.Errorf("price reset: %s published %v having read to %d, after it had been priced at %d", owner, got.Cell, read, f.reported)
-	case got.Epoch != f.epoch:
-		f = floor{got.Epoch, at, got.Stepped, f.reported}
-	case at-f.at > reportedIn:
-		f = floor{got.Epoch, at, got.Stepped, max(f.reported, f.recent)}
+func (p *Prices) before(id chainID) (found *chain) {
+	for other, c := range p.chains {
+		if other.source == id.source && other.cell == id.cell && other.zoneTerm < id.zoneTerm && (found == nil || c.Epoch > found.Epoch) {
+			found = c
+		}
 	}
-	p.floors[got.Cell] = f
+	return found
+}
+
+func (p *Prices) overridden(from, to time.Duration) bool {
+	return slices.ContainsFunc(p.overrides, func(s span) bool { return s.from <= to && from <= s.to })
+}
+
+type breach string
+
+func (b breach) Error() string { return string(b) }
+
+const (
+	errReset   breach = "price reset"
+	errTooFast breach = "price moved too fast"
+)
+
+// follows checks that got can be last, or a later publication of the same cell. Some may have gone unseen between them.
+func (p *Prices) follows(c *chain, last, got *board.Quote) error {
+	steps, elapsed := int64(got.Version-last.Version), int64(got.Published-last.Published)
+	switch {
+	case got.Published == 0 && last.Value == rule.Par: // it never published, or has rested for long enough to be forgotten
+		return nil
+	case last.Published == 0 && got.Published != 0 && steps < 1: // this replica remembers what the last had forgotten
+	case steps == 0 && *got == *last:
+		return nil
+	case steps < 1 || steps == 1 && got.Previous != last.Value:
+		return errReset
+	case last.Published != 0 && elapsed < steps*250:
+		return errTooFast
+	case last.Published != 0 && int64(distance(got.Value, last.Value)) > int64(p.step)*((elapsed+999)/1000):
+		return errTooFast
+	}
+	c.recent = append(slices.DeleteFunc(c.recent, func(q board.Quote) bool { return got.Published-q.Published >= 1000 }), *got)
+	var moved rule.Tenths
+	for _, q := range c.recent {
+		moved += distance(q.Value, q.Previous)
+	}
+	if moved > p.step {
+		return errTooFast
+	}
 	return nil
 }
+
+func distance(a, b rule.Tenths) rule.Tenths { return max(a, b) - min(a, b) }

@@ -18,11 +18,12 @@ type Machine struct {
 	Disk   *Disk
 	// ClockError is how far ahead its time of day is.
 	ClockError time.Duration
+	// Drift is what its monotonic clock gains, in parts per thousand. It may be set between two processes.
+	Drift int64
 	// Messages counts those that it has sent to other machines, and received from them.
 	Messages int
 
 	world   *World
-	drift   int64 // of its monotonic clock, in parts per thousand
 	process *Process
 
 	metered      int // bytes sent
@@ -32,7 +33,7 @@ type Machine struct {
 // AddMachine returns a machine with an empty disk, whose monotonic clock gains
 // drift parts in a thousand.
 func (w *World) AddMachine(name string, region event.Region, drift int) *Machine {
-	m := &Machine{Name: name, Region: region, world: w, drift: int64(drift)}
+	m := &Machine{Name: name, Region: region, world: w, Drift: int64(drift)}
 	m.Disk = &Disk{machine: m, root: newDirectory()}
 	w.machines[name] = m
 	return m
@@ -73,6 +74,14 @@ func (m *Machine) Freeze(d time.Duration) {
 	}
 }
 
+// Suspend is Freeze for the whole machine, whose monotonic clock stands still meanwhile.
+func (m *Machine) Suspend(d time.Duration) {
+	if p := m.process; p != nil && p.resumes <= m.world.now {
+		p.started, p.resumes = p.started+d, m.world.now+d
+		m.Freeze(d)
+	}
+}
+
 // Starve stops one of the process's actors for d.
 func (m *Machine) Starve(d time.Duration) {
 	if m.process != nil {
@@ -80,7 +89,7 @@ func (m *Machine) Starve(d time.Duration) {
 	}
 }
 
-// StarveState is Starve for the actor that counts and prices.
+// StarveState is Starve for the actor that reads the logs and counts.
 func (m *Machine) StarveState(d time.Duration) {
 	m.process.find(actor.Addr{Service: actor.State}).stall(d)
 }
@@ -91,7 +100,8 @@ type Process struct {
 	OnExit func()
 
 	machine *Machine
-	started time.Duration
+	started time.Duration // later by each suspension
+	resumes time.Duration // when the last one ends
 	envs    []*env
 }
 
@@ -109,8 +119,8 @@ func (p *Process) Now() event.Millis {
 // Uptime implements actor.Clock.
 func (p *Process) Uptime() time.Duration {
 	const startUp = time.Millisecond
-	age := p.machine.world.now - p.started
-	return startUp + age + age*time.Duration(p.machine.drift)/1000
+	age := max(p.machine.world.now, p.resumes) - p.started
+	return startUp + age + age*time.Duration(p.machine.Drift)/1000
 }
 
 // Spawn adds the actor that build returns.
@@ -208,7 +218,7 @@ func (e *env) Send(to actor.Addr, msg any) {
 }
 
 func (e *env) After(d time.Duration, fn func()) {
-	d = max(d, 0) * 1000 / time.Duration(1000+e.machine.drift)
+	d = max(d, 0) * 1000 / time.Duration(1000+e.machine.Drift)
 	e.world.agenda.push(e.world.now+d+e.world.Between(time.Microsecond, 300*time.Microsecond), e, fn)
 }
 

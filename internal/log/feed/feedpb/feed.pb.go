@@ -7,6 +7,7 @@
 package feedpb
 
 import (
+	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -205,7 +206,9 @@ type Stretch struct {
 	// The node that the replica believes to lead.
 	Leader string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Part.Late, as three numbers for each of the ranges; left out if all are zero.
-	Late          []uint64 `protobuf:"fixed64,10,rep,packed,name=late,proto3" json:"late,omitempty"`
+	Late []uint64 `protobuf:"fixed64,10,rep,packed,name=late,proto3" json:"late,omitempty"`
+	// The prices published for those ranges, range after range.
+	Steps         []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *Stretch) GetLate() []uint64 {
 	return nil
 }
 
+func (x *Stretch) GetSteps() []*leasepb.Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // A node tells a shard's leader how far its ranges have come.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +412,7 @@ var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\"e\n" +
+	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\"e\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
@@ -413,7 +423,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"H\n" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
-	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\x94\x02\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\xc1\x02\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -425,7 +435,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\frebuilt_from\x18\b \x01(\x03R\vrebuiltFrom\x12\x16\n" +
 	"\x06leader\x18\t \x01(\tR\x06leader\x12\x12\n" +
 	"\x04late\x18\n" +
-	" \x03(\x06R\x04late\"\xea\x01\n" +
+	" \x03(\x06R\x04late\x12+\n" +
+	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xea\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -449,24 +460,26 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 
 var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
-	(*Position)(nil), // 0: twinsurge.feed.Position
-	(*Cursor)(nil),   // 1: twinsurge.feed.Cursor
-	(*Pull)(nil),     // 2: twinsurge.feed.Pull
-	(*Stretch)(nil),  // 3: twinsurge.feed.Stretch
-	(*Progress)(nil), // 4: twinsurge.feed.Progress
+	(*Position)(nil),     // 0: twinsurge.feed.Position
+	(*Cursor)(nil),       // 1: twinsurge.feed.Cursor
+	(*Pull)(nil),         // 2: twinsurge.feed.Pull
+	(*Stretch)(nil),      // 3: twinsurge.feed.Stretch
+	(*Progress)(nil),     // 4: twinsurge.feed.Progress
+	(*leasepb.Step)(nil), // 5: twinsurge.lease.Step
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0, // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1, // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
 	0, // 2: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
-	1, // 3: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1, // 4: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1, // 5: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
+	1, // 4: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1, // 5: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1, // 6: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }

@@ -103,7 +103,9 @@ type Entry struct {
 	// In a rebuild: the twin's dedupe records, as they come.
 	Seed *Seed `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Set when it changes.
-	Verdict       *digestpb.Verdict `protobuf:"bytes,13,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *digestpb.Verdict `protobuf:"bytes,13,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Prices that this region published. They come before the entry's ownership.
+	Steps         []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,13 +231,21 @@ func (x *Entry) GetVerdict() *digestpb.Verdict {
 	return nil
 }
 
+func (x *Entry) GetSteps() []*leasepb.Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // One entry of the twin's, split by whether we had accepted the same events.
 type Merged struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Closed int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	// A span of which we had accepted only some events is whole in here, with those marked as echoes in its block.
-	Fresh         []byte `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	Echoes        []byte `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
+	Fresh         []byte          `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Echoes        []byte          `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
+	Steps         []*leasepb.Step `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +297,13 @@ func (x *Merged) GetFresh() []byte {
 func (x *Merged) GetEchoes() []byte {
 	if x != nil {
 		return x.Echoes
+	}
+	return nil
+}
+
+func (x *Merged) GetSteps() []*leasepb.Step {
+	if x != nil {
+		return x.Steps
 	}
 	return nil
 }
@@ -414,10 +431,12 @@ type Greeting struct {
 	ZonesDigest uint64 `protobuf:"varint,5,opt,name=zones_digest,json=zonesDigest,proto3" json:"zones_digest,omitempty"`
 	// Left out when the twin's digest is the same.
 	Zones *leasepb.Zones `protobuf:"bytes,6,opt,name=zones,proto3" json:"zones,omitempty"`
-	// Every range whose lease is kept here has a holder with a steady bid.
-	Steady bool `protobuf:"varint,7,opt,name=steady,proto3" json:"steady,omitempty"`
+	// Every range whose lease is kept here has a holder.
+	Held bool `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
 	// The leader has stopped taking events, so that its log can start over.
-	Draining      bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// No price under an earlier zone table was committed after this time.
+	ZonesAt       int64 `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,9 +513,9 @@ func (x *Greeting) GetZones() *leasepb.Zones {
 	return nil
 }
 
-func (x *Greeting) GetSteady() bool {
+func (x *Greeting) GetHeld() bool {
 	if x != nil {
-		return x.Steady
+		return x.Held
 	}
 	return false
 }
@@ -506,6 +525,13 @@ func (x *Greeting) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Greeting) GetZonesAt() int64 {
+	if x != nil {
+		return x.ZonesAt
+	}
+	return 0
 }
 
 // Shipment holds every event that the sender accepted in (after, through].
@@ -617,6 +643,7 @@ type Shipped struct {
 	Closed        int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	Saw           int64                  `protobuf:"varint,2,opt,name=saw,proto3" json:"saw,omitempty"`
 	Spans         []byte                 `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
+	Steps         []*leasepb.Step        `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +695,13 @@ func (x *Shipped) GetSaw() int64 {
 func (x *Shipped) GetSpans() []byte {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *Shipped) GetSteps() []*leasepb.Step {
+	if x != nil {
+		return x.Steps
 	}
 	return nil
 }
@@ -1351,7 +1385,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\"\xea\x03\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\"\x97\x04\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -1368,11 +1402,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"last_clash\x18\v \x01(\tR\tlastClash\x12)\n" +
 	"\x04seed\x18\f \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x123\n" +
-	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\"N\n" +
+	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x12+\n" +
+	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"{\n" +
 	"\x06Merged\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
-	"\x06echoes\x18\x03 \x01(\fR\x06echoes\"\xe0\x02\n" +
+	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xe0\x02\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1383,16 +1419,17 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\x12!\n" +
 	"\foverride_era\x18\a \x01(\x04R\voverrideEra\x12#\n" +
 	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12,\n" +
-	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\"\x89\x02\n" +
+	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\"\xa0\x02\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12!\n" +
 	"\fzones_digest\x18\x05 \x01(\x04R\vzonesDigest\x12,\n" +
-	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
-	"\x06steady\x18\a \x01(\bR\x06steady\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"\x92\x02\n" +
+	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x12\n" +
+	"\x04held\x18\a \x01(\bR\x04held\x12\x1a\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12\x19\n" +
+	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\"\x92\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -1401,11 +1438,12 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x18.twinsurge.shard.ShippedR\aentries\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\x03R\atrimmed\"I\n" +
+	"\atrimmed\x18\b \x01(\x03R\atrimmed\"v\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
-	"\x05spans\x18\x03 \x01(\fR\x05spans\"\x89\x01\n" +
+	"\x05spans\x18\x03 \x01(\fR\x05spans\x12+\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x89\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
@@ -1498,9 +1536,10 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Outcome)(nil),          // 14: twinsurge.shard.Outcome
 	(*leasepb.Change)(nil),   // 15: twinsurge.lease.Change
 	(*digestpb.Verdict)(nil), // 16: twinsurge.digest.Verdict
-	(*leasepb.Zones)(nil),    // 17: twinsurge.lease.Zones
-	(*digestpb.Samples)(nil), // 18: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),    // 19: twinsurge.lease.Table
+	(*leasepb.Step)(nil),     // 17: twinsurge.lease.Step
+	(*leasepb.Zones)(nil),    // 18: twinsurge.lease.Zones
+	(*digestpb.Samples)(nil), // 19: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),    // 20: twinsurge.lease.Table
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -1508,24 +1547,27 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	15, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	7,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
 	16, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	0,  // 5: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	3,  // 6: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	17, // 7: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	4,  // 8: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 9: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	7,  // 10: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	4,  // 11: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	4,  // 12: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	18, // 13: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	3,  // 14: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	19, // 15: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	16, // 16: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	13, // 17: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	17, // 6: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 7: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	3,  // 8: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	18, // 9: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	4,  // 10: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	6,  // 11: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	7,  // 12: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	17, // 13: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	4,  // 14: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	4,  // 15: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	19, // 16: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	3,  // 17: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	20, // 18: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	16, // 19: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	13, // 20: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

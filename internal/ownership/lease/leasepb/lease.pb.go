@@ -104,15 +104,8 @@ type Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	Load  uint64                 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
-	// Lower is better: the node's place among the range's replicas.
-	Rank uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
-	// How far it had read the region's logs when it last priced the range.
-	Priced int64 `protobuf:"varint,4,opt,name=priced,proto3" json:"priced,omitempty"`
-	// It has priced every recent second from both regions' events.
-	Steady bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
-	// It has lately seen the other replica trail it. That comes before the rank in
-	// who is asked to yield, but not in what the table records, which all versions must agree on.
-	Ahead         bool `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Lower is better: the node's fitness, and then its place among the range's replicas.
+	Rank          uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,27 +159,6 @@ func (x *Bid) GetRank() uint32 {
 		return x.Rank
 	}
 	return 0
-}
-
-func (x *Bid) GetPriced() int64 {
-	if x != nil {
-		return x.Priced
-	}
-	return 0
-}
-
-func (x *Bid) GetSteady() bool {
-	if x != nil {
-		return x.Steady
-	}
-	return false
-}
-
-func (x *Bid) GetAhead() bool {
-	if x != nil {
-		return x.Ahead
-	}
-	return false
 }
 
 // Grant answers a committed Renewal.
@@ -308,8 +280,8 @@ type Holding struct {
 	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	Load    uint64                 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
 	Term    uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	// How far the range's earlier holders had priced it.
-	Floor         int64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The seq of the last Step that was accepted under this term.
+	Steps         uint64 `protobuf:"varint,6,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,9 +344,9 @@ func (x *Holding) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Holding) GetFloor() int64 {
+func (x *Holding) GetSteps() uint64 {
 	if x != nil {
-		return x.Floor
+		return x.Steps
 	}
 	return 0
 }
@@ -603,7 +575,6 @@ type Table struct {
 	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Zones         *Zones                 `protobuf:"bytes,4,opt,name=zones,proto3" json:"zones,omitempty"`
 	Leaving       *Zones                 `protobuf:"bytes,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Floors        []*Floor               `protobuf:"bytes,6,rep,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,36 +644,38 @@ func (x *Table) GetLeaving() *Zones {
 	return nil
 }
 
-func (x *Table) GetFloors() []*Floor {
-	if x != nil {
-		return x.Floors
-	}
-	return nil
-}
-
-// Floor is the greatest Bid.priced of a range's holders.
-type Floor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	Priced        int64                  `protobuf:"varint,2,opt,name=priced,proto3" json:"priced,omitempty"`
+// Step is what a range's holder publishes at one time. The log fences it, and knows nothing of its body.
+type Step struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Counts a term's steps from 1. Of several with one seq, only the first to come is accepted.
+	Seq  uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Body []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// Set by the leader that accepts it.
+	Region   uint32 `protobuf:"varint,5,opt,name=region,proto3" json:"region,omitempty"`
+	CommitMs int64  `protobuf:"varint,6,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// Set by the twin's leader, if its region may have taken zones over before the step's had heard:
+	// the zone terms that it had then. What the step says of those zones under lower terms was never in force.
+	Overruled     *Zones `protobuf:"bytes,7,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Floor) Reset() {
-	*x = Floor{}
+func (x *Step) Reset() {
+	*x = Step{}
 	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Floor) String() string {
+func (x *Step) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Floor) ProtoMessage() {}
+func (*Step) ProtoMessage() {}
 
-func (x *Floor) ProtoReflect() protoreflect.Message {
+func (x *Step) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -714,23 +687,166 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
-func (*Floor) Descriptor() ([]byte, []int) {
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
 	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Floor) GetRange() uint32 {
+func (x *Step) GetRange() uint32 {
 	if x != nil {
 		return x.Range
 	}
 	return 0
 }
 
-func (x *Floor) GetPriced() int64 {
+func (x *Step) GetTerm() uint64 {
 	if x != nil {
-		return x.Priced
+		return x.Term
 	}
 	return 0
+}
+
+func (x *Step) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Step) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Step) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *Step) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *Step) GetOverruled() *Zones {
+	if x != nil {
+		return x.Overruled
+	}
+	return nil
+}
+
+// Proposal holds a node's next Steps for one shard, in place of any that it proposed before.
+type Proposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the zone tables that they were made under.
+	ZonesSeen uint64  `protobuf:"varint,1,opt,name=zones_seen,json=zonesSeen,proto3" json:"zones_seen,omitempty"`
+	Steps     []*Step `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Terms that a range's prices show to have been used, and that the shard seems to have lost.
+	Claimed       *Zones `protobuf:"bytes,3,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proposal) Reset() {
+	*x = Proposal{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposal) ProtoMessage() {}
+
+func (x *Proposal) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
+func (*Proposal) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Proposal) GetZonesSeen() uint64 {
+	if x != nil {
+		return x.ZonesSeen
+	}
+	return 0
+}
+
+func (x *Proposal) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Proposal) GetClaimed() *Zones {
+	if x != nil {
+		return x.Claimed
+	}
+	return nil
+}
+
+// Committed gives a proposer those of its Steps that are now in the log.
+type Committed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*Step                `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Committed) Reset() {
+	*x = Committed{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Committed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Committed) ProtoMessage() {}
+
+func (x *Committed) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Committed.ProtoReflect.Descriptor instead.
+func (*Committed) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Committed) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
 }
 
 var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
@@ -744,14 +860,11 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12(\n" +
 	"\x04bids\x18\x04 \x03(\v2\x14.twinsurge.lease.BidR\x04bids\x12\x1d\n" +
 	"\n" +
-	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"\x89\x01\n" +
+	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"I\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
-	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
-	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x16\n" +
-	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x14\n" +
-	"\x05ahead\x18\x06 \x01(\bR\x05ahead\"\xae\x02\n" +
+	"\x04rank\x18\x03 \x01(\rR\x04rankJ\x04\b\x04\x10\a\"\xae\x02\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -761,13 +874,13 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\fzones_digest\x18\x06 \x01(\x04R\vzonesDigest\x12,\n" +
 	"\x05zones\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
 	"\aleaving\x18\b \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12\x14\n" +
-	"\x05muted\x18\t \x01(\bR\x05muted\"w\n" +
+	"\x05muted\x18\t \x01(\bR\x05muted\"}\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x04R\x04load\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x03R\x05floor\"3\n" +
+	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xda\x02\n" +
@@ -783,17 +896,28 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06now_ms\x18\b \x01(\x03R\x05nowMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa0\x02\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xf6\x01\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12,\n" +
 	"\x05zones\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
-	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12.\n" +
-	"\x06floors\x18\x06 \x03(\v2\x16.twinsurge.lease.FloorR\x06floors\"5\n" +
-	"\x05Floor\x12\x14\n" +
-	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
-	"\x06priced\x18\x02 \x01(\x03R\x06pricedBAZ?github.com/twinsurge/twinsurge/internal/ownership/lease/leasepbb\x06proto3"
+	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleavingJ\x04\b\x06\x10\a\"\xc1\x01\n" +
+	"\x04Step\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\rR\x06region\x12\x1b\n" +
+	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x124\n" +
+	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\"\x88\x01\n" +
+	"\bProposal\x12\x1d\n" +
+	"\n" +
+	"zones_seen\x18\x01 \x01(\x04R\tzonesSeen\x12+\n" +
+	"\x05steps\x18\x02 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x120\n" +
+	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\"8\n" +
+	"\tCommitted\x12+\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05stepsBAZ?github.com/twinsurge/twinsurge/internal/ownership/lease/leasepbb\x06proto3"
 
 var (
 	file_twinsurge_lease_lease_proto_rawDescOnce sync.Once
@@ -807,17 +931,19 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 	return file_twinsurge_lease_lease_proto_rawDescData
 }
 
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
-	(*Renewal)(nil), // 0: twinsurge.lease.Renewal
-	(*Bid)(nil),     // 1: twinsurge.lease.Bid
-	(*Grant)(nil),   // 2: twinsurge.lease.Grant
-	(*Holding)(nil), // 3: twinsurge.lease.Holding
-	(*Zones)(nil),   // 4: twinsurge.lease.Zones
-	(*Change)(nil),  // 5: twinsurge.lease.Change
-	(*Expiry)(nil),  // 6: twinsurge.lease.Expiry
-	(*Table)(nil),   // 7: twinsurge.lease.Table
-	(*Floor)(nil),   // 8: twinsurge.lease.Floor
+	(*Renewal)(nil),   // 0: twinsurge.lease.Renewal
+	(*Bid)(nil),       // 1: twinsurge.lease.Bid
+	(*Grant)(nil),     // 2: twinsurge.lease.Grant
+	(*Holding)(nil),   // 3: twinsurge.lease.Holding
+	(*Zones)(nil),     // 4: twinsurge.lease.Zones
+	(*Change)(nil),    // 5: twinsurge.lease.Change
+	(*Expiry)(nil),    // 6: twinsurge.lease.Expiry
+	(*Table)(nil),     // 7: twinsurge.lease.Table
+	(*Step)(nil),      // 8: twinsurge.lease.Step
+	(*Proposal)(nil),  // 9: twinsurge.lease.Proposal
+	(*Committed)(nil), // 10: twinsurge.lease.Committed
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	1,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -831,12 +957,15 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	3,  // 8: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
 	4,  // 9: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
 	4,  // 10: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	8,  // 11: twinsurge.lease.Table.floors:type_name -> twinsurge.lease.Floor
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 11: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	8,  // 12: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	4,  // 13: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	8,  // 14: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -850,7 +979,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -466,10 +466,12 @@ func (x *Manifest_Position) GetTwinClosedMs() int64 {
 }
 
 type Manifest_Piece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Meta          []byte                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Meta  []byte                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
+	// It holds prices, not windows.
+	Prices        bool `protobuf:"varint,4,opt,name=prices,proto3" json:"prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +525,13 @@ func (x *Manifest_Piece) GetMeta() []byte {
 		return x.Meta
 	}
 	return nil
+}
+
+func (x *Manifest_Piece) GetPrices() bool {
+	if x != nil {
+		return x.Prices
+	}
+	return false
 }
 
 type Offers_Offer struct {
@@ -651,7 +660,7 @@ var File_twinsurge_checkpoint_checkpoint_proto protoreflect.FileDescriptor
 
 const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xd7\x02\n" +
+	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xef\x02\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12E\n" +
 	"\tpositions\x18\x02 \x03(\v2'.twinsurge.checkpoint.Manifest.PositionR\tpositions\x12<\n" +
@@ -659,11 +668,12 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12$\n" +
-	"\x0etwin_closed_ms\x18\x03 \x01(\x03R\ftwinClosedMs\x1a?\n" +
+	"\x0etwin_closed_ms\x18\x03 \x01(\x03R\ftwinClosedMs\x1aW\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04meta\x18\x03 \x01(\fR\x04meta\"b\n" +
+	"\x04meta\x18\x03 \x01(\fR\x04meta\x12\x16\n" +
+	"\x06prices\x18\x04 \x01(\bR\x06prices\"b\n" +
 	"\aCatalog\x12<\n" +
 	"\tmanifests\x18\x01 \x03(\v2\x1e.twinsurge.checkpoint.ManifestR\tmanifests\x12\x19\n" +
 	"\bhas_pack\x18\x02 \x01(\bR\ahasPack\"o\n" +

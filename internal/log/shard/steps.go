@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// maxStepBytesPerEntry leaves further nodes' proposals for the next entry.
+const maxStepBytesPerEntry = 4 << 20
+
+// fence lets into the log only the prices of a range's present holder.
+//
+// Steps ride in entries that were being written anyway, and no throttle holds them
+// back: under overload prices matter most, and a range has only one step in flight.
+type fence struct {
+	leases *lease.Table // as of the last entry proposed
+	offers []offer      // each node's latest, in the order of their coming
+	// zonesAt is a commit time by which the zone table was as it is now. See leader.greeted.
+	zonesAt event.Millis
+}
+
+type offer struct {
+	from actor.Addr
+	*leasepb.Proposal
+}
+
+func (l *leader) takeProposal(from actor.Addr, msg *leasepb.Proposal) {
+	if !l.open() {
+		return
+	}
+	if msg.Claimed != nil {
+		l.learned = lease.MergeZones(l.learned, msg.Claimed)
+	}
+	if i := slices.IndexFunc(l.offers, func(o offer) bool { return o.from == from }); i >= 0 {
+		l.offers[i].Proposal = msg
+	} else {
+		l.offers = append(l.offers, offer{from, msg})
+	}
+}
+
+// acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.
+func (l *leader) acceptSteps(p *proposal) {
+	if !p.Pricing || l.draining() {
+		l.offers = nil
+	}
+	for len(l.offers) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
+		o, first := l.offers[0], len(p.Steps)
+		l.offers = slices.Delete(l.offers, 0, 1)
+		for _, s := range o.Steps {
+			if l.leases.Accepts(s, o.ZonesSeen) {
+				l.leases.Advance(s)
+				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
+					Region: uint32(l.ledger.region), CommitMs: p.Closed})
+			}
+		}
+		if accepted := slices.Clip(p.Steps[first:]); len(accepted) > 0 {
+			p.after = append(p.after, func() { l.env.Send(o.from, &leasepb.Committed{Steps: accepted}) })
+		}
+	}
+}
+
+// twinSteps returns a twin's entry's steps as this log is to keep them. saw is how far the twin had
+// merged this log before that entry; our zone table reaches it no later than the entry at zonesAt does.
+func (l *leader) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.Step {
+	var overruled *leasepb.Zones
+	if len(theirs.Steps) > 0 && saw < l.zonesAt {
+		overruled = l.leases.OwnZones()
+	}
+	steps := make([]*leasepb.Step, len(theirs.Steps))
+	for i, s := range theirs.Steps {
+		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
+			Region: uint32(l.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
+	}
+	return steps
+}
+
+func weighSteps(steps []*leasepb.Step) (bytes int) {
+	const stepOverhead = 32
+	for _, s := range steps {
+		bytes += stepOverhead + len(s.Body)
+	}
+	return bytes
+}
+
+// stepsOf returns an entry's steps in the order in which they apply.
+func stepsOf(e *shardpb.Entry) (steps []*leasepb.Step) {
+	for _, m := range e.Merged {
+		steps = append(steps, m.Steps...)
+	}
+	return append(steps, e.Steps...)
+}
+
+// recentStepEntries covers a second or more, in which every stream's node reads the log at least once.
+const recentStepEntries = 64
+
+// Steps returns the steps in the entries after a commit time, as many as can be read and are
+// about maxBytes long, and the commit time to go on from. It may be called from any goroutine.
+func (h *History) Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step, through event.Millis) {
+	const maxEntries = 1024
+	through = after
+	for entries, bytes := 0, 0; entries < maxEntries && bytes < maxBytes; entries++ {
+		h.mu.Lock()
+		i := h.after(through)
+		if through < h.extent.Trimmed || i == len(h.lines) {
+			h.mu.Unlock()
+			break
+		}
+		line := h.lines[i]
+		h.mu.Unlock()
+		some := line.steps
+		if line.hasSteps && some == nil {
+			e, err := h.entry(line.closed)
+			if err != nil {
+				break
+			}
+			some, bytes = stepsOf(e), bytes+len(e.Accepted) // reading them took that long
+		}
+		steps, through, bytes = append(steps, some...), line.closed, bytes+weighSteps(some)
+	}
+	return steps, through
+}

@@ -1,0 +1,63 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+)
+
+// Epoch orders a cell's owners: the zone's term, then the range's.
+type Epoch uint64
+
+const rangeTermBits = 32
+
+// EpochOf joins the two terms.
+func EpochOf(zoneTerm zone.Term, rangeTerm uint64) Epoch {
+	return Epoch(zoneTerm)<<rangeTermBits | Epoch(rangeTerm)
+}
+
+// standing is what a shard's last grant allows. It is replaced, never changed.
+type standing struct {
+	Leader    string        // who sent the grant
+	Stamp     event.Millis  // its commit time
+	StampedAt time.Duration // the Uptime when it came
+
+	Zones      zone.Table
+	leaving    zone.Table
+	Digest     uint64       // of both tables
+	ZonesSince event.Millis // the Stamp of the first grant with that Digest
+
+	until    moment
+	holdings map[event.Range]holding
+}
+
+type holding struct {
+	load, term uint64
+	since      event.Millis
+}
+
+// Tenure is this node's right to one range at one moment.
+type Tenure struct {
+	*standing
+	// Term is zero unless the node holds the range's lease.
+	Term uint64
+	// Since is the Stamp of the first grant with that Term. Every step of
+	// an earlier holder is at or before it in the shard's log.
+	Since event.Millis
+}
+
+// Tenure may be called from any goroutine. It is the fence for reads: call it while the price to be given out can't change.
+func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
+	t := Tenure{standing: h.shards[r.LeaseShard(len(h.shards))].standing.Load()}
+	if held := t.holdings[r]; held.load == load && h.now().before(t.until) {
+		t.Term, t.Since = held.term, held.since
+	}
+	return t
+}
+
+// Zone returns the term of a zone with that home, and whether it is on its way to the twin.
+func (t Tenure) Zone(z event.Cell, home event.Region) (term zone.Term, leaving bool) {
+	term = t.Zones.Term(z, home)
+	return term, t.leaving.Term(z, home) > term
+}

@@ -1,0 +1,146 @@
+// Package board holds the prices that the log has committed for a range, and their stored form.
+package board
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// Board is each cell's latest quote in one range, from either region. Only
+// committed steps change it, so whatever is read from it is durable. It is locked with its range.
+//
+// A region begins to publish a zone with a claim: a step that names the zone's new term and
+// restates all its quotes. The claim replaces what a Board had of the zone, and quotes under an
+// earlier term are ignored from then on. So the regions' steps may be interleaved in any way, and
+// all four replicas of a range end with the same prices, even after a takeover that missed some.
+type Board struct {
+	cluster *settings.Cluster
+
+	entries []entry
+	index   map[event.Cell]uint32 // into entries
+	bases   []Basis               // few, so that an entry needs only a place in it
+
+	zones  zone.Table // the terms that have been claimed
+	claims int
+	last   [2]last // by region
+	floor  uint64  // above the version of every quote that was forgotten
+}
+
+type entry struct {
+	numbers
+	basis uint32
+}
+
+type last struct {
+	commit event.Millis
+	term   uint64
+}
+
+// New returns a Board on which no cell has published.
+func New(cluster *settings.Cluster) *Board {
+	return &Board{cluster: cluster, index: map[event.Cell]uint32{}}
+}
+
+// Quote returns a cell's latest quote. One that has none is at par, and its Published is zero.
+func (b *Board) Quote(cell event.Cell) Quote {
+	if i, ok := b.index[cell]; ok {
+		return b.at(int(i))
+	}
+	return Quote{numbers: numbers{Cell: cell, Version: b.floor, Value: rule.Par, Previous: rule.Par}}
+}
+
+func (b *Board) at(i int) Quote { return Quote{b.entries[i].numbers, b.bases[b.entries[i].basis]} }
+
+// All yields every quote, in an order that depends only on the steps.
+func (b *Board) All(yield func(Quote) bool) {
+	for i := 0; i < len(b.entries) && yield(b.at(i)); i++ {
+	}
+}
+
+// Len returns the number of quotes.
+func (b *Board) Len() int { return len(b.entries) }
+
+// Zones returns the terms that have been claimed.
+func (b *Board) Zones() zone.Table { return b.zones }
+
+// ZoneTerm returns the term under which a zone's quotes are in force.
+func (b *Board) ZoneTerm(z event.Cell) zone.Term { return b.zones.Term(z, b.cluster.Home(z)) }
+
+// Claims counts the claims that have been applied.
+func (b *Board) Claims() int { return b.claims }
+
+// Term returns the range's term in a region's last step.
+func (b *Board) Term(r event.Region) uint64 { return b.last[r].term }
+
+// Has reports whether a region's steps have been applied up to a commit time.
+func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <= b.last[r].commit }
+
+// Apply takes a committed step that the Board doesn't have. Each region's must come in their own order.
+func (b *Board) Apply(s *Step) {
+	b.last[s.Region] = last{s.Commit, s.Term}
+	if s.Claims() {
+		b.drop(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
+		b.zones, b.claims = b.zones.Merge(s.Claim), b.claims+1
+	}
+	var z event.Cell
+	var term zone.Term
+	for _, list := range [][]Dated{s.Restated, s.Published} {
+		for i := range list {
+			q := &list[i]
+			if q.Cell.Zone() != z {
+				z, term = q.Cell.Zone(), b.ZoneTerm(q.Cell.Zone())
+			}
+			if q.ZoneTerm >= term {
+				b.put(&q.Quote)
+			}
+		}
+	}
+}
+
+// Yields reports whether a step's claim would replace the Board's quotes of a zone.
+func (b *Board) Yields(z event.Cell, s *Step) bool {
+	held, claimed := b.ZoneTerm(z), s.Claim.Term(z, b.cluster.Home(z))
+	return claimed.Owner() == s.Region && (claimed > held || claimed == held && s.Afresh)
+}
+
+func (b *Board) put(q *Quote) {
+	basis := len(b.bases) - 1
+	if basis < 0 || b.bases[basis] != q.Basis {
+		if basis = slices.Index(b.bases, q.Basis); basis < 0 {
+			basis, b.bases = len(b.bases), append(b.bases, q.Basis)
+		}
+	}
+	i, known := b.index[q.Cell]
+	if !known {
+		i = uint32(len(b.entries))
+		b.index[q.Cell], b.entries = i, append(b.entries, entry{})
+	}
+	b.entries[i] = entry{q.numbers, uint32(basis)}
+}
+
+// Forget drops the quotes that have rested at par since before that time, and raises the version
+// of every cell without one. No step that was made from this Board may still be on its way into the
+// log, or it would bring a cell's version down again.
+func (b *Board) Forget(before event.Millis) {
+	b.drop(func(e *entry) bool {
+		rested := e.Value == rule.Par && e.Published < before
+		if rested {
+			b.floor = max(b.floor, e.Version+1)
+		}
+		return rested
+	})
+}
+
+func (b *Board) drop(unwanted func(*entry) bool) {
+	for i := len(b.entries) - 1; i >= 0; i-- {
+		if e, end := &b.entries[i], len(b.entries)-1; unwanted(e) {
+			b.index[b.entries[end].Cell] = uint32(i)
+			delete(b.index, e.Cell)
+			*e, b.entries = b.entries[end], b.entries[:end]
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package board
+
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+)
+
+const (
+	// Tick is the least time between two publications of a cell. Each is dated at a whole multiple of it.
+	Tick           event.Millis = 1000 / ticksPerSecond
+	ticksPerSecond              = 4
+)
+
+// Quote is one publication of a cell's multiplier, with its inputs.
+type Quote struct {
+	numbers
+	Basis
+}
+
+// numbers is the part of a Quote that differs from cell to cell.
+type numbers struct {
+	Cell            event.Cell
+	Demand, Supply  uint64
+	Version         uint64 // counts the cell's publications, whoever made them
+	Published       event.Millis
+	Value, Previous rule.Tenths
+	// earlier is how far the price moved at each tick before Published, the latest first.
+	// It travels with the quote, so that the limit on steps holds across owners.
+	earlier [ticksPerSecond - 1]rule.Tenths
+}
+
+// Basis names what a Quote was priced by.
+type Basis struct {
+	Policy uint64 // the policy's version
+	Cap    uint64 // the cap that held it down, or zero
+}
+
+// Publication is a Quote as an owner gives it out.
+type Publication struct {
+	Quote
+	Epoch     lease.Epoch
+	Watermark event.Millis // of the latest inputs from which it was published or found still right
+}
+
+// Toward returns the publication that follows q at about now, on the way to
+// the target, unless the price is there or may not move yet. The caller fills in its inputs.
+//
+// A second's allowance is spread over its ticks. A price that took it all at once would
+// stand off its target for the rest of the second, under a watermark that grew old.
+func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (next Quote, moved bool) {
+	next.Cell, next.Version, next.Previous = q.Cell, q.Version+1, q.Value
+	next.Published = max(now/Tick*Tick, q.Published+Tick) // the last owner's clock may have been ahead
+	moves := [...]rule.Tenths{distance(q.Value, q.Previous), q.earlier[0], q.earlier[1]}
+	if rested := (next.Published-q.Published)/Tick - 1; rested < event.Millis(len(next.earlier)) {
+		copy(next.earlier[rested:], moves[:])
+	}
+	left, ticks := terms.Step, rule.Tenths(ticksPerSecond)
+	for _, size := range next.earlier {
+		left, ticks = left-min(left, size), ticks-min(size, 1)
+	}
+	stride := min((left+ticks-1)/ticks, distance(q.Value, target))
+	if next.Value = q.Value + stride; target < q.Value {
+		next.Value = min(q.Value-stride, terms.Ceiling)
+	}
+	return next, next.Value != q.Value
+}
+
+func distance(a, b rule.Tenths) rule.Tenths { return max(a, b) - min(a, b) }

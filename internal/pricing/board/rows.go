@@ -1,0 +1,116 @@
+package board
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+)
+
+// The packed form of quotes, in steps and in checkpoints. docs/formats/prices.md describes it.
+
+var errMalformed = errors.New("malformed prices")
+
+// group is what the quotes of one boardpb.Quotes have in common.
+type group struct {
+	zoneTerm zone.Term
+	Basis
+}
+
+// pack encodes n quotes. Within a group they keep their order.
+func pack(n int, quote func(i int) (*numbers, group)) (packed []*boardpb.Quotes) {
+	type writer struct {
+		*boardpb.Quotes
+		cell event.Cell // of the last row
+	}
+	var differing uint64
+	for i := 1; i < n; i++ {
+		a, _ := quote(i - 1)
+		b, _ := quote(i)
+		differing |= uint64(a.Cell ^ b.Cell)
+	}
+	shift := uint32(bits.TrailingZeros64(differing)) % 64
+	writers := map[group]*writer{}
+	var w *writer
+	var current group
+	for i := range n {
+		q, g := quote(i)
+		if w == nil || g != current {
+			if w, current = writers[g], g; w == nil {
+				w = &writer{&boardpb.Quotes{ZoneTerm: uint32(g.zoneTerm), PolicyVersion: g.Policy, Cap: g.Cap,
+					FirstCell: uint64(q.Cell), FirstPublishedMs: int64(q.Published), Shift: shift}, q.Cell}
+				if writers[g], packed = w, append(packed, w.Quotes); i == 0 {
+					const usualRowBytes = 14
+					w.Rows = make([]byte, 0, n*usualRowBytes)
+				}
+			}
+		}
+		w.Rows, w.cell = appendRow(w.Rows, q, int64(q.Cell-w.cell)>>shift, event.Millis(w.FirstPublishedMs)), q.Cell
+	}
+	return packed
+}
+
+func appendRow(row []byte, q *numbers, gap int64, first event.Millis) []byte {
+	ticks, busy := int64((q.Published-first)/Tick)<<1, q.earlier != [len(q.earlier)]rule.Tenths{}
+	if busy {
+		ticks |= 1
+	}
+	row = binary.AppendVarint(binary.AppendVarint(row, gap), ticks)
+	for _, v := range [...]uint64{uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, q.Version} {
+		row = binary.AppendUvarint(row, v)
+	}
+	if busy {
+		for _, size := range q.earlier {
+			row = binary.AppendUvarint(row, uint64(size))
+		}
+	}
+	return row
+}
+
+// unpack passes fn each quote, which it may not keep.
+func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
+	for _, g := range packed {
+		q := Dated{Quote{numbers{Cell: event.Cell(g.FirstCell)}, Basis{g.PolicyVersion, g.Cap}}, zone.Term(g.ZoneTerm)}
+		for in := (reader{rest: g.Rows}); len(in.rest) > 0; {
+			q.Cell += event.Cell(in.signed() << (g.Shift % 64))
+			ticks := in.signed()
+			q.Published = event.Millis(g.FirstPublishedMs) + event.Millis(ticks>>1)*Tick
+			q.Value, q.Previous = rule.Tenths(in.unsigned()), rule.Tenths(in.unsigned())
+			q.Demand, q.Supply, q.Version = in.unsigned(), in.unsigned(), in.unsigned()
+			for i := range q.earlier {
+				if q.earlier[i] = 0; ticks&1 != 0 {
+					q.earlier[i] = rule.Tenths(in.unsigned())
+				}
+			}
+			if in.short {
+				return errMalformed
+			}
+			fn(&q)
+		}
+	}
+	return nil
+}
+
+type reader struct {
+	rest  []byte
+	short bool
+}
+
+func (r *reader) unsigned() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.short = true
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) signed() int64 {
+	v := r.unsigned()
+	return int64(v>>1) ^ -int64(v&1)
+}

@@ -1,0 +1,42 @@
+package board
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// Snapshot quickly copies the Board, and returns what encodes that copy without the lock.
+func (b *Board) Snapshot() (encode func() []byte) {
+	entries, bases := slices.Clone(b.entries), slices.Clone(b.bases)
+	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor}
+	for _, l := range b.last {
+		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
+	}
+	return func() []byte {
+		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) { return &entries[i].numbers, group{Basis: bases[entries[i].basis]} })
+		saved, err := proto.Marshal(pb)
+		if err != nil {
+			panic(err)
+		}
+		return saved
+	}
+}
+
+// Restore returns the Board that a Snapshot encoded.
+func Restore(cluster *settings.Cluster, saved []byte) (*Board, error) {
+	b, pb := New(cluster), new(boardpb.Board)
+	if proto.Unmarshal(saved, pb) != nil || len(pb.Last) != len(b.last) {
+		return nil, errMalformed
+	}
+	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
+	for r, l := range pb.Last {
+		b.last[r] = last{event.Millis(l.CommitMs), l.Term}
+	}
+	return b, unpack(pb.Quotes, func(q *Dated) { b.put(&q.Quote) })
+}

@@ -1,0 +1,78 @@
+package board
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
+)
+
+// Step is what a range's holder publishes at one tick.
+type Step struct {
+	Region event.Region
+	Node   string
+	Term   uint64       // the range's
+	Commit event.Millis // in Region's log; zero until it is committed
+	// Watermark is that of the inputs for which, with this step, every price that the node owned was right.
+	Watermark event.Millis
+	Published []Dated
+
+	// Claim has the terms under which Region publishes from this step on. Restated has the quotes
+	// of the zones whose terms it raises, or if Afresh of all Region's zones, less those in Published.
+	Claim    zone.Table
+	Afresh   bool
+	Restated []Dated
+}
+
+// Dated is a quote with the term that its zone had.
+type Dated struct {
+	Quote
+	ZoneTerm zone.Term
+}
+
+// Claims reports whether the step is a claim.
+func (s *Step) Claims() bool { return s.Afresh || len(s.Claim) > 0 }
+
+// Publication returns one of the step's quotes as it was given out.
+func (s *Step) Publication(q *Dated) Publication {
+	return Publication{q.Quote, lease.EpochOf(q.ZoneTerm, s.Term), s.Watermark}
+}
+
+// Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
+func (s *Step) Body() []byte {
+	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh,
+		Published: packList(s.Published), Restated: packList(s.Restated)}
+	if len(s.Claim) > 0 {
+		pb.Claim = lease.EncodeZones(s.Claim)
+	}
+	body, err := proto.Marshal(pb)
+	if err != nil {
+		panic(err)
+	}
+	return body
+}
+
+func packList(list []Dated) []*boardpb.Quotes {
+	return pack(len(list), func(i int) (*numbers, group) { return &list[i].numbers, group{list[i].ZoneTerm, list[i].Basis} })
+}
+
+// Parse fills s from a step in the log, and uses the memory of its lists again.
+func (s *Step) Parse(in *leasepb.Step) error {
+	pb := new(boardpb.Step)
+	if err := proto.Unmarshal(in.Body, pb); err != nil || in.Region > uint32(event.West) {
+		return errMalformed
+	}
+	*s = Step{Region: event.Region(in.Region), Node: pb.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
+		Watermark: event.Millis(pb.WatermarkMs), Afresh: pb.Afresh, Published: s.Published[:0]}
+	if pb.Claim != nil {
+		s.Claim = lease.DecodeZones(pb.Claim)
+	}
+	return errors.Join(
+		unpack(pb.Published, func(q *Dated) { s.Published = append(s.Published, *q) }),
+		unpack(pb.Restated, func(q *Dated) { s.Restated = append(s.Restated, *q) }))
+}

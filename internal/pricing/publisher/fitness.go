@@ -1,0 +1,36 @@
+package publisher
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+const (
+	// A replica is late if a tick, or a round of the feed, is overdue by a quarter of a watermark's two seconds.
+	lateBy       = 500 * time.Millisecond
+	laggingAfter = 3 * time.Second
+	// recovery is how long a replica must go without being late before it takes a lease from
+	// another. A holder needs half as long, so one that was late together with its standby keeps it.
+	recovery = 10 * time.Second
+)
+
+// fitness judges a replica by the stamp of its last grant, which tells how far the log has got
+// whatever the clocks say, and also when the actor that reads the log is short of CPU.
+func (p *Publisher) fitness(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure) lease.Fitness {
+	if span(tenure.Stamp-locked.At().Least())+p.tickedAt-tenure.StampedAt > p.round+lateBy {
+		r.lateAt = p.tickedAt
+	}
+	calm := p.tickedAt - max(r.lateAt, p.stalledAt)
+	switch {
+	case span(tenure.Stamp-p.read(id, locked)) > laggingAfter:
+		return lease.Lagging
+	case calm >= recovery || calm >= recovery/2 && tenure.Term != 0:
+		return lease.Steady
+	}
+	return lease.Recovering
+}
+
+func span(ms event.Millis) time.Duration { return time.Duration(ms) * time.Millisecond }

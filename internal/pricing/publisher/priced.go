@@ -1,0 +1,111 @@
+package publisher
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// priced is one load of a range's prices. It implements replica.Prices, and is guarded by the range's lock.
+type priced struct {
+	*board.Board
+	region event.Region
+	logger *slog.Logger
+	parsed board.Step // for its memory
+
+	load   uint64 // its name in bids; zero until the first tick
+	lateAt time.Duration
+	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
+	checkedAt event.Millis
+	holding
+}
+
+// holding is what a replica knows as the holder of one term.
+type holding struct {
+	term              uint64
+	proposed, applied uint64 // the seq of the last step
+
+	checked bool // it has completed a step, or a look that found nothing to change
+
+	// settled has, by slot, a target for which the cell needs no step, or unsettled.
+	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.
+	settled  []rule.Tenths
+	premises premises
+}
+
+const unsettled rule.Tenths = 0
+
+// premises is all that can make a step necessary, other than a change of a cell's counts.
+type premises struct {
+	book   *rule.Book
+	zones  uint64
+	claims int
+}
+
+// inFlight reports whether a step that was made from this Board may yet be committed.
+func (h *holding) inFlight() bool { return h.proposed > h.applied }
+
+// Loader returns what a replica.Host needs to keep a range's prices for a Publisher.
+func Loader(cluster *settings.Cluster, region event.Region, logger *slog.Logger) replica.LoadPrices {
+	return func(pieces []window.Piece, disk window.Disk) (_ replica.Prices, err error) {
+		r := &priced{Board: board.New(cluster), region: region, logger: logger}
+		for _, piece := range pieces {
+			saved := make([]byte, piece.Size)
+			if _, err = disk.Piece(piece.ID).ReadAt(saved, 0); err == nil {
+				r.Board, err = board.Restore(cluster, saved)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("loading a checkpoint's prices: %w", err)
+		}
+		return r, nil
+	}
+}
+
+// Apply implements replica.Prices.
+func (r *priced) Apply(step *leasepb.Step) {
+	if step.Region > uint32(event.West) || r.Has(event.Region(step.Region), event.Millis(step.CommitMs)) {
+		return
+	}
+	if err := r.parsed.Parse(step); err != nil { // every replica passes over it alike
+		r.logger.Error("passing over a step in the log", "range", step.Range, "commit_ms", step.CommitMs, "error", err)
+		return
+	}
+	r.Board.Apply(&r.parsed)
+	if r.parsed.Region == r.region {
+		if r.checkedAt = r.parsed.Watermark; step.Term == r.term {
+			r.applied, r.checked = step.Seq, true
+		}
+	}
+	r.parsed.Restated = nil
+}
+
+// confirm takes the holder's own step from the leader, a round of the feed before it would come from the log.
+func (r *priced) confirm(step *leasepb.Step) {
+	if step.Term == r.term && step.Seq == r.applied+1 {
+		r.Apply(step)
+	}
+}
+
+// Cut implements replica.Prices.
+func (r *priced) Cut() replica.PricesCut { return cut(r.Snapshot()) }
+
+type cut func() []byte
+
+func (c cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
+	saved := c()
+	id, err := put(saved)
+	return []window.Piece{{ID: id, Size: int64(len(saved)), Meta: binary.AppendUvarint(nil, uint64(format.Prices.Newest)), Prices: true}}, err
+}
+
+func (cut) End(bool) {}

@@ -1,0 +1,168 @@
+// Package publisher prices the ranges whose leases this node holds, and gives out their multipliers.
+//
+// A price is a step in the log before it is anything else. At each tick the holder of a range
+// compares the committed prices with their targets, and proposes the changes to the range's
+// lease shard, whose leader accepts them only from that holder (lease.Table.Accepts). Every
+// replica, in both regions, takes the steps from the log into its board.Board.
+//
+// So nothing is handed over. A successor's grant lies in the same log, behind every step that was
+// accepted, and once it has read that far it has exactly its predecessor's prices.
+// journal/prices-in-the-log.md has the design that this replaced.
+package publisher
+
+import (
+	"maps"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+const (
+	// tickPhase puts a tick late in a send beat: that beat's acks are out, and the steps ride in the next one's entry.
+	tickPhase = event.Millis(settings.SendBeat * 7 / 10 / time.Millisecond)
+
+	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for keepAtPar.
+	forgetTicks              = 256
+	keepAtPar   event.Millis = 3_600_000
+)
+
+// Config sets up a Publisher.
+type Config struct {
+	Cluster *settings.Cluster
+	Rules   *rule.Source
+	Leases  *lease.Holder
+	// State must have been given this package's Loader.
+	State *replica.Host
+}
+
+// Publisher is the actor.Prices actor.
+type Publisher struct {
+	Config
+	env    actor.Env
+	region event.Region
+	view   *plan.View
+	round  time.Duration // of the feed
+
+	ticks    int
+	tickedAt time.Duration
+	// stalledAt is when the node started, or was last found to have missed ticks.
+	stalledAt time.Duration
+
+	candidacy   lease.Candidacy // as last sent
+	candidacyAt time.Duration
+
+	step board.Step // for its memory
+}
+
+// New returns a Publisher that starts with its first view.
+func New(env actor.Env, cfg Config) *Publisher {
+	return &Publisher{Config: cfg, env: env, region: env.Self().Region}
+}
+
+// Receive implements actor.Actor.
+func (p *Publisher) Receive(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *plan.View:
+		if p.view == nil {
+			p.stalledAt, p.tickedAt = p.env.Uptime(), p.env.Uptime()
+			p.keepTicking()
+		}
+		p.view, p.round = msg, feed.Round(msg.Local)
+	case *leasepb.Committed:
+		if from.Region == p.region {
+			for _, step := range msg.Steps {
+				p.with(event.Range(step.Range), func(r *priced, _ replica.Locked) { r.confirm(step) })
+			}
+		}
+	}
+}
+
+// with calls fn under a range's lock, if the range is served here.
+func (p *Publisher) with(id event.Range, fn func(*priced, replica.Locked)) {
+	if locked, served := p.State.Lock(id); served {
+		defer locked.Unlock()
+		fn(locked.Prices().(*priced), locked)
+	}
+}
+
+func (p *Publisher) keepTicking() {
+	p.env.After(span(board.Tick-(p.env.Now()-tickPhase)%board.Tick), func() {
+		p.tick()
+		p.keepTicking()
+	})
+}
+
+func (p *Publisher) tick() {
+	uptime := p.env.Uptime()
+	if uptime-p.tickedAt > span(board.Tick)+lateBy {
+		p.stalledAt = uptime
+	}
+	p.ticks, p.tickedAt = p.ticks+1, uptime
+	candidacy, drafts := lease.Candidacy{}, make([]draft, p.Cluster.Shards)
+	for id := range event.Range(p.Cluster.Ranges) {
+		p.with(id, func(r *priced, locked replica.Locked) {
+			tenure := p.follow(id, r, locked)
+			if !locked.Retired() {
+				candidacy[id] = lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
+			}
+			if (p.ticks+int(id))%forgetTicks == 0 && !r.inFlight() {
+				r.Forget(p.read(id, locked) - keepAtPar)
+			}
+			p.draft(id, r, locked, tenure, &drafts[id.LeaseShard(len(drafts))])
+		})
+	}
+	for s := range drafts {
+		p.propose(event.Shard(s), &drafts[s])
+	}
+	if uptime-p.candidacyAt >= p.Cluster.Lease/3 || !maps.Equal(candidacy, p.candidacy) {
+		p.candidacy, p.candidacyAt = candidacy, uptime
+		p.env.Send(p.env.Self().Sibling(actor.Lease, 0), candidacy)
+	}
+}
+
+// read returns how far a range has read the log that holds its prices.
+func (p *Publisher) read(id event.Range, locked replica.Locked) event.Millis {
+	return locked.At()[id.LeaseShard(p.Cluster.Shards)].Closed
+}
+
+// follow brings r.term into line with the lease. A lease that has lapsed is not taken up
+// again, so that nothing which was in flight under it can matter afterwards.
+func (p *Publisher) follow(id event.Range, r *priced, locked replica.Locked) lease.Tenure {
+	tenure := p.Leases.Tenure(id, r.load)
+	if tenure.Term == 0 && r.term != 0 || r.load == 0 {
+		r.load = p.env.Rand().Uint64() | 1
+	}
+	if tenure.Term != r.term {
+		r.holding = holding{term: tenure.Term}
+		locked.Windows().Unwatch()
+	}
+	return tenure
+}
+
+// draft is one shard's Proposal in the making.
+type draft struct {
+	*leasepb.Proposal
+	leader string // empty if an earlier proposal may have been lost
+}
+
+func (p *Publisher) propose(s event.Shard, d *draft) {
+	if d.Proposal == nil {
+		return
+	}
+	nodes := []string{d.leader}
+	if d.leader == "" {
+		nodes = p.view.Local.LogNodes(s)
+	}
+	for _, node := range nodes {
+		p.env.Send(p.env.Self().Sibling(actor.Log, s).At(node), d.Proposal)
+	}
+}

@@ -1,0 +1,62 @@
+package publisher
+
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+// Every exported method in this file may be called from any goroutine.
+
+var (
+	errNoLease  = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
+	errNotOwner = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
+)
+
+// Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
+// moment during the call at which this node owned the cell and the answer was its latest.
+func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
+	id := cell.Range(p.Cluster.Ranges)
+	locked, served := p.State.Lock(id)
+	if !served {
+		return board.Publication{}, errNoLease
+	}
+	defer locked.Unlock()
+	r := locked.Prices().(*priced)
+	tenure := p.Leases.Tenure(id, r.load)
+	zoneTerm, owned := p.owns(cell.Zone(), tenure)
+	book, through := p.Rules.Current()
+	switch {
+	case zoneTerm.Owner() != p.region:
+		return board.Publication{}, errNotOwner
+	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || book == nil:
+		return board.Publication{}, errNoLease
+	}
+
+	out := board.Publication{Quote: r.Quote(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), through)}
+	distinct, _ := locked.Windows().Distinct(cell)
+	terms := book.For(cell)
+	demand, supply := terms.Weigh(&distinct.Riders), terms.Weigh(&distinct.Drivers)
+	target, heldBy := terms.Target(demand, supply)
+	if out.Published == 0 {
+		out.Demand, out.Supply, out.Policy = demand, supply, book.Version
+	}
+	switch {
+	case out.Value == target && out.Published == 0:
+		out.Cap = heldBy
+	case out.Value == target:
+	case r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy:
+		out.Watermark = min(out.Watermark, r.checkedAt)
+	default: // the holder's first step is a moment away, and spares the reader a partial answer
+		return board.Publication{}, errNoLease
+	}
+	return out, nil
+}
+
+// Term returns the term under which this node holds a range's lease, or zero.
+func (p *Publisher) Term(id event.Range) (term uint64) {
+	p.with(id, func(r *priced, _ replica.Locked) { term = p.Leases.Tenure(id, r.load).Term })
+	return term
+}

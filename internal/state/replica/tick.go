@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+const (
+	tickEvery = 100 * time.Millisecond
+	// A tick comes this long after the beat, when that beat's pulls have been answered.
+	afterPulls = 10 * time.Millisecond
+
+	rateSmoothing = 0.3
+)
+
+// keepTicking wakes the actor while it runs any range.
+func (h *Host) keepTicking() {
+	if h.ticking || len(h.running) == 0 {
+		return
+	}
+	h.ticking = true
+	h.env.After(actor.UntilBeat(h.env, tickEvery)+afterPulls, func() {
+		h.ticking = false
+		h.tick()
+		h.keepTicking()
+	})
+}
+
+func (h *Host) tick() {
+	now, uptime := h.env.Now(), h.env.Uptime()
+	for _, r := range h.running {
+		r.measure(h.heads, uptime)
+		if r.serving && uptime-r.ratedAt >= time.Second || !r.serving && r.mayStart(now, uptime) {
+			r.keepUp(now, uptime)
+		}
+	}
+	h.boundUnsaved()
+	h.warnIfBehind(now, uptime)
+}
+
+// keepUp has the range served, moves its present on in case the logs stand still, and notes its rate of events.
+func (r *running) keepUp(now event.Millis, uptime time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.advance(now, 0)
+	if r.serving {
+		rate := float64(r.applied) / (uptime - r.ratedAt).Seconds()
+		r.eventRate += rateSmoothing * (rate - r.eventRate)
+	}
+	r.serving, r.applied, r.ratedAt = true, 0, uptime
+}
