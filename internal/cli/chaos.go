@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos"
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
 func newChaosCommand() *cobra.Command {
@@ -86,6 +87,7 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	t.row("reads checked", report.ReadsChecked)
 	t.row("publications seen", report.Publications)
 	t.row("changes of epoch", report.EpochChanges)
+	t.row("oldest multiplier in calm", time.Duration(report.OldestPriceMS[record.Calm])*time.Millisecond)
 	t.row("violations", report.Violations)
 	t.flush()
 	for _, v := range report.Examples {

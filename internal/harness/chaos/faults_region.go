@@ -15,6 +15,7 @@ import (
 func (n *nemesis) takeover() (func() error, error) {
 	n.say("  of %s", n.region)
 	survivor := twinOf(n.region)
+	n.declare(func(c *record.Conditions) { c.Lost = n.region })
 	start, err := n.cutPower(n.nodesOf(n.region)...)
 	time.Sleep(n.between(0, 3*time.Second))
 	err = errors.Join(err, eventually(confirmWithin, func(ctx context.Context) error {
@@ -26,6 +27,7 @@ func (n *nemesis) takeover() (func() error, error) {
 			break
 		}
 	}
+	n.declare(func(c *record.Conditions) { c.Lost = "" })
 	return func() error { return errors.Join(start(), n.handOver(survivor, n.region)()) }, err
 }
 
@@ -38,6 +40,7 @@ func (n *nemesis) order(ctx context.Context, region, path string) error {
 // would otherwise be the last copy.
 func (n *nemesis) regionLoss() (func() error, error) {
 	n.say("  of %s", n.region)
+	n.declare(func(c *record.Conditions) { c.Lost = n.region })
 	nodes := n.nodesOf(n.region)
 	if err := n.wipeOnceShipped(nodes...); err != nil {
 		return n.starter(nodes...), err

@@ -20,31 +20,32 @@ type Rule string
 
 // The rules.
 const (
-	Lost           Rule = "lost"
-	Invented       Rule = "invented"
-	ShardSum       Rule = "shard_sum"
-	Diverged       Rule = "diverged"
-	FalseAlarm     Rule = "false_alarm"
-	ClosedEarly    Rule = "closed_early"
-	AckCounts      Rule = "ack_counts"
-	Admission      Rule = "admission"
-	ReuseUnnoticed Rule = "reuse_unnoticed"
-	Form           Rule = "form"
-	Partial        Rule = "partial"
-	WindowEnd      Rule = "window_end"
-	MinWatermark   Rule = "min_watermark"
-	TwoOwners      Rule = "two_owners"
-	TwoValues      Rule = "two_values"
-	WentBack       Rule = "went_back"
-	PriceStep      Rule = "price_step"
-	PriceRate      Rule = "price_rate"
-	PriceInputs    Rule = "price_inputs"
-	PriceStale     Rule = "price_stale"
-	PriceReset     Rule = "price_reset"
-	AcrossCut      Rule = "across_cut"
-	Paused         Rule = "paused"
-	Stale          Rule = "stale"
-	Unexercised    Rule = "unexercised"
+	Lost            Rule = "lost"
+	Invented        Rule = "invented"
+	ShardSum        Rule = "shard_sum"
+	Diverged        Rule = "diverged"
+	FalseAlarm      Rule = "false_alarm"
+	ClosedEarly     Rule = "closed_early"
+	AckCounts       Rule = "ack_counts"
+	Admission       Rule = "admission"
+	ReuseUnnoticed  Rule = "reuse_unnoticed"
+	Form            Rule = "form"
+	Partial         Rule = "partial"
+	WindowEnd       Rule = "window_end"
+	MinWatermark    Rule = "min_watermark"
+	TwoOwners       Rule = "two_owners"
+	TwoValues       Rule = "two_values"
+	WentBack        Rule = "went_back"
+	NotLinearizable Rule = "not_linearizable"
+	PriceStep       Rule = "price_step"
+	PriceRate       Rule = "price_rate"
+	PriceInputs     Rule = "price_inputs"
+	PriceStale      Rule = "price_stale"
+	PriceReset      Rule = "price_reset"
+	AcrossCut       Rule = "across_cut"
+	Paused          Rule = "paused"
+	Stale           Rule = "stale"
+	Unexercised     Rule = "unexercised"
 )
 
 const examplesPerRule = 5
@@ -69,10 +70,14 @@ type Verdict struct {
 	StreamLines  int64 `json:"stream_lines"`
 	Publications int64 `json:"publications"`
 	EpochChanges int64 `json:"epoch_changes"`
-	ReusesCaught int64 `json:"reuses_refused"`
-	Clashes      int64 `json:"clashes"`
+	// ReadsLinearized are the reads of multipliers that Porcupine was given.
+	ReadsLinearized int64 `json:"reads_linearized"`
+	ReusesCaught    int64 `json:"reuses_refused"`
+	Clashes         int64 `json:"clashes"`
 	// LongestPauseMS is the longest that a request was held up, by mode.
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
+	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.
+	OldestPriceMS map[record.Mode]int64 `json:"oldest_multiplier_watermark_ms"`
 
 	Violations int64          `json:"violations"`
 	ByRule     map[Rule]int64 `json:"violations_by_rule"`
@@ -112,7 +117,8 @@ type Checker struct {
 // New returns a checker that calls notify with each rule's first violations.
 func New(notify func(Violation)) *Checker {
 	return &Checker{
-		verdict:      Verdict{ByRule: map[Rule]int64{}, LongestPauseMS: map[record.Mode]int64{}, Examples: []Violation{}},
+		verdict: Verdict{ByRule: map[Rule]int64{}, LongestPauseMS: map[record.Mode]int64{}, OldestPriceMS: map[record.Mode]int64{},
+			Examples: []Violation{}},
 		notify:       notify,
 		ledger:       newLedger(),
 		prices:       map[string]*priceHistory{},
@@ -153,6 +159,7 @@ func (c *Checker) Finish() Verdict {
 		c.fail(Unexercised, "%d events, %d cell reads and %d publications", c.verdict.EventsAcked, c.verdict.CellReads, c.verdict.Publications)
 	}
 	c.checkFinalsCover()
+	c.checkLinearizable()
 	return c.verdict
 }
 

@@ -61,6 +61,10 @@ var doctorings = []struct {
 		cellOf(s.read).Windows[2].Riders--
 		s.alarm = &record.Alarm{At: s.read.End}
 	}},
+	{"a new owner repeats the last publication", kept, func(s *story) { s.readPrice(east, 15_000, 4, 8, 50, 8000) }},
+	{"four owners share one second's step", kept, func(s *story) { s.climb(250, 2, 1, 1, 1, 2) }},
+	{"a takeover misses what never crossed", kept, func(s *story) { s.takeOver("east", 3) }},
+	{"a cell that has never published has the inputs of the present", kept, func(s *story) { s.unpublished(50); s.unpublished(500).Demand = 120 }},
 	{"a clash is reported", kept, func(s *story) { s.clash(); s.clashes = 1 }},
 
 	{"an acknowledged event is missing", Lost, func(s *story) { cellOf(s.read).Totals.RideRequest--; cellOf(s.read).Shards.East.RideRequest-- }},
@@ -128,25 +132,36 @@ var doctorings = []struct {
 	{"a step passes its target", PriceStep, func(s *story) { priceOf(s.settled).Demand = 110 }},
 	{"nothing changes", PriceStep, func(s *story) { priceOf(s.settled).Previous = 5 }},
 	{"previous is not the last value", PriceStep, func(s *story) { priceOf(s.price2).Previous = 2.6 }},
-	{"two publications in a second", PriceRate, func(s *story) { priceOf(s.price2).PublishedMS -= 100 }},
+	{"one unseen publication changes nothing", PriceStep, func(s *story) { priceOf(s.settled).Previous, priceOf(s.settled).Multiplier = 4, 4.5 }},
+	{"a cell is above 1.0 without having published", PriceStep, func(s *story) { s.unpublished(50).Multiplier = 1.1 }},
+	{"two whole steps in a second", PriceRate, func(s *story) { priceOf(s.price2).PublishedMS -= 100 }},
+	{"each new owner has a step of its own", PriceRate, func(s *story) { s.climb(250, 2, 1, 1, 2) }},
+	{"five publications in a second", PriceRate, func(s *story) { s.climb(200, 1, 1, 1, 1, 1) }},
+	{"a new owner's time stands still", PriceRate, func(s *story) { s.climb(0, 1, 1) }},
+	{"unseen publications are too fast", PriceRate, func(s *story) { priceOf(s.settled).PublishedMS -= 1100 }},
+	{"time runs ahead to make room for steps", PriceRate, func(s *story) { priceOf(s.settled).PublishedMS += 9000 }},
+	{"two reads can't be put in order", NotLinearizable, func(s *story) { s.price1.Start, s.price1.End = at(4320), at(4330) }},
+	{"a read in the midst of its version's is late", NotLinearizable, func(s *story) { s.readPrice(east, 4320, 2, 3, 25, 3000) }},
 	{"demand is invented", PriceInputs, func(s *story) { priceOf(s.settled).Demand++ }},
-	{"demand is from a window long gone", PriceInputs, func(s *story) { s.readPrice(east, 90_000, 3, 4, 45, 89_900) }},
+	{"demand is from a window long gone", PriceInputs, func(s *story) { s.readPrice(east, 90_000, 3, 9, 45, 89_900) }},
 	{"demand is invented in a fault", PriceInputs, func(s *story) { s.under(record.Conditions{Mode: record.Faulty}); priceOf(s.settled).Demand++ }},
 	{"an owner hides that its windows lag", PriceInputs, func(s *story) { s.streamFromOldWindows(89_800) }},
 	{"demand is short on a stream in a fault", PriceInputs, func(s *story) { priceOf(s.streamFromOldWindows(50_000)).Demand = 59 }},
 	{"demand is short", PriceInputs, func(s *story) { priceOf(s.handedOver).Demand-- }},
 	{"a price stops short of its target", PriceStale, func(s *story) { priceOf(s.settled).Multiplier = 4.9 }},
 	{"a new owner starts from scratch", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 1, 15, 14_900) }},
-	{"a new owner is behind the last", PriceReset, func(s *story) {
-		s.conditions = append(s.conditions, record.Conditions{At: at(13_000), Mode: record.Faulty})
-		behind := priceOf(s.readPrice(east, 15_000, 4, 1, 50, 14_900))
-		behind.WatermarkMS, behind.Partial = t0+3000, true
+	{"a new owner reads as never published", PriceReset, func(s *story) { s.unpublished(15_000).Epoch = 4 }},
+	{"a new owner is a publication behind", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 7, 45, 7000) }},
+	{"a new owner jumps to the target", PriceReset, func(s *story) {
+		s.drop(s.settled)
+		*priceOf(s.handedOver) = *priceOf(s.readPrice(east, 6200, 3, 5, 50, 6000))
 	}},
+	{"a new owner gives the last version another value", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 8, 49, 8000) }},
+	{"a takeover misses what had crossed", PriceReset, func(s *story) { s.takeOver("east", 2) }},
+	{"a takeover costs the survivor a price of its own", PriceReset, func(s *story) { s.takeOver("west", 3) }},
 	{"a zone is handed back at an old price", PriceReset, func(s *story) {
-		s.under(record.Conditions{Mode: record.Faulty})
-		survivor := priceOf(s.readPrice(east, 13_000, 3, 3, 50, 8000))
-		survivor.WatermarkMS, survivor.Partial = t0, true
-		s.readPrice(east, 15_000, 1<<32, 1, 15, 14_900)
+		s.takeOver(record.Either, 4)
+		s.readPrice(east, 4800, 1001<<32, 3, 25, 3000)
 	}},
 	{"a multiplier crosses a cut", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Cut: true}) }},
 	{"a region publishes before it hears from its twin", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Muted: "east"}) }},

@@ -70,12 +70,36 @@ func (s *story) readStadium(region int, ms int64) *record.Call {
 }
 
 // readPrice reads the park, whose 20 riders make a demand of 120 and a target of 5.0.
+// It climbs by 0.5 a second, to 5.0 at version 8.
 func (s *story) readPrice(region int, ms int64, epoch, version uint64, tenths, publishedMS int64) *record.Call {
 	return s.call(region, ms, ms+10, record.Call{Price: &record.Price{Cells: []string{park}, Answers: []record.Multiplier{{
 		Cell: park, Multiplier: float64(tenths) / 10, Previous: float64(tenths-5) / 10, Demand: 120,
 		Epoch: epoch, Version: version, OwnerRegion: "east", OwnerNode: []string{"east-1", "east-2"}[epoch%2],
 		PublishedMS: t0 + publishedMS, WatermarkMS: t0 + ms - 200,
 	}}}})
+}
+
+// climb has version 4 followed by moves of the given tenths, gapMS apart, all under a new owner.
+func (s *story) climb(gapMS int64, moves ...int64) {
+	s.drop(s.handedOver, s.settled)
+	value := int64(30)
+	for i, move := range moves {
+		published := 5000 + gapMS*int64(i)
+		priceOf(s.readPrice(east, published+100, uint64(3+i), uint64(5+i), value+move, published)).Previous = float64(value) / 10
+		value += move
+	}
+}
+
+// takeOver has the west go on from an earlier version, at 4.7 s. By then it has shown that it has the east's log up to 3.4 s.
+func (s *story) takeOver(lost string, version uint64) {
+	s.drop(s.handedOver, s.settled)
+	s.under(record.Conditions{Mode: record.Faulty, Lost: lost})
+	s.ownedByWest(s.readPrice(west, 4700, 1000<<32, version, 10+5*int64(version), 1000*int64(version)))
+}
+
+func (s *story) ownedByWest(call *record.Call) {
+	got := priceOf(call)
+	got.OwnerRegion, got.WatermarkMS, got.Partial = "west", t0, true
 }
 
 func newStory() *story {
@@ -103,8 +127,8 @@ func newStory() *story {
 	s.price1 = s.readPrice(east, 3300, 2, 3, 25, 3000)
 	s.price2 = s.readPrice(west, 4300, 2, 4, 30, 4000)
 	s.price2Again = s.readPrice(east, 4400, 2, 4, 30, 4000)
-	s.handedOver = s.readPrice(east, 6300, 3, 1, 40, 6000)
-	s.settled = s.readPrice(east, 12_000, 3, 3, 50, 8000)
+	s.handedOver = s.readPrice(east, 6300, 3, 6, 40, 6000)
+	s.settled = s.readPrice(east, 12_000, 3, 8, 50, 8000)
 	s.line1, s.line2 = s.readPrice(east, 3400, 2, 3, 25, 3000), s.readPrice(east, 4500, 2, 4, 30, 4000)
 	s.line1.Price.Stream, s.line2.Price.Stream = 1, 1
 
@@ -156,8 +180,16 @@ func priceOf(call *record.Call) *record.Multiplier { return &call.Price.Answers[
 // streamFromOldWindows publishes, 90 s into a fault, a demand that was right for the first minute.
 func (s *story) streamFromOldWindows(watermarkMS int64) *record.Call {
 	s.under(record.Conditions{Mode: record.Faulty})
-	line := s.readPrice(east, 90_000, 4, 1, 50, 89_900)
+	line := s.readPrice(east, 90_000, 3, 10, 50, 89_900)
+	priceOf(line).Previous = 4.9
 	line.Price.Stream = 1
 	priceOf(line).WatermarkMS, priceOf(line).Partial = t0+watermarkMS, watermarkMS < 88_000
 	return line
+}
+
+// unpublished reads the park as a cell that has never published.
+func (s *story) unpublished(ms int64) *record.Multiplier {
+	got := priceOf(s.readPrice(east, ms, 2, 0, 10, 0))
+	got.Previous, got.Demand, got.PublishedMS, got.WatermarkMS = 1, 0, 0, t0
+	return got
 }

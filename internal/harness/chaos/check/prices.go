@@ -42,16 +42,15 @@ type streamCell struct {
 // A sighting is a multiplier as it was first seen.
 type sighting struct {
 	record.Multiplier
-	// timed is true if its published_ms came from a clock that was right.
-	timed bool
+	at record.Time
+	// Of the reads that gave it, if any did.
+	firstAnswered, lastAsked *priceRead
 }
 
 type priceHistory struct {
 	seen     []sighting // in order of position
 	returned staircase[position]
-	// last is the highest that a read has returned, and lastAt when that read began.
-	last   record.Multiplier
-	lastAt record.Time
+	last     record.Multiplier // the highest that a read has returned
 }
 
 func (c *Checker) priceHistory(cell string) *priceHistory {
@@ -66,14 +65,32 @@ func (c *Checker) checkPrices(call *record.Call) {
 	for _, got := range call.Price.Answers {
 		c.verdict.ReadsChecked++
 		c.checkPartial(call, got.Cell, got.WatermarkMS, got.Partial)
-		c.checkPublication(call, got)
+		sighted := c.checkPublication(call, got)
 		if isStream(call) {
 			c.checkStreamOrder(call, got)
 			continue
 		}
+		sighted.note(&priceRead{call.Start, call.End, got})
+		c.noteAge(call, got)
 		c.checkReach(call, got)
 		c.checkStillRight(call, got)
 		c.checkReadOrder(call, got)
+	}
+}
+
+// note must be called in order of the reads' ends.
+func (s *sighting) note(read *priceRead) {
+	s.firstAnswered = cmp.Or(s.firstAnswered, read)
+	if s.lastAsked == nil || read.start > s.lastAsked.start {
+		s.lastAsked = read
+	}
+}
+
+// noteAge measures to the end of the read, so it errs on the old side.
+func (c *Checker) noteAge(call *record.Call, got record.Multiplier) {
+	if c.timeline.throughout(call.Start, call.End, connected) {
+		mode := c.timeline.at(call.End).Mode
+		c.verdict.OldestPriceMS[mode] = max(c.verdict.OldestPriceMS[mode], call.End.MS()-got.WatermarkMS)
 	}
 }
 
@@ -110,12 +127,11 @@ func (c *Checker) checkReadOrder(call *record.Call, got record.Multiplier) {
 		c.blame(call, WentBack, "got %+v, but %+v had been returned at %v", got, floor.value, floor.at)
 	}
 	h.returned.raise(call.End, positionOf(got), position.compare)
-	if h.lastAt != 0 && got.Epoch > h.last.Epoch {
+	if h.last.Epoch != 0 && got.Epoch > h.last.Epoch {
 		c.verdict.EpochChanges++
-		c.checkCarriedOn(call, h, got)
 	}
 	if positionOf(got).compare(positionOf(h.last)) >= 0 {
-		h.last, h.lastAt = got, call.Start
+		h.last = got
 	}
 }
 
@@ -130,7 +146,7 @@ func (c *Checker) checkReach(call *record.Call, got record.Multiplier) {
 }
 
 // checkPublication compares a multiplier with all others seen for its cell.
-func (c *Checker) checkPublication(call *record.Call, got record.Multiplier) {
+func (c *Checker) checkPublication(call *record.Call, got record.Multiplier) *sighting {
 	h := c.priceHistory(got.Cell)
 	i, known := slices.BinarySearchFunc(h.seen, positionOf(got), func(s sighting, p position) int {
 		return positionOf(s.Multiplier).compare(p)
@@ -140,27 +156,24 @@ func (c *Checker) checkPublication(call *record.Call, got record.Multiplier) {
 		if first := h.seen[i].Multiplier; valueOf(first) != valueOf(got) {
 			c.blame(call, TwoValues, "got %+v, and before that %+v", got, first)
 		}
-		return
+		return &h.seen[i]
 	}
-	published := record.FromMS(got.PublishedMS)
-	timed := published > 0 && published <= call.End.Add(c.setup.ClockSlack) && c.timeline.throughout(published, call.End, clocksRight)
-	h.seen = slices.Insert(h.seen, i, sighting{got, timed})
-	if got.PublishedMS != 0 {
-		c.verdict.Publications++
-	}
+	h.seen = slices.Insert(h.seen, i, sighting{Multiplier: got, at: call.End})
 	c.checkStep(call, got)
-	if timed {
-		c.checkInputs(call, got)
+	c.checkSuccessions(call, h.seen, i)
+	if repeated := i > 0 && valueOf(h.seen[i-1].Multiplier) == valueOf(got); got.PublishedMS != 0 && !repeated {
+		c.verdict.Publications++
+		// An owner's first line may repeat its predecessor's publication, with a watermark of its own.
+		c.checkPublished(call, got, i > 0 && h.seen[i-1].Epoch == got.Epoch)
 	}
-	for j := max(i, 1); j <= min(i+1, len(h.seen)-1); j++ {
-		if earlier, later := h.seen[j-1], h.seen[j]; earlier.Epoch == later.Epoch {
-			c.checkOwner(call, earlier.Multiplier, later.Multiplier)
-			c.checkSuccession(call, earlier, later)
-		}
-	}
+	return &h.seen[i]
 }
 
+// valueOf leaves out the inputs of a cell that has never published, which are those of the present.
 func valueOf(m record.Multiplier) [5]int64 {
+	if m.PublishedMS == 0 {
+		m.Demand, m.Supply = 0, 0
+	}
 	return [5]int64{tenths(m.Multiplier), tenths(m.Previous), m.Demand, m.Supply, m.PublishedMS}
 }
 
@@ -174,22 +187,14 @@ func (c *Checker) checkStep(call *record.Call, got record.Multiplier) {
 	value, previous, goal := tenths(got.Multiplier), tenths(got.Previous), target(got.Demand, got.Supply)
 	valid := math.Abs(got.Multiplier*10-float64(value)) < 1e-9 && floorPrice <= value && value <= ceilingPrice
 	stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= maxStep
+	if got.PublishedMS == 0 {
+		stepped = value == floorPrice && previous == floorPrice
+	} else if value == previous {
+		stepped = false
+	}
 	if !valid || !stepped {
 		c.blame(call, PriceStep, "%+v, whose target is %d tenths", got, goal)
 	}
 }
 
 func distance(a, b int64) int64 { return max(a-b, b-a) }
-
-// checkSuccession compares two versions of one epoch, with none seen between.
-func (c *Checker) checkSuccession(call *record.Call, earlier, later sighting) {
-	from, to := tenths(earlier.Multiplier.Multiplier), tenths(later.Multiplier.Multiplier)
-	steps := int64(min(later.Version-earlier.Version, ceilingPrice))
-	if to == tenths(later.Previous) || distance(from, tenths(later.Previous)) > maxStep*(steps-1) {
-		c.blame(call, PriceStep, "%+v can't follow %+v", later.Multiplier, earlier.Multiplier)
-	}
-	seconds := (later.PublishedMS - earlier.PublishedMS) / 1000
-	if earlier.timed && later.timed && (seconds < 1 || distance(from, to) > maxStep*seconds) {
-		c.blame(call, PriceRate, "%+v came %d ms after %+v", later.Multiplier, later.PublishedMS-earlier.PublishedMS, earlier.Multiplier)
-	}
-}

@@ -73,6 +73,9 @@ const (
 	OnlyCut   Mode = "only_cut"  // The regions are cut apart, and that is all.
 )
 
+// Either stands for a region where the observer can't know which.
+const Either = "either"
+
 // Conditions hold from At until the next ones.
 type Conditions struct {
 	At   Time `json:"at"`
@@ -85,6 +88,8 @@ type Conditions struct {
 	Muted string `json:"muted,omitempty"`
 	// Overridden names a region that went on without acknowledged events, until it has been rebuilt.
 	Overridden string `json:"overridden,omitempty"`
+	// Lost names a region that is being taken over or rebuilt, so that its last publications may be missed.
+	Lost string `json:"lost,omitempty"`
 	// Note names the faults, for people.
 	Note string `json:"note,omitempty"`
 }
