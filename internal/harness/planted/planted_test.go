@@ -17,12 +17,13 @@ const maxSeeds = "1000"
 
 // scenarios has the script that must catch a bug which random seeds seldom reach.
 var scenarios = map[string]string{
-	"identities forgotten during a cut":                "CutOutlastsTheAgeOfABlockOfIdentities",
-	"a zone is handed over before its publishers stop": "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
-	"a publisher that trails keeps its prices":         "APublisherThatIsShortOfCPULosesItsPrices",
-	"a log starts over before its twin has all of it":  "ARebuildInPlaceLosesNothing",
-	"a standby makes its own prices":                   "APlannedHandoverMovesNoPrice",
-	"an epoch rises under a voucher":                   "AnEpochRisesOnlyOnceADeputyThatIsCutOffHasStopped",
+	"identities forgotten during a cut":                 "CutOutlastsTheAgeOfABlockOfIdentities",
+	"a zone is handed over before its publishers stop":  "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
+	"a publisher that trails keeps its prices":          "APublisherThatIsShortOfCPULosesItsPrices",
+	"a log starts over before its twin has all of it":   "ARebuildInPlaceLosesNothing",
+	"a lease has no margin for drift":                   "ALeaseEndsBeforeALogWithAFastClockExpiresIt",
+	"a lease trusts the monotonic clock alone":          "ALeaseEndsWhileItsMachineIsSuspended",
+	"a claim leaves the other region's prices in place": "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 }
 
 func TestSimulatorCatches(t *testing.T) {

@@ -70,12 +70,6 @@ func newRig(t *testing.T) *rig {
 	return g
 }
 
-// quiet takes the riders out of the log, until perEntry is set.
-func (g *rig) quiet() *rig {
-	g.perEntry, g.log = 0, [shards][]entry{}
-	return g
-}
-
 func addr(s actor.Service) actor.Addr { return actor.Addr{Region: event.West, Node: "a", Service: s} }
 
 // start starts the node, or restarts it after a power cut.
