@@ -33,6 +33,9 @@ Nothing in the logs decides whether a rebuild is needed. An idle log commits ten
   can leave `east` and `west` equal and only `both` wrong. It is judged when it has held still since the last mark.
 - **Through the leaders.** Replicas that compared directly would open a connection across the link for nearly every pair of nodes.
 
+**Cost.** Hashing takes 1.8 ns an event and copy (`BenchmarkOf`). In 30 s profiles of all six nodes at `bench --scale 0.1`, everything in the digests' code was 0.28 s of 27.5, or **1.0%**, on a busy machine.
+Over half of that is the `Meter`'s bookkeeping for each range and stretch, which doesn't grow with the load. In that cluster, with east stranded 95 s behind, `region rebuild` took 17 s under the load.
+
 ## What the new checks found
 
 The first run of the chaos fault `abandon` (seed 1) reported `invented` in the twin, the region that had lost nothing. The overridden region had forgotten a batch of four, and took it again with one event
@@ -40,6 +43,9 @@ changed. The twin judged that by its dedupe record, whose digest says only that 
 
 The simulator used to stop checking once an override had lost data. It now demands that every replica agrees, that the last reads hold all that the twin had, and that all the twin's reads are right.
 A new fault rebuilds a region that needs no rebuild, and then everything is owed.
+
+Seeds 1,000 to 3,999 passed, 62 of them with regions that differed and 381 with a log that started over. A later flag for a stranded twin, set by a receipt that straggled and
+never cleared, left seeds 5032, 5116 and 5793 unhealthy before it was committed.
 
 `TestOverrideOfEntriesThatNoDiskHoldsAnyMore` relied on a slow disk to keep two replicas from copying a log. With other random draws one of them did, and the log rightly went on, so the test failed for
 missing its own precondition. It now cuts each off at the moment that it hears of the override. What it demands is unchanged.

@@ -133,7 +133,7 @@ and at this size was past the 1,000 a second that a one-core machine has room fo
 
 - The gateway, the mesh, etcd, the clock filter and the client library. The plan reaches nodes through a stand-in. `twinsurge chaos` runs all of these.
 - Volume. No queue fills, and a seed sends about a thousand events.
-- Counts after an override that gives up acknowledged data: only recovery and unique epochs are checked.
+- A region's own reads in a run in which it gave up acknowledged data, other than the last. [The regions must come to agree](overrides.md), and its twin's reads are all checked.
 - Recovery after most of a region's clocks jump, since commit time may be an hour ahead: only answers are checked.
 
 ## Changes to the checks, read a second time

@@ -84,10 +84,10 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 		switch paired := pairing["paired"]; {
 		case err != nil:
 			return setback(err)
+		case !status.NeedsRebuild && (len(status.DifferingRanges) > 0 && paired == len(status.Shards) || pairing["twin_lost"] > 0):
+			return "", fmt.Errorf("it is %s that lost data, and this would drop the last copy of it; rebuild %[1]s instead", lost.Twin())
 		case status.NeedsRebuild || paired == 0 || paired < len(status.Shards):
 			return fmt.Sprintf("%d of %d log shards are paired, and %d are being refilled", paired, len(status.Shards), pairing["rebuilding"]), nil
-		case len(status.DifferingRanges) > 0:
-			return "", fmt.Errorf("it is %s that lost data, and this would drop the last copy of it; rebuild %[1]s instead", lost.Twin())
 		case status.Partial || status.Verdict == Unavailable:
 			return fmt.Sprintf("the logs are paired, and %d of %d ranges are served; catching up", Served(status), len(status.Ranges)), nil
 		case status.ComparedMs < overridden:

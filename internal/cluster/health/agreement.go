@@ -38,7 +38,7 @@ func (a *assessment) checkAgreement() {
 	s.NeedsRebuild = s.NeedsRebuild || ours >= theirs
 	if max(ours, theirs) == 0 {
 		a.add(degraded, differ+", and no override explains it",
-			"`twinsurge compare` names the cells; `twinsurge region rebuild` refills the region that is wrong from the other; please report this")
+			"`twinsurge compare` names the cells; `twinsurge region rebuild` refills the region that is wrong from the other; unless it was restored from a backup, please report this")
 		return
 	}
 	lost, other := a.Region, twin

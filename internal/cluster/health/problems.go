@@ -122,7 +122,7 @@ func (a *assessment) checkPairing() {
 		what, nextStep string
 	}{
 		{"refused", unavailable, fmt.Sprintf("%s remembers data that this region has lost", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
-		{"stranded", degraded, fmt.Sprintf("the regions differ: an override lost events here that %s no longer has in its log", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
+		{"stranded", degraded, fmt.Sprintf("the regions differ: this one has lost events that %s no longer has in its log", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
 		{"rebuilding", unavailable, fmt.Sprintf("being refilled from %s", twin), "wait: events are taken again once that is done"},
 		{"pairing", unavailable, fmt.Sprintf("not yet paired with %s, so no events are taken", twin), fmt.Sprintf("start %s, and check --twin", twin)},
 		{"twin_lost", degraded, fmt.Sprintf("%s has lost data that it once had", twin), fmt.Sprintf("refill it from this region with `twinsurge region rebuild %s`", twin)},

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -43,6 +44,9 @@ func (g *region) attendRebuild() {
 		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited && !r.shape.wildClocks {
 			r.fail(fmt.Errorf("false alarm: the %v says that ranges %v differ", g.id, status.DifferingRanges))
 		}
+	}
+	if slices.ContainsFunc(status.GetShards(), func(s *apiv1.ShardStatus) bool { return s.Pairing == "stranded" }) {
+		r.Reached["log stranded"] = 1
 	}
 	switch {
 	case !status.GetNeedsRebuild() || g.spared:

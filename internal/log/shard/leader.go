@@ -297,6 +297,8 @@ func (l *leader) describe(status *apiv1.ShardStatus) {
 		status.Pairing = l.discord
 	} else if l.stranded {
 		status.Pairing = "stranded"
+	} else if l.twinStranded {
+		status.Pairing = twinLost
 	}
 	if l.acked > 0 {
 		status.BacklogBytes = uint64(l.history.acceptedAfter(l.acked))

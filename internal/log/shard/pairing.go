@@ -38,7 +38,7 @@ type twin struct {
 	theirs   *shardpb.Pairing
 	heardAt  time.Duration
 	discord  string
-	stranded bool // an override lost events of theirs that they have trimmed since
+	stranded bool // we have lost events of theirs that they have trimmed since
 
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64

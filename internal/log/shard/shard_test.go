@@ -179,6 +179,12 @@ func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
 	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: names[:2]}}})
 	w.Run(5 * time.Second)
 
+	for range 10 {
+		w.Run(130 * time.Millisecond)
+		if e, w := w.leader(east).Status().Pairing, w.leader(west).Status().Pairing; e != "stranded" || w != twinLost {
+			t.Fatalf("east says %q, and west %q", e, w)
+		}
+	}
 	before := w.leader(west).ledger.closed
 	w.send(east, []event.Span{span("s", 0, 11)})
 	w.merged(west, 10*time.Second)

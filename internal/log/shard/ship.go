@@ -28,10 +28,11 @@ const (
 // queue: the log is the queue, and the twin says where to go on from. While the
 // twin's leader is unknown or silent, only probes are sent, to all its replicas.
 type outbox struct {
-	target      string // the twin's leader; empty while probing
-	sent, acked event.Millis
-	ackedAt     time.Duration // when acked last moved
-	reading     bool
+	target       string // the twin's leader; empty while probing
+	sent, acked  event.Millis
+	ackedAt      time.Duration // when acked last moved
+	reading      bool
+	twinStranded bool // it has lost events that it once confirmed, and we have trimmed them
 
 	receiptAt, probedAt, rewoundAt time.Duration
 
@@ -63,7 +64,7 @@ func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 	case *shardpb.Shipment:
 		paired := l.greeted(msg.Greeting)
 		if paired {
-			l.stranded = event.Millis(msg.Trimmed) > l.received && l.tip.pairing.OverriddenAt != 0
+			l.stranded = event.Millis(msg.Trimmed) > l.received && l.open()
 		}
 		restart := !paired || msg.Probe
 		if !restart {
@@ -122,7 +123,7 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 	if merged := event.Millis(r.Merged); merged != l.acked {
 		l.acked, l.ackedAt = merged, now
 	}
-	l.receiptAt = now
+	l.receiptAt, l.twinStranded = now, false // that may have been a stale receipt's doing
 	l.shipBacklog()
 }
 
@@ -181,7 +182,7 @@ func (l *leader) shipBacklog() {
 	}
 	after, from := l.sent, max(l.sent, event.Millis(l.ledger.pairing.ShadowFrom)) // a rebuilt log has nothing of ours before that
 	if from < l.history.Extent().Trimmed {
-		l.discord, l.target = twinLost, "" // it has lost what it once confirmed
+		l.twinStranded, l.target = true, "" // so that probes tell it
 		return
 	}
 	l.reading = true
