@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 )
 
 const (
@@ -312,6 +313,9 @@ func (m *model) checkpointStep() {
 func (m *model) restart() {
 	m.r.Close()
 	m.r, m.cut = mustLoad(m, m.checkpoint, m.disk), nil
+	if got, want := m.r.Loaded(), digest.Of(m.events[:m.saved]); got != want {
+		m.Fatalf("the checkpoint has digest %x, and its events %x", got, want)
+	}
 	tail := m.events[m.saved:]
 	m.random.Shuffle(len(tail), func(i, j int) { tail[i], tail[j] = tail[j], tail[i] })
 	split := m.random.IntN(len(tail) + 1)
