@@ -20,9 +20,9 @@ func newZoneMoveCommand() *cobra.Command {
 		Short: "Hand a zone to the other region, live",
 		Long: `Hands a zone (an H3 cell of resolution 3) to the other region. The old owner
 durably stops pricing it before the new one starts, at a higher epoch and from
-the same price. So it begins only once both regions have been caught up with each
-other for ten seconds. A crash or a cut then holds the handover up but doesn't undo
-it: the zone may have no multiplier until the regions are in touch again.
+the same price. So it begins only once the new owner has caught up with the old
+one's log. A crash or a cut then holds the handover up but doesn't undo it: the
+zone may have no multiplier until the regions are in touch again.
 
 ZONE is the zone, any cell or LAT,LNG in it, or a region's name for all the zones
 that are at home there.`,

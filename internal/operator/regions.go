@@ -17,7 +17,7 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 		if err != nil || response.Done {
 			return setback(err)
 		}
-		return fmt.Sprintf("%s is handing over to %s, which takes the link, and ten seconds in which both have priced from all events", to.Twin(), to), nil
+		return fmt.Sprintf("%s is handing over to %s, which must first catch up with it over the link", to.Twin(), to), nil
 	})
 }
 

@@ -97,13 +97,13 @@ Its author loosened four rules after seeing results; a second reviewer found eac
 | 4affaac | 1 | 838,173 | 547,911 | 1,105,981 | Needless changes of owner in rescales, with waits of 3.1 s, one node refusing a cell for 4.8 s, 22 partial answers, and five prices moved by up to a step (8e850c3). A removal took 254 s (b62ff96). |
 | 4affaac | 2 | 605,315 | 392,407 | 733,237 | 0. A multiplier waited 2.7 s in an add. |
 | 4affaac | 3 | 507,350 | 318,655 | 560,334 | **170 partial, up to 3.1 s old; [still open](#open-faults).** |
-| **16a0b70** | 1 | 696,987 | 445,638 | 880,470 | **1**: a publisher that was cut off made a last step, seen only on its own stream, and its successor gave the price from before that step for 0.5 s. See [the limits](../../docs/reference/edge-cases.md#two-limits-of-a-change-of-owner-doesnt-reset-the-price). |
+| **16a0b70** | 1 | 696,987 | 445,638 | 880,470 | **1**: a publisher that was cut off made a last step, seen only on its own stream, and its successor gave the price from before that step for 0.5 s. See [the limits](#two-limits-of-a-change-of-owner-doesnt-reset-the-price). |
 
 **At 16a0b70** no add or removal held up a request for over 0.36 s, and they took 65 to 98 s. No watermark was over 1.6 s old in the 510 s without a fault, a lost node's multipliers were missing for at most 2.35 s, and three restarts of a region took 24 to 36 s.
 Its machines were quieter than those before. **Plans 2 and 3 were last run at 4affaac**, three fixes earlier.
 
 At 4affaac five restarts of a loaded region served every cell after 19 to 27 s, and a rebuild took 106 s. It kept the count of clashes, and seven subscribers at 15 to 60 KB a second kept their streams.
-Six zone moves in mid-swing showed prices a step or two apart, [as said below](../../docs/reference/edge-cases.md#two-limits-of-a-change-of-owner-doesnt-reset-the-price).
+Six zone moves in mid-swing showed prices a step or two apart, [as said below](#two-limits-of-a-change-of-owner-doesnt-reset-the-price).
 
 In the earlier check, from 28084a4 on, clocks on separate machines were measured to be within 28 ms, and judged so. At 43e9c38 no add or removal paused a write, read or multiplier for over 0.39 s, except for 0.93 s in a cut, and that writes waited 2.35 s when the leaving node died. A multiplier's watermark was at most 1.64 s old.
 
@@ -140,3 +140,17 @@ In seed 312329132 the new replica did vote already. Two of four voters still ran
 
 Simulator seeds 36276 and 98516 showed [a limit of the watermark](../../docs/reference/edge-cases.md#one-limit-of-the-watermark), and the simulator's checker was changed to allow exactly it (`audit.Ledger.LoseFutureWatermarks`): the seed moves most of a region's clocks, the read is from the lost region, its own watermark
 was more than 250 ms past the true time of the loss, the send began after the loss, and its commit time is past all that the twin had given out for that region.
+
+## Two limits of "a change of owner doesn't reset the price"
+
+These held until prices were committed to the log.
+
+After a **takeover** the survivor prices from the events that it has, so a price jumps if the dead owner had seen events that never crossed the link; the same goes for a handover that a cut interrupts, until the backlog is merged.
+
+The regions also price at different moments of the second. If a zone moves while a target swings by several steps from one second to the next, the two may be a few steps apart.
+
+Within a region, the standby has the publisher's own prices, and goes on from the last that it heard. So a planned handover moves none, unless the standby has missed the last step: then that step may be undone for a moment.
+One that hears nothing for 2 s steps by itself, and its readers may then miss a step or two. That a new owner starts at the target, below, is an exception to "a step at a time" that only these pages make.
+Either way a new owner is refused until it has priced as far as the last one had **reported** in its lease renewals, to within a step. What an owner published after its last renewal (0.4 s as a rule, a lease at most) binds nobody.
+A replica that has no recent price of its own starts at the target, where the last owner had brought the price or was bringing it.
+A zone move waits until both regions' holders have reported ten steady seconds, so that happens there only if the new owner fails just after its last report.
