@@ -6,6 +6,67 @@ info:
     description: Exact surge-pricing aggregates, active in two regions. Any node answers any call.
     version: v1
 paths:
+    /v1/caps:
+        get:
+            tags:
+                - Pricing
+            operationId: Pricing_ListCaps
+            parameters:
+                - name: all
+                  in: query
+                  description: Also those that have been lifted or have run out.
+                  schema:
+                    type: boolean
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListCapsResponse'
+        post:
+            tags:
+                - Pricing
+            description: Holds multipliers down at once, without steps. Where caps overlap, the lowest wins.
+            operationId: Pricing_SetCap
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/SetCapRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Cap'
+    /v1/caps/{id}:
+        delete:
+            tags:
+                - Pricing
+            description: Ends a cap for good. Prices then climb by steps.
+            operationId: Pricing_LiftCap
+            parameters:
+                - name: id
+                  in: path
+                  required: true
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/LiftCapResponse'
     /v1/cells/{cell}:
         get:
             tags:
@@ -165,6 +226,55 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/RemoveNodeResponse'
+    /v1/policy:
+        get:
+            tags:
+                - Pricing
+            operationId: Pricing_GetPolicy
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Policy'
+        put:
+            tags:
+                - Pricing
+            description: Replaces all the rules.
+            operationId: Pricing_PutPolicy
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/PutPolicyRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Policy'
+    /v1/policy/versions:
+        get:
+            tags:
+                - Pricing
+            description: Lists the policies that are kept, the one in force first.
+            operationId: Pricing_ListPolicies
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListPoliciesResponse'
     /v1/ranges/{range}/cells:
         get:
             tags:
@@ -392,6 +502,36 @@ components:
                         type: integer
                         format: uint32
                     description: One for each batch of the request, in order.
+        Cap:
+            type: object
+            properties:
+                id:
+                    type: string
+                max:
+                    type: number
+                    format: double
+                areas:
+                    type: array
+                    items:
+                        type: string
+                until_ms:
+                    type: string
+                reason:
+                    type: string
+                commit_ms:
+                    type: string
+                    description: When it was set, by whom (a token's holder, or else an address), and in which region.
+                set_by:
+                    type: string
+                set_in:
+                    type: string
+                lifted_ms:
+                    type: string
+                    description: The same for its lifting, if it has been lifted.
+                lifted_by:
+                    type: string
+                lifted_in:
+                    type: string
         Cell:
             type: object
             properties:
@@ -458,6 +598,26 @@ components:
                     type: number
                     format: double
             description: time_ms, kind, actor and a place must be given.
+        LiftCapResponse:
+            type: object
+            properties:
+                commit_ms:
+                    type: string
+        ListCapsResponse:
+            type: object
+            properties:
+                caps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Cap'
+                    description: The oldest first.
+        ListPoliciesResponse:
+            type: object
+            properties:
+                policies:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Policy'
         MoveZoneRequest:
             type: object
             properties:
@@ -558,6 +718,30 @@ components:
                     type: integer
                     description: 'The highest cluster version that it would accept: its program''s, or its --hold-version.'
                     format: uint32
+        Policy:
+            type: object
+            properties:
+                version:
+                    type: string
+                    description: Zero until a policy has been put. A later one has a higher version, and no two share one.
+                rules:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Rule'
+                    description: The first that matches a cell prices it.
+                commit_ms:
+                    type: string
+                set_by:
+                    type: string
+                set_in:
+                    type: string
+                replaces:
+                    type: array
+                    items:
+                        type: string
+                    description: The version that was in force in that region, and any that had lost to it unseen.
+                request_id:
+                    type: string
         Problem:
             type: object
             properties:
@@ -565,6 +749,19 @@ components:
                     type: string
                 next_step:
                     type: string
+        PutPolicyRequest:
+            type: object
+            properties:
+                if_version:
+                    type: string
+                    description: Unless left out, the call is refused with "conflict" if this region knows another version.
+                rules:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Rule'
+                request_id:
+                    type: string
+                    description: A random number makes the call safe to repeat. Left out, the node draws one.
         RangeCopy:
             type: object
             properties:
@@ -729,6 +926,32 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Routes_Choice'
+        Rule:
+            type: object
+            properties:
+                areas:
+                    type: array
+                    items:
+                        type: string
+                    description: As in a cap.
+                max:
+                    type: number
+                    description: The highest multiplier, and the most that it moves in a second, in whole tenths.
+                    format: double
+                step:
+                    type: number
+                    format: double
+                weights:
+                    type: array
+                    items:
+                        type: integer
+                        format: uint32
+                    description: Of the distinct counts of the 60, 300 and 900 s windows.
+                cushion:
+                    type: integer
+                    description: Added to demand and to supply.
+                    format: uint32
+            description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanRangeResponse:
             type: object
             properties:
@@ -767,6 +990,26 @@ components:
                     allOf:
                         - $ref: '#/components/schemas/ByBatch'
                     description: Given only if there are duplicates, and the request has several batches.
+        SetCapRequest:
+            type: object
+            properties:
+                max:
+                    type: number
+                    description: In whole tenths. 1.0 turns surge off.
+                    format: double
+                areas:
+                    type: array
+                    items:
+                        type: string
+                    description: H3 cells of the cluster's resolution or a coarser one. None means everywhere.
+                until_ms:
+                    type: string
+                    description: Left out, it holds until it is lifted.
+                reason:
+                    type: string
+                id:
+                    type: string
+                    description: 16 hex digits, drawn at random, make the call safe to repeat. Left out, the node draws them.
         ShardStatus:
             type: object
             properties:
@@ -848,6 +1091,15 @@ components:
                     description: When this log, or its twin, last went on without some replicas; zero if a rebuild has followed.
                 twin_overridden_ms:
                     type: string
+                policy_version:
+                    type: string
+                    description: Shard 0 keeps the policy and the caps.
+                caps_in_force:
+                    type: integer
+                    format: uint32
+                policy_conflict:
+                    type: string
+                    description: In words, if the policy has overruled one that was put at the same time in the other region.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -938,6 +1190,11 @@ components:
                 needs_rebuild:
                     type: boolean
                     description: '"twinsurge region rebuild" would refill this region from the other.'
+                policy_version:
+                    type: string
+                caps_in_force:
+                    type: integer
+                    format: uint32
         TakeOverRequest:
             type: object
             properties: {}
@@ -991,6 +1248,7 @@ components:
                                     - unauthenticated
                                     - forbidden
                                     - identity_reused
+                                    - conflict
                                     - too_large
                                     - overloaded
                                     - disk_full
@@ -1009,6 +1267,11 @@ tags:
       description: |-
         Admin is for operators. Each call acts on the region of the node that is
          asked, and is safe to repeat.
+    - name: Pricing
+      description: |-
+        Pricing steers the multipliers while the cluster runs. Any node of either region
+         takes any call, also in a cut, and both regions end with the same caps and policy.
+         A multiplier whose watermark_ms has reached a change's commit_ms obeys it.
     - name: Surge
       description: |-
         Surge takes events in and serves windows and multipliers. Any node of either

@@ -23,6 +23,7 @@ const (
 	Unauthenticated = refusal.Unauthenticated
 	Forbidden       = refusal.Forbidden
 	IdentityReused  = refusal.IdentityReused
+	Conflict        = refusal.Conflict
 	TooLarge        = refusal.TooLarge
 	Overloaded      = refusal.Overloaded
 	DiskFull        = refusal.DiskFull

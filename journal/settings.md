@@ -24,3 +24,27 @@ directories of c3c671e, whose nodes may well disagree: the odd one is refused be
 They are fixed instead, as the default that a policy's rules start from.
 
 The fingerprint is in the file's name. `flipped_bits` damages every file at the top of a data directory, and a node that can't tell damaged settings from none might replay its log under a shorter age limit.
+
+## Caps and the policy
+
+They must be writable in both regions in a cut, and a multiplier whose watermark has passed a cap's commit time must obey it.
+
+| how they travel | why not, or why |
+|---|---|
+| In every log shard, as zones are | A cap would have four commit times, and could be half set |
+| As operations among the events | A range that starts from a checkpoint needs the state anyway, and so does a rebuilt twin. After an override, operations that were lost are not shipped again. A cap would also wait behind a backlog |
+| As a state that merges, in log shard 0 | Chosen |
+
+Every shipment carries what the twin's digest shows it to lack, and every answer to a pull what the node lacks. Neither can therefore pass a commit time without the changes before it, and there is
+no second path to keep in step with the first. A register remembers its last 64 merges, so a change costs its own size, and only a stranger or a concurrent change costs the whole.
+
+A node's copy takes the log's word instead of merging. Had it merged, a cap that an override lost would have stayed in force on that node, unlisted, with nothing to lift.
+
+A lifted cap is kept as its own tombstone. Dropping the oldest would let a twin that missed the lifting bring the cap back, so the register holds a horizon instead: a time, and the few caps from before it that still count.
+
+A policy's version is its commit time, doubled, plus its region. A counter would have been easier to read, but would be used twice after a region loses entries, and would let the earlier of two concurrent policies win.
+
+A cap runs out by the log's time and not by the publisher's clock, since a clock that jumped ahead would end it early.
+
+Finding a cell's rule and cap took 174 ns with a map lookup for each resolution, for a thousand rules and a thousand caps over six resolutions. That is done for each cell that changes, in a job that costs about 1 µs an event.
+A trie over H3's digits takes 33 ns.

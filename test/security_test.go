@@ -211,6 +211,7 @@ func TestSecuredCluster(t *testing.T) {
 			{"/v1/nodes/east-1:remove", "{}", reader},
 			{"/v1/zones:move", "{}", reader},
 			{"/v1/region:takeover", "{}", reader},
+			{"/v1/caps", `{"max": 1}`, reader},
 			{"/twinsurge.v1.Admin/TakeOver", "{}", reader},
 			{"/v1/region:resume", "{}", reader},
 			{"/v1/region:start-over", "{}", reader},

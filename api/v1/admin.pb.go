@@ -92,7 +92,9 @@ type Status struct {
 	// The ranges in which they were not equal.
 	DifferingRanges []uint32 `protobuf:"varint,19,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
 	// "twinsurge region rebuild" would refill this region from the other.
-	NeedsRebuild  bool `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	NeedsRebuild  bool   `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	PolicyVersion uint64 `protobuf:"varint,50,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,20 @@ func (x *Status) GetNeedsRebuild() bool {
 		return x.NeedsRebuild
 	}
 	return false
+}
+
+func (x *Status) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *Status) GetCapsInForce() uint32 {
+	if x != nil {
+		return x.CapsInForce
+	}
+	return 0
 }
 
 type Problem struct {
@@ -547,8 +563,13 @@ type ShardStatus struct {
 	// When this log, or its twin, last went on without some replicas; zero if a rebuild has followed.
 	OverriddenMs     int64 `protobuf:"varint,25,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
 	TwinOverriddenMs int64 `protobuf:"varint,26,opt,name=twin_overridden_ms,json=twinOverriddenMs,proto3" json:"twin_overridden_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Shard 0 keeps the policy and the caps.
+	PolicyVersion uint64 `protobuf:"varint,50,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
+	// In words, if the policy has overruled one that was put at the same time in the other region.
+	PolicyConflict string `protobuf:"bytes,52,opt,name=policy_conflict,json=policyConflict,proto3" json:"policy_conflict,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -768,6 +789,27 @@ func (x *ShardStatus) GetTwinOverriddenMs() int64 {
 		return x.TwinOverriddenMs
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCapsInForce() uint32 {
+	if x != nil {
+		return x.CapsInForce
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetPolicyConflict() string {
+	if x != nil {
+		return x.PolicyConflict
+	}
+	return ""
 }
 
 type RangeStatus struct {
@@ -1661,7 +1703,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd3\x06\n" +
+	"\x10GetStatusRequest\"\x9e\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1687,7 +1729,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\vcompared_ms\x18\x12 \x01(\x03R\n" +
 	"comparedMs\x12)\n" +
 	"\x10differing_ranges\x18\x13 \x03(\rR\x0fdifferingRanges\x12#\n" +
-	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x1a;\n" +
+	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12%\n" +
+	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
+	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -1716,7 +1760,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12#\n" +
 	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercent\x12\x1f\n" +
 	"\vmax_version\x18\x1e \x01(\rR\n" +
-	"maxVersionJ\x04\b\x10\x10\x11\"\xfc\x06\n" +
+	"maxVersionJ\x04\b\x10\x10\x11\"\xf0\a\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1750,7 +1794,10 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"comparedMs\x12)\n" +
 	"\x10differing_ranges\x18\x18 \x03(\rR\x0fdifferingRanges\x12#\n" +
 	"\roverridden_ms\x18\x19 \x01(\x03R\foverriddenMs\x12,\n" +
-	"\x12twin_overridden_ms\x18\x1a \x01(\x03R\x10twinOverriddenMs\"T\n" +
+	"\x12twin_overridden_ms\x18\x1a \x01(\x03R\x10twinOverriddenMs\x12%\n" +
+	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
+	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12'\n" +
+	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +

@@ -59,6 +59,21 @@ class ClusterTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
+    def test_caps_and_the_policy_are_shared_by_the_regions(self):
+        east, west = self.connect("east"), self.connect("west")
+        cap = east.set_cap(1.5, areas=[OTHER], reason="911", id="0000000000000123")
+        self.assertEqual((cap["id"], cap["reason"], east.caps()), ("0000000000000123", "911", [cap]))
+        self.assertGreater(west.lift_cap(cap["id"]), 0)
+        self.assertEqual((west.caps(), west.caps(all=True)[0]["lifted_in"]), ([], "west"))
+
+        before = east.policy()["version"]
+        version = east.put_policy(before, [{"areas": [OTHER], "max": 3.0}])["version"]
+        with self.assertRaises(Error) as refused:
+            east.put_policy(before, [])
+        self.assertEqual(refused.exception.reason, "conflict")
+        west.put_policy(version, [])
+        self.assertEqual([len(policy["rules"]) for policy in west.policies()], [0, 1])
+
     def eventually(self, holds):
         deadline = time.monotonic() + PATIENCE
         while not holds():

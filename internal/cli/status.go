@@ -106,6 +106,7 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 	fmt.Fprintf(out, "watermark %s, backlog %s, %d of %d ranges served, oldest checkpoint %s, %d identity clashes\n",
 		watermark, size(s.BacklogBytes), operator.Served(s), len(s.Ranges), oldestCheckpoint(s), s.IdentityClashes)
 	printSettings(out, s.Settings)
+	fmt.Fprintf(out, "policy version %d, %d caps in force\n", s.PolicyVersion, s.CapsInForce)
 	for _, move := range s.Moves[:min(len(s.Moves), movesShown)] {
 		fmt.Fprintln(out, "moving:", move)
 	}

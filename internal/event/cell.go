@@ -46,13 +46,19 @@ func (c Cell) CheckResolution(resolution int) error {
 	return nil
 }
 
+// Base returns the number of the cell of resolution 0 that c lies in.
+func (c Cell) Base() int { return int(c >> baseCellShift & 127) }
+
+// Digit returns which child of its parent c's ancestor of that resolution is, from 1 to 15.
+func (c Cell) Digit(resolution int) int { return int(c >> ((15 - resolution) * digitBits) & 7) }
+
 // unusedDigits masks the digits below a resolution, which H3 fills with ones.
 func unusedDigits(resolution int) Cell { return 1<<((15-resolution)*digitBits) - 1 }
 
 // Valid reports whether c is a cell of any resolution.
 func (c Cell) Valid() bool {
 	const cellMode = 0x08
-	base, unused := c>>baseCellShift&127, unusedDigits(c.Resolution())
+	base, unused := c.Base(), unusedDigits(c.Resolution())
 	digits := c & digitsMask &^ unused
 	hasSeven := digits&(digits>>1)&(digits>>2)&digitLowBits != 0
 	if c>>56 != cellMode || base >= baseCells || c&unused != unused || hasSeven {

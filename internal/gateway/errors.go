@@ -26,6 +26,7 @@ var outcomes = map[refusal.Reason]struct {
 	refusal.Unauthenticated: {http.StatusUnauthorized, connect.CodeUnauthenticated},
 	refusal.Forbidden:       {http.StatusForbidden, connect.CodePermissionDenied},
 	refusal.IdentityReused:  {http.StatusConflict, connect.CodeAlreadyExists},
+	refusal.Conflict:        {http.StatusConflict, connect.CodeAborted},
 	refusal.TooLarge:        {http.StatusRequestEntityTooLarge, connect.CodeOutOfRange},
 	refusal.Overloaded:      {http.StatusTooManyRequests, connect.CodeResourceExhausted},
 	refusal.DiskFull:        {http.StatusTooManyRequests, connect.CodeResourceExhausted},

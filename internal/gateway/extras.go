@@ -19,7 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/security"
 )
 
-var services = []string{apiv1connect.SurgeName, apiv1connect.AdminName}
+var services = []string{apiv1connect.SurgeName, apiv1connect.AdminName, apiv1connect.PricingName}
 
 // mountExtras adds what is on the client port but not in the schema.
 func (g *Gateway) mountExtras(mux *http.ServeMux) {

@@ -33,6 +33,8 @@ type Config struct {
 
 	// Admin serves the operators' calls, except ScanRange, which the gateway routes itself.
 	Admin apiv1connect.AdminHandler
+	// Pricing serves the calls about caps and the policy.
+	Pricing apiv1connect.PricingHandler
 	// Ready says why the node can't take events yet, or returns nil.
 	Ready func() error
 	// PeerDial opens connections to other nodes. It may be nil.
@@ -93,6 +95,9 @@ func New(c Config) *Gateway {
 	c.Metrics = cmp.Or(c.Metrics, prometheus.NewRegistry())
 	if c.Admin == nil {
 		c.Admin = apiv1connect.UnimplementedAdminHandler{}
+	}
+	if c.Pricing == nil {
+		c.Pricing = apiv1connect.UnimplementedPricingHandler{}
 	}
 	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, gate: newGate(c.MaxBytesInFlight, c.Cores)}
 	g.life, g.close = context.WithCancel(context.Background())

@@ -11,6 +11,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
@@ -24,8 +25,9 @@ const slowClientLimit = 30 * time.Second
 const idleClientLimit = 2 * time.Minute
 
 var (
-	surgeMethods = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
-	adminMethods = apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
+	surgeMethods   = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
+	adminMethods   = apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
+	pricingMethods = apiv1.File_twinsurge_v1_pricing_proto.Services().ByName("Pricing").Methods()
 )
 
 // Server returns a server for the client port. It speaks HTTP/1.1 and HTTP/2,
@@ -86,6 +88,13 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, adminMethods.ByName("AbandonReplicas"), security.Admin, nil, plain(g.Admin.AbandonReplicas))
 	serve(r, adminMethods.ByName("ScanRange"), security.Read, nil, g.scanRange)
 
+	serve(r, pricingMethods.ByName("SetCap"), security.Admin, nil, plain(g.Pricing.SetCap))
+	serve(r, pricingMethods.ByName("ListCaps"), security.Read, nil, plain(g.Pricing.ListCaps))
+	serve(r, pricingMethods.ByName("LiftCap"), security.Admin, nil, plain(g.Pricing.LiftCap))
+	serve(r, pricingMethods.ByName("GetPolicy"), security.Read, nil, plain(g.Pricing.GetPolicy))
+	serve(r, pricingMethods.ByName("PutPolicy"), security.Admin, nil, plain(g.Pricing.PutPolicy))
+	serve(r, pricingMethods.ByName("ListPolicies"), security.Read, nil, plain(g.Pricing.ListPolicies))
+
 	r.mountExpress()
 	g.mountExtras(r.mux)
 	return g.forBrowsers(r.mux)
@@ -94,6 +103,9 @@ func (g *Gateway) newHandler() http.Handler {
 func noSuchCall(r *http.Request) *refusal.Error {
 	return refusal.New(refusal.Invalid, "there is no call %s %.100q: docs/reference/api.md lists them", r.Method, r.URL.Path)
 }
+
+// Caller names who made the request that an Admin or Pricing method is serving.
+func Caller(ctx context.Context) admission.Client { return visitOf(ctx).client }
 
 // plain strips a Connect method of its envelopes.
 func plain[Req, Res any](method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) func(context.Context, *Req) (*Res, error) {

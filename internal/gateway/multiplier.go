@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"slices"
-	"strconv"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -11,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/schema"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 const (
@@ -233,12 +233,5 @@ func (q *quote) message(now event.Millis) *apiv1.Multiplier {
 	return &apiv1.Multiplier{Cell: q.Cell.String(), Multiplier: q.Value.Float(), Previous: q.Previous.Float(),
 		Demand: q.Demand, Supply: q.Supply, Epoch: uint64(q.Epoch), Version: q.Version,
 		OwnerRegion: q.region.String(), OwnerNode: q.node, PublishedMs: int64(q.Published),
-		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now), PolicyVersion: q.Policy, Cap: capID(q.Cap)}
-}
-
-func capID(id uint64) string {
-	if id == 0 {
-		return ""
-	}
-	return strconv.FormatUint(id, 10)
+		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now), PolicyVersion: q.Policy, Cap: register.CapID(q.Cap)}
 }

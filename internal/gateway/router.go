@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -171,11 +172,8 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 	})
 
 	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
-	verb := http.MethodPost
-	if rule.GetGet() != "" {
-		verb = http.MethodGet
-	}
-	err := r.rest.HandlePath(verb, cmp.Or(rule.GetGet(), rule.GetPost()), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
+	pattern := rule.ProtoReflect().WhichOneof(rule.ProtoReflect().Descriptor().Oneofs().ByName("pattern")) // named for its verb
+	err := r.rest.HandlePath(strings.ToUpper(string(pattern.Name())), rule.ProtoReflect().Get(pattern).String(), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
 		v, hr, err := restDoor.admit(w, hr)
 		defer v.end()
 		if err == nil {

@@ -23,7 +23,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 func publication(cell event.Cell, epoch lease.Epoch, version uint64, value rule.Tenths) (p board.Publication) {

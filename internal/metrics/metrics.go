@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 // Node is what the metrics are read from.
@@ -43,6 +44,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.node(node, c.Ranges)
 	for _, shard := range shards {
 		s.by("shard", strconv.Itoa(int(shard.Shard))).shard(shard)
+		if event.Shard(shard.Shard) == register.Shard {
+			s.register(shard)
+		}
 	}
 	s.ranges(copies)
 }
@@ -112,6 +116,12 @@ func (s scrape) shard(r *apiv1.ShardStatus) {
 	s.counter("shard_identity_clashes_total", "Identities that the regions accepted with different content.", r.IdentityClashes)
 	s.counter("shard_events_accepted_total", "Events from this region's clients that this replica has applied.", r.EventsAccepted)
 	s.counter("shard_events_merged_total", "Events from the other region that this replica has applied.", r.EventsMerged)
+}
+
+func (s scrape) register(r *apiv1.ShardStatus) {
+	s.gauge("caps_in_force", "Caps that hold multipliers down. Only the replicas of log shard 0 have it.", uint64(r.CapsInForce))
+	s.gauge("policy_version", "Version of the price policy.", r.PolicyVersion)
+	s.flag("policy_conflict", "1 if the policy has overruled one that its author had not seen.", r.PolicyConflict != "")
 }
 
 func (s scrape) ranges(copies []*apiv1.RangeCopy) {

@@ -13,8 +13,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/publisher"
-	"github.com/twinsurge/twinsurge/internal/pricing/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
@@ -69,13 +69,14 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Courtesy: c.Courtesy})
 		return a.Checkpoints
 	})
+	rules := new(rule.Source)
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, env.Logger()),
-			Loaders: c.Loaders, Courtesy: c.Courtesy})
+			Rules: rules, Loaders: c.Loaders, Courtesy: c.Courtesy})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {
-		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rule.Fixed(c.Cluster.Price), Leases: leases, State: a.State})
+		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rules, Leases: leases, State: a.State})
 		return a.Prices
 	})
 	return a

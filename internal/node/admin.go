@@ -81,9 +81,12 @@ func (a admin) AbandonReplicas(_ context.Context, r *connect.Request[apiv1.Aband
 }
 
 // order has every shard of the region carry out an order.
-func (a admin) order(order *shardpb.Order) error {
+func (a admin) order(order *shardpb.Order) error { return a.node.command(&shard.Command{Order: order}) }
+
+func (n *node) command(c *shard.Command) error {
 	done := make(chan error, 1)
-	a.node.runtime.Post(a.node.Addr(actor.Orders, 0), &shard.Command{Order: order, Timeout: orderTimeout, Done: func(err error) { done <- err }})
+	c.Timeout, c.Done = orderTimeout, func(err error) { done <- err }
+	n.runtime.Post(n.Addr(actor.Orders, 0), c)
 	select {
 	case err := <-done:
 		return err

@@ -19,6 +19,7 @@ const (
 	Unauthenticated Reason = "unauthenticated"
 	Forbidden       Reason = "forbidden"
 	IdentityReused  Reason = "identity_reused"
+	Conflict        Reason = "conflict"
 	TooLarge        Reason = "too_large"
 	Overloaded      Reason = "overloaded"
 	DiskFull        Reason = "disk_full"

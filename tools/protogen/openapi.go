@@ -37,7 +37,7 @@ components:
               message: {type: string, description: What is wrong and what to do.}
               reason:
                 type: string
-                enum: [invalid, too_old, too_new, unauthenticated, forbidden, identity_reused,
+                enum: [invalid, too_old, too_new, unauthenticated, forbidden, identity_reused, conflict,
                   too_large, overloaded, disk_full, unavailable, not_owner]
 `
 
@@ -62,7 +62,7 @@ func generateOpenAPI(all *pluginpb.CodeGeneratorRequest) error {
 	refusal := &openapi.ResponseOrReference{Oneof: &openapi.ResponseOrReference_Reference{
 		Reference: &openapi.Reference{XRef: "#/components/responses/Refusal"}}}
 	for _, path := range document.Paths.Path {
-		for _, operation := range []*openapi.Operation{path.Value.Get, path.Value.Post} {
+		for _, operation := range []*openapi.Operation{path.Value.Get, path.Value.Post, path.Value.Put, path.Value.Delete} {
 			if operation != nil {
 				operation.Responses.Default = refusal
 			}

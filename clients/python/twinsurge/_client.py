@@ -3,6 +3,7 @@
 import json
 import random
 import re
+import secrets
 import threading
 import time
 from urllib.parse import quote
@@ -140,6 +141,33 @@ class Client:
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.05, 0.25))
 
+    def set_cap(self, max, *, areas=(), until_ms=0, reason="", id=None):
+        """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the admin scope.
+
+        However often it is retried, there is one cap. To retry after an Error, choose the id yourself: 16 hex digits.
+        """
+        return self._ask("/v1/caps", {"max": max, "areas": list(areas), "until_ms": until_ms, "reason": reason, "id": id or secrets.token_hex(8)})
+
+    def lift_cap(self, id):
+        """Ends a cap for good, and returns the commit_ms. It needs the admin scope."""
+        return self._ask(f"/v1/caps/{quote(id, safe='')}", method="DELETE")["commit_ms"]
+
+    def caps(self, all=False):
+        """Lists the caps in force, or with all also those that have ended."""
+        return self._ask("/v1/caps?all=true" if all else "/v1/caps")["caps"]
+
+    def policy(self):
+        """Reads the price policy that is in force."""
+        return self._ask("/v1/policy")
+
+    def policies(self):
+        """Lists that one, and then the earlier ones that the cluster keeps."""
+        return self._ask("/v1/policy/versions")["policies"]
+
+    def put_policy(self, if_version, rules):
+        """Replaces the rules, and returns the new policy. It needs the admin scope, and fails with "conflict" if another has been put since."""
+        return self._ask("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, method="PUT")
+
     def _admit(self, multiplier):
         stamp = multiplier["epoch"], multiplier["version"]
         with self._lock:
@@ -148,19 +176,19 @@ class Client:
             self._seen[multiplier["cell"]] = stamp
             return True
 
-    def _ask(self, path, request, wait=0):
-        body = json.dumps(request).encode()  # once, so that every attempt has the same content
+    def _ask(self, path, request=None, wait=0, method=None):
+        body = request and json.dumps(request).encode()  # once, so that every attempt has the same content
 
         def from_a_region(failing):
             # It leaves a region at once only if all of its nodes are silent.
             *others, last = self._regions(failing)
             for region in others:
                 try:
-                    return self._first_answer(self._nodes[region], path, body, wait)
+                    return self._first_answer(self._nodes[region], path, body, wait, method)
                 except Error as error:
                     if error.reason != "unavailable" or not all(node.suspect() for node in self._nodes[region]):
                         raise
-            return self._first_answer(self._nodes[last], path, body, wait)
+            return self._first_answer(self._nodes[last], path, body, wait, method)
 
         return self._retry(from_a_region)
 
@@ -189,11 +217,11 @@ class Client:
         gone = all(node.suspect() for node in self._nodes[self.region])
         return order[::-1] if gone != (failing // _TWIN_AFTER % 2 == 1) else order
 
-    def _first_answer(self, nodes, path, body=None, wait=0):
+    def _first_answer(self, nodes, path, body=None, wait=0, method=None):
         failure = Error("unavailable", "no node of the region is known yet")
         for node in by_standing(nodes):
             try:
-                return node.call(path, body, self._patience + wait)
+                return node.call(path, body, self._patience + wait, method)
             except Error as error:
                 if error.reason != "unavailable":
                     raise

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
 _MAX_IDLE = 8  # connections kept to each node
 _REASONS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}  # for a proxy's refusals
-_TEXT_FIELDS = {"cell", "name", "url", "owner_node"}  # which may be all digits
+_TEXT_FIELDS = {"cell", "name", "url", "owner_node", "id", "cap", "reason"}  # which may be all digits
 
 
 class Error(Exception):
@@ -62,19 +62,19 @@ class Node:
     def suspect(self):
         return time.monotonic() < self._suspect_until
 
-    def call(self, path, body, timeout):
+    def call(self, path, body, timeout, method=None):
         with self._lock:
             connection = self._idle.pop() if self._idle else None
         if connection:
             connection.sock.settimeout(timeout)
             try:
-                return self._exchange(connection, path, body)
+                return self._exchange(connection, path, body, method)
             except ConnectionError:
                 pass  # the node may only have closed an idle connection, and every call is safe to repeat
             except (OSError, ValueError, http.client.HTTPException) as cause:
                 raise self._silence(cause) from cause
         try:
-            return self._exchange(self._connect(timeout), path, body)
+            return self._exchange(self._connect(timeout), path, body, method)
         except (OSError, ValueError, http.client.HTTPException) as cause:
             raise self._silence(cause) from cause
 
@@ -103,16 +103,16 @@ class Node:
             return http.client.HTTPSConnection(self._address.netloc, timeout=timeout, context=self._ssl_context)
         return http.client.HTTPConnection(self._address.netloc, timeout=timeout)
 
-    def _request(self, connection, path, body):
-        connection.request("GET" if body is None else "POST", path, body, self._headers)
+    def _request(self, connection, path, body, method=None):
+        connection.request(method or ("GET" if body is None else "POST"), path, body, self._headers)
         response = connection.getresponse()
         if response.status != 200:
             raise _refusal(response)
         return response
 
-    def _exchange(self, connection, path, body):
+    def _exchange(self, connection, path, body, method):
         try:
-            answer = _decode(self._request(connection, path, body).read())
+            answer = _decode(self._request(connection, path, body, method).read())
         except BaseException:
             connection.close()
             raise

@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 // partialAfterMs is the age of a watermark from which reads are partial.
@@ -54,6 +55,8 @@ func Assess(f Facts) *apiv1.Status {
 		a.listShards()
 		a.listRanges()
 		a.measureLag()
+		keeper := a.status.Shards[register.Shard]
+		a.status.PolicyVersion, a.status.CapsInForce = keeper.PolicyVersion, keeper.CapsInForce
 		a.status.PlanVersion, a.status.Moves = f.Plan.Version, planner.Moves(f.Plan)
 		a.status.ClusterVersion = uint32(f.Plan.ClusterVersion())
 		a.status.Settled = f.SettledAt == f.Plan.Version

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 type severity int
@@ -42,6 +43,7 @@ func (a *assessment) findProblems() {
 		a.checkNodes()
 		a.checkLag()
 		a.checkClashes()
+		a.checkPolicy()
 		a.checkVersion()
 	}
 	if a.Planner == "" {
@@ -237,6 +239,13 @@ func (a *assessment) checkVersion() {
 	if len(behind) < len(a.status.Nodes) {
 		a.add(notice, fmt.Sprintf("an upgrade is under way: the cluster stays at version %d for %s", a.status.ClusterVersion, cmp.Or(list(behind), "a node that is down, or "+a.Region.Twin().String())),
 			"it rises once every node of both regions runs the new release without --hold-version")
+	}
+}
+
+// checkPolicy leaves the verdict alone, since both regions price by the same one.
+func (a *assessment) checkPolicy() {
+	if conflict := a.status.Shards[register.Shard].PolicyConflict; conflict != "" {
+		a.add(notice, "conflict: "+conflict, "compare them with `twinsurge policy log`, and put the one that you want; that ends this notice")
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // crowd sends a hundred people to a cell.

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const (
@@ -80,7 +81,7 @@ func newStage(seed uint64) *stage {
 		})
 	}
 	s.Start(actor.Addr{Node: "reader", Service: actor.State}, func(env actor.Env) actor.Actor {
-		s.follower = NewFollower(env, cluster, s)
+		s.follower = NewFollower(env, cluster, s, new(rule.Source))
 		env.Send(env.Self(), &plan.View{Local: &plan.Plan{Shards: []plan.Shard{{Nodes: replicas}}}})
 		return s.follower
 	})

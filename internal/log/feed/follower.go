@@ -11,6 +11,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const (
@@ -31,9 +33,10 @@ const (
 // leaders how far they have come. It lives inside the state actor, which
 // passes it every message, the *plan.View included.
 type Follower struct {
-	env  actor.Env
-	sink Sink
-	plan *plan.Plan
+	env   actor.Env
+	sink  Sink
+	plan  *plan.Plan
+	rules *register.Reader
 
 	ranges []*followed // in order of range
 	shards []source
@@ -68,9 +71,9 @@ type lane struct {
 	resting bool
 }
 
-// NewFollower returns a Follower of no ranges yet.
-func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink) *Follower {
-	f := &Follower{env: env, sink: sink, shards: make([]source, cluster.Shards)}
+// NewFollower returns a Follower of no ranges yet. While it has any, it keeps rules at least as far along as they are.
+func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink, rules *rule.Source) *Follower {
+	f := &Follower{env: env, sink: sink, rules: register.NewReader(cluster, rules), shards: make([]source, cluster.Shards)}
 	f.reporter = newReporter(env, cluster)
 	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
 	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart
@@ -176,6 +179,9 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 		f.pulls++
 		l := &f.shards[s].lanes[laneIndex]
 		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list}}
+		if s == register.Shard {
+			l.pull.Register = f.rules.Have()
+		}
 		f.sendPull(s, l)
 	}
 }
@@ -194,6 +200,9 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 	laneIndex := slices.IndexFunc(src.lanes[:], func(l lane) bool { return l.pull != nil && l.pull.Id == answer.id })
 	if laneIndex < 0 {
 		return
+	}
+	if err := f.rules.Update(answer.register); err != nil {
+		f.env.Logger().Error("this node can't price by the cluster's policy and caps", "error", err)
 	}
 	asked := src.lanes[laneIndex]
 	src.lanes[laneIndex].pull = nil

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 const (
@@ -46,7 +47,8 @@ type Extent struct {
 	// Incarnation, up to that Closed, are positions in this log too.
 	Borrowed   Position
 	Rebuilding bool
-	Leader     string // if known
+	Leader     string             // if known
+	Register   *register.Register // as of Head
 }
 
 func (e *Extent) continues(p Position) bool {
@@ -138,6 +140,7 @@ type reader struct {
 func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	extent := s.log.Extent()
 	answer := &stretch{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader}
+	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
 	}

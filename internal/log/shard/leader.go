@@ -55,6 +55,7 @@ type leader struct {
 	twin
 	drain
 	fence
+	registrar
 
 	judge     *digest.Judge
 	ownership *leasepb.Change // gathered for the next entry
@@ -82,6 +83,7 @@ func newLeader(s *Shard) *leader {
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
 	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed}
+	l.draft = l.tip.register
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
 	return l
@@ -111,7 +113,11 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	case *digestpb.Samples:
 		l.hearSamples(from.Region, msg)
 	case *shardpb.Order:
-		l.obey(from, msg)
+		if msg.GetRegister() != nil {
+			l.petition(from, msg)
+		} else {
+			l.obey(from, msg)
+		}
 	}
 }
 
@@ -216,6 +222,7 @@ func (l *leader) commit() {
 	l.carryOut(p)
 	l.recordFindings(p)
 	l.acceptSteps(p)
+	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
 		l.change().Expiries = expired
 	}
@@ -230,6 +237,7 @@ func (l *leader) commit() {
 }
 
 func (l *leader) propose(p *proposal) {
+	p.Register = l.lacking(l.tip.register.Digest(), l.draft)
 	data, err := proto.Marshal(p.Entry)
 	if err != nil {
 		panic(err)

@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 // ageSlack is how much more lenient a shard is about an event's age than the
@@ -28,15 +29,17 @@ type frontier struct {
 	closed, twinClosed, twinSaw, checkpointed, seeded event.Millis
 	pairing                                           *shardpb.Pairing
 	verdict                                           *digestpb.Verdict
+	register                                          *register.Register
 }
 
 func (f *frontier) advance(e *shardpb.Entry) {
 	if f.startsOver(e) {
-		*f = frontier{}
+		*f = frontier{register: f.register}
 	}
 	f.closed, f.twinClosed = max(f.closed, event.Millis(e.Closed)), event.Millis(e.TwinClosed)
 	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
+	f.register = f.register.Merge(e.Register)
 	if e.Pairing != nil {
 		f.pairing = e.Pairing
 	}
@@ -130,7 +133,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
-		Ownership: l.ownership.Snapshot(), Clashes: l.clashes, LastClash: l.lastClash}
+		Ownership: l.ownership.Snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
 }
 
 // writeSnapshot writes a ledger, and the identities that had been stored by then.
@@ -160,7 +163,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 		snapshot = snapshot[n+int(size):]
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
-		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict}
+		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()

@@ -10,6 +10,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 )
 
 const (
@@ -119,6 +121,7 @@ type Command struct {
 	Order   *shardpb.Order
 	Timeout time.Duration
 	Done    func(error)
+	Reply   *registerpb.Reply // set before Done, for an order that is for the register
 }
 
 // ErrUnfinished means that a Command ran out of time. It may be given again.
@@ -150,7 +153,11 @@ func (h *Herald) Receive(from actor.Addr, msg any) {
 			return
 		}
 		msg.Order.Id = h.env.Rand().Uint64()
-		h.errands[msg.Order.Id] = &errand{msg, make([]bool, len(h.view.Local.Shards))}
+		done := make([]bool, len(h.view.Local.Shards))
+		for s := range done {
+			done[s] = msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
+		}
+		h.errands[msg.Order.Id] = &errand{msg, done}
 		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
 	case *shardpb.Outcome:
 		e := h.errands[msg.Id]
@@ -160,6 +167,7 @@ func (h *Herald) Receive(from actor.Addr, msg any) {
 		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused != "" {
 			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {
+			e.Reply = msg.Reply
 			h.finish(msg.Id, nil)
 		}
 	}

@@ -52,7 +52,7 @@ type twin struct {
 }
 
 func (l *leader) greeting() *shardpb.Greeting {
-	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo,
+	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt), Held: l.held, Draining: l.draining()}
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
@@ -82,6 +82,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	if g.Draining {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}
+	l.twinRegister = g.RegisterDigest
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if g.Echo == l.nonce && (same || g.Zones != nil) {
 		l.answered = true
@@ -151,7 +152,7 @@ func (l *leader) sendSeed(node string, after event.Millis) {
 	var records bytes.Buffer
 	through, _ = l.ledger.dedupe.View().Encode(&records, after, through, maxSeedBytes)
 	l.seedSent, l.seededAt = after, l.env.Uptime()
-	l.env.Send(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(),
+	l.env.Send(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(), Register: l.lacking(l.twinRegister, l.ledger.register),
 		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes(),
 			Clashes: l.ledger.clashes, LastClash: l.ledger.lastClash}})
 }

@@ -68,6 +68,7 @@ func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 		}
 		restart := !paired || msg.Probe
 		if !restart {
+			l.draft = l.draft.Merge(msg.Register)
 			restart = !l.take(msg)
 			l.sender, l.shipmentAt = from, l.env.Uptime()
 		}
@@ -172,6 +173,7 @@ func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
 
 func (l *leader) ship(s *shardpb.Shipment) {
 	s.Greeting, l.sent = l.greeting(), event.Millis(s.Through)
+	s.Register = l.lacking(l.twinRegister, l.ledger.register)
 	l.env.Send(l.twinAt(l.target), s)
 }
 

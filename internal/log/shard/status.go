@@ -28,6 +28,8 @@ func (s *Shard) publishStatus() {
 	status.EventsAccepted, status.EventsMerged = l.accepted, l.merged
 	status.ComparedMs, status.DifferingRanges = l.verdict.GetComparedMs(), l.verdict.GetDiffering()
 	status.OverriddenMs, status.TwinOverriddenMs = l.pairing.GetOverriddenAt(), l.pairing.GetTwinOverriddenAt()
+	status.PolicyVersion, status.PolicyConflict = l.register.Policy().Version, l.register.Conflict()
+	status.CapsInForce = uint32(l.register.InForce(l.closed))
 	status.Pairing = phaseNames[l.pairing.GetPhase()]
 	status.PricingMuted = !s.witness && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
 	if group.Voter {

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
 
@@ -33,6 +34,8 @@ const (
 type Config struct {
 	Cluster *settings.Cluster
 	Prices  LoadPrices
+	// Rules is kept up to date with the caps and the policy in the log.
+	Rules *rule.Source
 	// MaxUnsaved bounds the memory of events that no checkpoint holds yet, however large the ranges; 1 GiB if zero.
 	MaxUnsaved int64
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
@@ -91,7 +94,7 @@ func New(env actor.Env, cfg Config) *Host {
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
-	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h))
+	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
 }
 

@@ -8,6 +8,7 @@ package feedpb
 
 import (
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -137,9 +138,11 @@ func (x *Cursor) GetRanges() []uint32 {
 
 // Asks a log replica for what follows the cursors.
 type Pull struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Cursors       []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cursors []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Of the shard that keeps the register: the node's copy of it.
+	Register      *registerpb.Have `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +191,13 @@ func (x *Pull) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *Pull) GetRegister() *registerpb.Have {
+	if x != nil {
+		return x.Register
+	}
+	return nil
+}
+
 // Answers a Pull.
 type Stretch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +218,9 @@ type Stretch struct {
 	// Part.Late, as three numbers for each of the ranges; left out if all are zero.
 	Late []uint64 `protobuf:"fixed64,10,rep,packed,name=late,proto3" json:"late,omitempty"`
 	// The prices published for those ranges, range after range.
-	Steps         []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Brings that copy up to `head`, and so to `through` at least.
+	Register      *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +332,13 @@ func (x *Stretch) GetSteps() []*leasepb.Step {
 	return nil
 }
 
+func (x *Stretch) GetRegister() *registerpb.Update {
+	if x != nil {
+		return x.Register
+	}
+	return nil
+}
+
 // A node tells a shard's leader how far its ranges have come.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +431,7 @@ var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\"e\n" +
+	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"e\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
@@ -420,10 +439,11 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"twinClosed\"J\n" +
 	"\x06Cursor\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.twinsurge.feed.PositionR\x02at\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"H\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"~\n" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
-	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\"\xc1\x02\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xf9\x02\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -436,7 +456,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06leader\x18\t \x01(\tR\x06leader\x12\x12\n" +
 	"\x04late\x18\n" +
 	" \x03(\x06R\x04late\x12+\n" +
-	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xea\x01\n" +
+	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
+	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\"\xea\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -460,26 +481,30 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 
 var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
-	(*Position)(nil),     // 0: twinsurge.feed.Position
-	(*Cursor)(nil),       // 1: twinsurge.feed.Cursor
-	(*Pull)(nil),         // 2: twinsurge.feed.Pull
-	(*Stretch)(nil),      // 3: twinsurge.feed.Stretch
-	(*Progress)(nil),     // 4: twinsurge.feed.Progress
-	(*leasepb.Step)(nil), // 5: twinsurge.lease.Step
+	(*Position)(nil),          // 0: twinsurge.feed.Position
+	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
+	(*Pull)(nil),              // 2: twinsurge.feed.Pull
+	(*Stretch)(nil),           // 3: twinsurge.feed.Stretch
+	(*Progress)(nil),          // 4: twinsurge.feed.Progress
+	(*registerpb.Have)(nil),   // 5: twinsurge.register.Have
+	(*leasepb.Step)(nil),      // 6: twinsurge.lease.Step
+	(*registerpb.Update)(nil), // 7: twinsurge.register.Update
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0, // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1, // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
-	0, // 2: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
-	5, // 3: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
-	1, // 4: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1, // 5: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1, // 6: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
+	0, // 3: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
+	6, // 4: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
+	7, // 5: twinsurge.feed.Stretch.register:type_name -> twinsurge.register.Update
+	1, // 6: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1, // 7: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1, // 8: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }

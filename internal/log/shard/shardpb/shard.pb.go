@@ -9,6 +9,7 @@ package shardpb
 import (
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -105,7 +106,9 @@ type Entry struct {
 	// Set when it changes.
 	Verdict *digestpb.Verdict `protobuf:"bytes,13,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Prices that this region published. They come before the entry's ownership.
-	Steps         []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Caps and policies, from either region.
+	Register      *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +237,13 @@ func (x *Entry) GetVerdict() *digestpb.Verdict {
 func (x *Entry) GetSteps() []*leasepb.Step {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *Entry) GetRegister() *registerpb.Records {
+	if x != nil {
+		return x.Register
 	}
 	return nil
 }
@@ -436,9 +446,10 @@ type Greeting struct {
 	// The leader has stopped taking events, so that its log can start over.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	// No price under an earlier zone table was committed after this time.
-	ZonesAt       int64 `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ZonesAt        int64  `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
+	RegisterDigest uint64 `protobuf:"fixed64,20,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -534,6 +545,13 @@ func (x *Greeting) GetZonesAt() int64 {
 	return 0
 }
 
+func (x *Greeting) GetRegisterDigest() uint64 {
+	if x != nil {
+		return x.RegisterDigest
+	}
+	return 0
+}
+
 // Shipment holds every event that the sender accepted in (after, through].
 type Shipment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +565,9 @@ type Shipment struct {
 	Probe bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	Seed  *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// In a probe: the sender has dropped its events up to here.
-	Trimmed       int64 `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed int64 `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// What the twin's register lacks of ours, unless this is a probe.
+	Register      *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +656,13 @@ func (x *Shipment) GetTrimmed() int64 {
 		return x.Trimmed
 	}
 	return 0
+}
+
+func (x *Shipment) GetRegister() *registerpb.Records {
+	if x != nil {
+		return x.Register
+	}
+	return nil
 }
 
 type Shipped struct {
@@ -984,6 +1011,7 @@ type Ledger struct {
 	LastClash     string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	Seeded        int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	Verdict       *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Register      *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1116,13 @@ func (x *Ledger) GetVerdict() *digestpb.Verdict {
 	return nil
 }
 
+func (x *Ledger) GetRegister() *registerpb.Records {
+	if x != nil {
+		return x.Register
+	}
+	return nil
+}
+
 // Order is an operator's command to a shard's replicas.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1101,6 +1136,7 @@ type Order struct {
 	//	*Order_Abandon
 	//	*Order_Drain
 	//	*Order_StartOver
+	//	*Order_Register
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
 	Planned       []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
@@ -1215,6 +1251,15 @@ func (x *Order) GetStartOver() bool {
 	return false
 }
 
+func (x *Order) GetRegister() *registerpb.Request {
+	if x != nil {
+		if x, ok := x.What.(*Order_Register); ok {
+			return x.Register
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetPlanned() []string {
 	if x != nil {
 		return x.Planned
@@ -1254,6 +1299,11 @@ type Order_StartOver struct {
 	StartOver bool `protobuf:"varint,9,opt,name=start_over,json=startOver,proto3,oneof"`
 }
 
+type Order_Register struct {
+	// For the shard that keeps the register alone.
+	Register *registerpb.Request `protobuf:"bytes,20,opt,name=register,proto3,oneof"`
+}
+
 func (*Order_HandOver) isOrder_What() {}
 
 func (*Order_TakeOver) isOrder_What() {}
@@ -1267,6 +1317,8 @@ func (*Order_Abandon) isOrder_What() {}
 func (*Order_Drain) isOrder_What() {}
 
 func (*Order_StartOver) isOrder_What() {}
+
+func (*Order_Register) isOrder_What() {}
 
 type Abandonment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1326,6 +1378,7 @@ type Outcome struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Done          bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	Refused       string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	Reply         *registerpb.Reply      `protobuf:"bytes,20,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,11 +1434,18 @@ func (x *Outcome) GetRefused() string {
 	return ""
 }
 
+func (x *Outcome) GetReply() *registerpb.Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\"\x97\x04\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\xd0\x04\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -1403,7 +1463,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"last_clash\x18\v \x01(\tR\tlastClash\x12)\n" +
 	"\x04seed\x18\f \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x123\n" +
 	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x12+\n" +
-	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"{\n" +
+	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"{\n" +
 	"\x06Merged\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
@@ -1419,7 +1480,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\x12!\n" +
 	"\foverride_era\x18\a \x01(\x04R\voverrideEra\x12#\n" +
 	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12,\n" +
-	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\"\xa0\x02\n" +
+	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\"\xc9\x02\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -1429,7 +1490,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x12\n" +
 	"\x04held\x18\a \x01(\bR\x04held\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x19\n" +
-	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\"\x92\x02\n" +
+	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\x12'\n" +
+	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\"\xcb\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -1438,7 +1500,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x18.twinsurge.shard.ShippedR\aentries\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\x03R\atrimmed\"v\n" +
+	"\atrimmed\x18\b \x01(\x03R\atrimmed\x127\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"v\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
@@ -1463,7 +1526,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"5\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x18\n" +
-	"\aballast\x18\x02 \x01(\fR\aballast\"\xf0\x02\n" +
+	"\aballast\x18\x02 \x01(\fR\aballast\"\xa9\x03\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -1477,7 +1540,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"last_clash\x18\b \x01(\tR\tlastClash\x12\x16\n" +
 	"\x06seeded\x18\t \x01(\x03R\x06seeded\x123\n" +
 	"\averdict\x18\n" +
-	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\"\xb8\x02\n" +
+	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x127\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"\xf3\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -1487,16 +1551,18 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aabandon\x18\x06 \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\aabandon\x12\x16\n" +
 	"\x05drain\x18\b \x01(\bH\x00R\x05drain\x12\x1f\n" +
 	"\n" +
-	"start_over\x18\t \x01(\bH\x00R\tstartOver\x12\x18\n" +
+	"start_over\x18\t \x01(\bH\x00R\tstartOver\x129\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplannedB\x06\n" +
 	"\x04what\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"G\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"x\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\tR\arefused*R\n" +
+	"\arefused\x18\x03 \x01(\tR\arefused\x12/\n" +
+	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PAIRING\x10\x00\x12\x11\n" +
 	"\rPHASE_SEEDING\x10\x01\x12\x13\n" +
@@ -1519,27 +1585,30 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
-	(Phase)(0),               // 0: twinsurge.shard.Phase
-	(*Entry)(nil),            // 1: twinsurge.shard.Entry
-	(*Merged)(nil),           // 2: twinsurge.shard.Merged
-	(*Pairing)(nil),          // 3: twinsurge.shard.Pairing
-	(*Greeting)(nil),         // 4: twinsurge.shard.Greeting
-	(*Shipment)(nil),         // 5: twinsurge.shard.Shipment
-	(*Shipped)(nil),          // 6: twinsurge.shard.Shipped
-	(*Seed)(nil),             // 7: twinsurge.shard.Seed
-	(*Receipt)(nil),          // 8: twinsurge.shard.Receipt
-	(*Comparison)(nil),       // 9: twinsurge.shard.Comparison
-	(*Knock)(nil),            // 10: twinsurge.shard.Knock
-	(*Ledger)(nil),           // 11: twinsurge.shard.Ledger
-	(*Order)(nil),            // 12: twinsurge.shard.Order
-	(*Abandonment)(nil),      // 13: twinsurge.shard.Abandonment
-	(*Outcome)(nil),          // 14: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),   // 15: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil), // 16: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),     // 17: twinsurge.lease.Step
-	(*leasepb.Zones)(nil),    // 18: twinsurge.lease.Zones
-	(*digestpb.Samples)(nil), // 19: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),    // 20: twinsurge.lease.Table
+	(Phase)(0),                 // 0: twinsurge.shard.Phase
+	(*Entry)(nil),              // 1: twinsurge.shard.Entry
+	(*Merged)(nil),             // 2: twinsurge.shard.Merged
+	(*Pairing)(nil),            // 3: twinsurge.shard.Pairing
+	(*Greeting)(nil),           // 4: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 5: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 6: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 7: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 8: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 9: twinsurge.shard.Comparison
+	(*Knock)(nil),              // 10: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 11: twinsurge.shard.Ledger
+	(*Order)(nil),              // 12: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 13: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 14: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 15: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 16: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 17: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 18: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 19: twinsurge.lease.Zones
+	(*digestpb.Samples)(nil),   // 20: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 21: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 22: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 23: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -1548,26 +1617,31 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	7,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
 	16, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
 	17, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	17, // 6: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 7: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	3,  // 8: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	18, // 9: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	4,  // 10: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 11: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	7,  // 12: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	17, // 13: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	4,  // 14: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	4,  // 15: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	19, // 16: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	3,  // 17: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	20, // 18: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	16, // 19: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	13, // 20: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	17, // 7: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 8: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	3,  // 9: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	19, // 10: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	4,  // 11: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	6,  // 12: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	7,  // 13: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	18, // 14: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	17, // 15: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	4,  // 16: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	4,  // 17: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	20, // 18: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	3,  // 19: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	21, // 20: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	16, // 21: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	18, // 22: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	13, // 23: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	22, // 24: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	23, // 25: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -1583,6 +1657,7 @@ func file_twinsurge_shard_shard_proto_init() {
 		(*Order_Abandon)(nil),
 		(*Order_Drain)(nil),
 		(*Order_StartOver)(nil),
+		(*Order_Register)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

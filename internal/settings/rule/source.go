@@ -1,7 +1,6 @@
 package rule
 
 import (
-	"math"
 	"sync/atomic"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -13,13 +12,6 @@ type Source struct{ current atomic.Pointer[known] }
 type known struct {
 	book    *Book
 	through event.Millis
-}
-
-// Fixed returns a Source whose one rule holds everywhere and for ever.
-func Fixed(r Rule) *Source {
-	s := new(Source)
-	s.Set(NewBook(r, Policy{}, nil), math.MaxInt64)
-	return s
 }
 
 // Current returns a Book that has every cap and policy which either region

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+)
+
+// SetCap holds multipliers down, and needs the admin scope. However often it is
+// retried, in either region, there is one cap. To retry after it has failed, choose the Id yourself.
+func (c *Client) SetCap(ctx context.Context, request *apiv1.SetCapRequest) (*apiv1.Cap, error) {
+	request = proto.CloneOf(request)
+	request.Id = cmp.Or(request.Id, fmt.Sprintf("%016x", rand.Uint64()|1))
+	return askPricing(ctx, c, apiv1connect.PricingClient.SetCap, request)
+}
+
+// LiftCap ends a cap for good, and needs the admin scope. It returns the commit time.
+func (c *Client) LiftCap(ctx context.Context, id string) (Millis, error) {
+	lifted, err := askPricing(ctx, c, apiv1connect.PricingClient.LiftCap, &apiv1.LiftCapRequest{Id: id})
+	return Millis(lifted.GetCommitMs()), err
+}
+
+// Caps returns those in force, the oldest first.
+func (c *Client) Caps(ctx context.Context) ([]*apiv1.Cap, error) {
+	list, err := askPricing(ctx, c, apiv1connect.PricingClient.ListCaps, &apiv1.ListCapsRequest{})
+	return list.GetCaps(), err
+}
+
+// AllCaps also returns those that have ended, as far back as the cluster keeps them.
+func (c *Client) AllCaps(ctx context.Context) ([]*apiv1.Cap, error) {
+	list, err := askPricing(ctx, c, apiv1connect.PricingClient.ListCaps, &apiv1.ListCapsRequest{All: true})
+	return list.GetCaps(), err
+}
+
+// Policy returns the price policy that is in force.
+func (c *Client) Policy(ctx context.Context) (*apiv1.Policy, error) {
+	return askPricing(ctx, c, apiv1connect.PricingClient.GetPolicy, &apiv1.GetPolicyRequest{})
+}
+
+// Policies returns that one, and then the earlier ones that the cluster keeps.
+func (c *Client) Policies(ctx context.Context) ([]*apiv1.Policy, error) {
+	list, err := askPricing(ctx, c, apiv1connect.PricingClient.ListPolicies, &apiv1.ListPoliciesRequest{})
+	return list.GetPolicies(), err
+}
+
+// PutPolicy replaces the rules of the policy that has that version, and needs the
+// admin scope. It fails with Conflict if another has been put since.
+func (c *Client) PutPolicy(ctx context.Context, ifVersion uint64, rules []*apiv1.Rule) (*apiv1.Policy, error) {
+	request := &apiv1.PutPolicyRequest{IfVersion: &ifVersion, Rules: rules, RequestId: rand.Uint64() | 1}
+	return askPricing(ctx, c, apiv1connect.PricingClient.PutPolicy, request)
+}
+
+func askPricing[Req, Res any](ctx context.Context, c *Client,
+	method func(apiv1connect.PricingClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), request *Req) (*Res, error) {
+	return ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*Res, error) {
+		return message(method(apiv1connect.NewPricingClient(c.calls, n.url, uncompressed), ctx, connect.NewRequest(request)))
+	})
+}

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+)
+
+func newPolicyCommand() *cobra.Command {
+	return withSubcommands(&cobra.Command{Use: "policy", Short: "Change the rules that prices are made by, live"},
+		newPolicyShowCommand(), newPolicySetCommand(), newPolicyUnsetCommand(), newPolicyPutCommand(), newPolicyLogCommand())
+}
+
+func newPolicyShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show", Short: "Show the policy in force", Args: cobra.NoArgs,
+		Long: `Shows the rules in order. The first that matches a cell prices it. What a rule
+leaves out is the cluster's default, which 'twinsurge status' shows.`}
+	asJSON := jsonFlag(cmd)
+	return steer(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		policy, err := c.Policy(ctx)
+		if err != nil {
+			return err
+		}
+		return printPolicy(cmd.OutOrStdout(), policy, *asJSON)
+	})
+}
+
+func newPolicySetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set",
+		Short: "Add or change the rule for an area",
+		Long: `Changes the numbers that you give in the rule that has exactly these areas. If there
+is none, it adds one: before all others, or after them if it is for everywhere.`,
+		Example: `  twinsurge policy set --max 3 --dir /tmp/surge
+  twinsurge policy set --area 40.64,-73.78,3km --max 2 --step 0.2 --dir /tmp/surge`,
+		Args: cobra.NoArgs,
+	}
+	flags, areas, asJSON := cmd.Flags(), areaFlag(cmd), jsonFlag(cmd)
+	highest := flags.Float64("max", 0, "the highest multiplier")
+	step := flags.Float64("step", 0, "the most that a multiplier moves in a second")
+	weights := flags.Int32Slice("weights", nil, "of the 1, 5 and 15 minute windows")
+	cushion := flags.Uint32("cushion", 0, "added to demand and to supply")
+	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion")
+	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
+		cells, err := parseAreas(*areas, resolution)
+		r := &apiv1.Rule{Areas: cells}
+		if i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return slices.Equal(r.Areas, cells) }); i >= 0 {
+			r = rules[i]
+		} else if len(cells) == 0 {
+			rules = append(rules, r)
+		} else {
+			rules = slices.Insert(rules, 0, r)
+		}
+		if flags.Changed("max") {
+			r.Max = highest
+		}
+		if flags.Changed("step") {
+			r.Step = step
+		}
+		if flags.Changed("cushion") {
+			r.Cushion = cushion
+		}
+		if flags.Changed("weights") {
+			r.Weights = nil
+			for _, w := range *weights {
+				r.Weights = append(r.Weights, uint32(w))
+			}
+		}
+		return rules, err
+	})
+}
+
+func newPolicyUnsetCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "unset N", Short: "Remove the rule that 'policy show' numbers N", Args: cobra.ExactArgs(1)}
+	return editPolicy(cmd, jsonFlag(cmd), func(rules []*apiv1.Rule, _ int, args []string) ([]*apiv1.Rule, error) {
+		n, err := strconv.Atoi(args[0])
+		if err != nil || n < 0 || n >= len(rules) {
+			return nil, fmt.Errorf("there is no rule %s; see 'twinsurge policy show'", args[0])
+		}
+		return slices.Delete(rules, n, n+1), nil
+	})
+}
+
+// editPolicy makes cmd read the rules, edit them, and put them back unless someone else was faster.
+func editPolicy(cmd *cobra.Command, asJSON *bool, edit func(rules []*apiv1.Rule, resolution int, args []string) ([]*apiv1.Rule, error)) *cobra.Command {
+	return steer(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		policy, err := c.Policy(ctx)
+		if err != nil {
+			return err
+		}
+		if policy.Rules, err = edit(policy.Rules, c.Resolution(), args); err != nil {
+			return err
+		}
+		return putPolicy(ctx, cmd, c, policy, *asJSON)
+	})
+}
+
+func newPolicyPutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "put FILE",
+		Short: "Replace all the rules with those in a file",
+		Long: `Reads JSON as 'policy show --json' prints it, from standard input if FILE is -.
+If the file has a version, it is refused unless that is still the one in force.`,
+		Example: `  twinsurge policy show --json --dir /tmp/surge > policy.json
+  twinsurge policy put policy.json --dir /tmp/surge
+  echo '{"rules": []}' | twinsurge policy put - --dir /tmp/surge`,
+		Args: cobra.ExactArgs(1),
+	}
+	asJSON := jsonFlag(cmd)
+	return steer(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var data []byte
+		if args[0] == "-" {
+			data, err = io.ReadAll(cmd.InOrStdin())
+		} else {
+			data, err = os.ReadFile(args[0])
+		}
+		if err != nil {
+			return err
+		}
+		policy := new(apiv1.Policy)
+		var has struct{ Version any }
+		if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if has.Version == nil {
+			current, err := c.Policy(ctx)
+			if err != nil {
+				return err
+			}
+			policy.Version = current.Version
+		}
+		return putPolicy(ctx, cmd, c, policy, *asJSON)
+	})
+}
+
+func putPolicy(ctx context.Context, cmd *cobra.Command, c *client.Client, edited *apiv1.Policy, asJSON bool) error {
+	policy, err := c.PutPolicy(ctx, edited.Version, edited.Rules)
+	if err != nil {
+		return err
+	}
+	warnIfCut(ctx, cmd, c, policy.SetIn)
+	return printPolicy(cmd.OutOrStdout(), policy, asJSON)
+}
+
+func newPolicyLogCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "log", Short: "Show who put which policy, the latest first", Args: cobra.NoArgs}
+	asJSON := jsonFlag(cmd)
+	return steer(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		policies, err := c.Policies(ctx)
+		for i := 0; i < len(policies) && err == nil; i++ {
+			fmt.Fprint(cmd.OutOrStdout(), either(i > 0 && !*asJSON, "\n", ""))
+			err = printPolicy(cmd.OutOrStdout(), policies[i], *asJSON)
+		}
+		return err
+	})
+}
+
+func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
+	if asJSON {
+		return printJSON(out, asInAPI{p})
+	}
+	if p.Version != 0 {
+		fmt.Fprintf(out, "version %d, put %s, in place of %v\n", p.Version, describeAct(p.CommitMs, p.SetBy, p.SetIn), p.Replaces)
+	}
+	if len(p.Rules) == 0 {
+		fmt.Fprintln(out, "no rules: the default prices every cell")
+		return nil
+	}
+	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION")
+	for i, r := range p.Rules {
+		t.row(i, describeAreas(r.Areas), either(r.Max != nil, fmt.Sprintf("%.1f", r.GetMax()), "-"), either(r.Step != nil, fmt.Sprintf("%.1f", r.GetStep()), "-"),
+			either(r.Weights != nil, fmt.Sprint(r.Weights), "-"), either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "-"))
+	}
+	t.flush()
+	return nil
+}

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+)
+
+// registrar is a leader's part in keeping the caps and the policy.
+//
+// Every shipment carries what the twin's register lacks, and the next entry takes
+// that in. So no entry merges the twin's log up to a time without its changes up to then.
+type registrar struct {
+	draft        *register.Register // the tip's, and what the next entry adds
+	twinRegister uint64             // its digest, as last heard
+	petitions    []petition
+}
+
+// petition is a request that waits for an entry. So does one that only reads,
+// since nothing else proves that this replica still leads.
+type petition struct {
+	from  actor.Addr
+	order *shardpb.Order
+	came  event.Millis
+}
+
+func (l *leader) petition(from actor.Addr, order *shardpb.Order) {
+	const most = 1024
+	if objection := l.objection(order); objection != "" {
+		l.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: objection})
+	} else if len(l.petitions) < most && register.Check(order.GetRegister(), l.Cluster) == nil &&
+		!slices.ContainsFunc(l.petitions, func(p petition) bool { return p.order.Id == order.Id }) {
+		l.petitions = append(l.petitions, petition{from, order, l.group.Time()})
+	}
+}
+
+// amend carries the petitions out in an entry, and answers once that is committed.
+func (l *leader) amend(p *proposal) {
+	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed)}
+	l.petitions = slices.DeleteFunc(l.petitions, func(w petition) bool {
+		request := w.order.GetRegister()
+		// What the twin had acknowledged when this came is about to arrive, unless the link is cut.
+		if l.draft.Unheard(request) && l.linked() && l.received < w.came && at.Commit-w.came < hiccup {
+			return false
+		}
+		var reply *registerpb.Reply
+		l.draft, reply = l.draft.Amend(request, at)
+		p.after = append(p.after, func() {
+			reply.Update = l.ledger.register.UpdateFor(request.Have, l.ledger.closed, l.ledger.twinClosed)
+			l.env.Send(w.from, &shardpb.Outcome{Id: w.order.Id, Done: true, Reply: reply})
+		})
+		return true
+	})
+}
+
+// lacking returns what a register with that digest lacks of one that the draft has come by way of.
+func (l *leader) lacking(digest uint64, of *register.Register) *registerpb.Records {
+	if records, known := l.draft.Between(digest, of.Digest()); known {
+		return records
+	}
+	return of.Records()
+}

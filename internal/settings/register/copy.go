@@ -1,0 +1,90 @@
+package register
+
+import (
+	"math"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+// UpdateFor brings a Copy up to r, which is the log's at those closed times. It
+// returns nil if none was asked for, or if the Copy is from later.
+func (r *Register) UpdateFor(have *pb.Have, closed, twinClosed event.Millis) *pb.Update {
+	if have == nil || have.Closed >= int64(closed) {
+		return nil
+	}
+	u := &pb.Update{Digest: r.Digest(), Closed: int64(closed), TwinClosed: int64(twinClosed)}
+	var known bool
+	if u.Records, known = r.Between(have.Digest, u.Digest); !known {
+		u.Records, u.Whole = r.Records(), true
+	}
+	return u
+}
+
+// Copy follows the log's Register from outside. It takes the log's word, and
+// doesn't merge: a cap that an override has lost could never be lifted.
+type Copy struct {
+	*Register
+	Closed event.Millis // as of when
+}
+
+// Have is what to ask for an Update with.
+func (c *Copy) Have() *pb.Have { return &pb.Have{Digest: c.Digest(), Closed: int64(c.Closed)} }
+
+// Update reports false for one that is nil, is late, or was made for what the Copy has since replaced.
+func (c *Copy) Update(u *pb.Update) bool {
+	if u.GetClosed() <= int64(c.Closed) {
+		return false
+	}
+	next := c.Register
+	if u.Digest != next.Digest() {
+		if u.Whole {
+			next = nil
+		}
+		if next = next.Merge(u.Records); next.Digest() != u.Digest {
+			return false
+		}
+	}
+	c.Register, c.Closed = next, event.Millis(u.Closed)
+	return true
+}
+
+// Reader is a Copy that keeps a rule.Source up to date. A cap runs out by the
+// log's time, so a node's wrong clock can't end it early.
+type Reader struct {
+	cluster *settings.Cluster
+	source  *rule.Source
+	copy    Copy
+
+	book    *rule.Book
+	digest  uint64       // of the Register that book was made from
+	expires event.Millis // when the first of its caps runs out
+}
+
+// NewReader returns a Reader that has yet to be updated.
+func NewReader(cluster *settings.Cluster, source *rule.Source) *Reader {
+	return &Reader{cluster: cluster, source: source}
+}
+
+// Have is what to ask for an Update with.
+func (r *Reader) Have() *pb.Have { return r.copy.Have() }
+
+// Update fails if the register holds what this node can't price by. The Source then has no Book.
+func (r *Reader) Update(u *pb.Update) (err error) {
+	if !r.copy.Update(u) {
+		return nil
+	}
+	if at := r.copy.Closed; r.digest != u.Digest || at >= r.expires {
+		r.book, err = r.copy.book(at, r.cluster)
+		r.digest, r.expires = u.Digest, math.MaxInt64
+		for _, c := range r.copy.Caps(at) {
+			if c.UntilMs != 0 {
+				r.expires = min(r.expires, event.Millis(c.UntilMs))
+			}
+		}
+	}
+	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)))
+	return err
+}

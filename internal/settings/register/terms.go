@@ -1,0 +1,130 @@
+package register
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+const maxReasonBytes = 1000
+
+// CapID writes the ID of a cap, or "" for none.
+func CapID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", id)
+}
+
+func parseCapID(text string) (uint64, error) {
+	id, _ := strconv.ParseUint(text, 16, 64)
+	if id == 0 || CapID(id) != text {
+		return 0, fmt.Errorf("id: %.32q is not that of a cap, which has 16 hex digits in lower case", text)
+	}
+	return id, nil
+}
+
+// Check refuses a request that is wrong whatever the register holds.
+func Check(request *pb.Request, cluster *settings.Cluster) (err error) {
+	switch call := request.GetCall().(type) {
+	case *pb.Request_SetCap:
+		in := call.SetCap
+		if _, err = parseCap(&apiv1.Cap{Id: in.GetId(), Max: in.GetMax(), Areas: in.GetAreas()}, cluster); len(in.GetReason()) > maxReasonBytes {
+			err = fmt.Errorf("reason: it may have %d bytes at most", maxReasonBytes)
+		}
+	case *pb.Request_LiftCap:
+		_, err = parseCapID(call.LiftCap.GetId())
+	case *pb.Request_PutPolicy:
+		_, err = parseRules(call.PutPolicy.GetRules(), cluster)
+	}
+	if err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return nil
+}
+
+func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) {
+	if c.Max, err = rule.TenthsOf(in.Max); err != nil {
+		return c, fmt.Errorf("max: %w", err)
+	} else if c.Max < rule.Par {
+		return c, errors.New("max: it is needed, and must be at least 1.0, which turns surge off")
+	}
+	if c.ID, err = parseCapID(in.Id); err == nil {
+		c.Areas, err = parseAreas(in.Areas, cluster)
+	}
+	return c, err
+}
+
+func parseRules(in []*apiv1.Rule, cluster *settings.Cluster) (clauses []rule.Clause, _ error) {
+	for i, r := range in {
+		c, err := parseRule(r, cluster)
+		if err != nil {
+			return nil, fmt.Errorf("rules[%d].%w", i, err)
+		}
+		clauses = append(clauses, c)
+	}
+	return clauses, nil
+}
+
+func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err error) {
+	c.Rule = cluster.Price
+	if in.Max != nil {
+		if c.Max, err = rule.TenthsOf(*in.Max); err != nil {
+			return c, fmt.Errorf("max: %w", err)
+		}
+	}
+	if in.Step != nil {
+		if c.Step, err = rule.TenthsOf(*in.Step); err != nil {
+			return c, fmt.Errorf("step: %w", err)
+		}
+	}
+	if in.Cushion != nil {
+		c.Cushion = uint64(*in.Cushion)
+	}
+	if n := len(in.Weights); n != 0 && n != len(c.Weights) {
+		return c, fmt.Errorf("weights: give %d, one for each window, or none", len(c.Weights))
+	}
+	for i, w := range in.Weights {
+		c.Weights[i] = uint64(w)
+	}
+	if err = c.Validate(); err == nil {
+		c.Areas, err = parseAreas(in.Areas, cluster)
+	}
+	return c, err
+}
+
+func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ error) {
+	for i, text := range in {
+		area, err := event.ParseCell(text)
+		if err != nil {
+			return nil, fmt.Errorf("areas[%d]: %w", i, err)
+		} else if area.Resolution() > cluster.Resolution {
+			return nil, fmt.Errorf("areas[%d]: %v is finer than the cluster's cells, of resolution %d: try %v", i, area, cluster.Resolution, area.Parent(cluster.Resolution))
+		}
+		areas = append(areas, area)
+	}
+	return areas, nil
+}
+
+// book indexes the policy and the caps that are in force at a commit time.
+func (r *Register) book(at event.Millis, cluster *settings.Cluster) (_ *rule.Book, err error) {
+	policy := rule.Policy{Version: r.Policy().Version}
+	if policy.Clauses, err = parseRules(r.Policy().Rules, cluster); err != nil {
+		return nil, err
+	}
+	inForce := r.Caps(at)
+	caps := make([]rule.Cap, len(inForce))
+	for i, c := range inForce {
+		if caps[i], err = parseCap(c, cluster); err != nil {
+			return nil, err
+		}
+	}
+	return rule.NewBook(cluster.Price, policy, caps), nil
+}
