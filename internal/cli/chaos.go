@@ -88,6 +88,8 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	t.row("publications seen", report.Publications)
 	t.row("changes of epoch", report.EpochChanges)
 	t.row("oldest multiplier in calm", time.Duration(report.OldestPriceMS[record.Calm])*time.Millisecond)
+	t.row("changes of caps and policy", report.Steers)
+	t.row("multipliers under a cap", report.CappedReads)
 	t.row("violations", report.Violations)
 	t.flush()
 	for _, v := range report.Examples {

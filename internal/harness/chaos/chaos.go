@@ -165,7 +165,8 @@ func (r *run) attack(ctx context.Context) error {
 
 func (r *run) prepare(clockSlack time.Duration, nodes func() []load.Node) {
 	r.recorder.Add(record.Entry{Setup: &record.Setup{Seed: r.Seed, MaxAge: r.MaxAge, ClockSlack: clockSlack}})
-	r.load = load.New(load.Config{Seed: r.Seed, EventsPerSecond: r.EventsPerSecond, MaxAge: r.MaxAge, Nodes: nodes, Recorder: r.recorder})
+	r.load = load.New(load.Config{Seed: r.Seed, EventsPerSecond: r.EventsPerSecond, MaxAge: r.MaxAge, Nodes: nodes, Recorder: r.recorder,
+		Steer: len(r.Remote[0]) == 0})
 }
 
 // underLoad runs meanwhile beside the load, settles every send and takes the

@@ -1,4 +1,4 @@
-// Package planted lists bugs to plant in the system, to show that the simulator
+// Package planted lists bugs to plant in the system, to show that the simulator or chaos
 // would catch them. A bug is an edit that the test hands to the compiler as an
 // overlay, so the tree never holds it:
 //

@@ -20,32 +20,36 @@ type Rule string
 
 // The rules.
 const (
-	Lost            Rule = "lost"
-	Invented        Rule = "invented"
-	ShardSum        Rule = "shard_sum"
-	Diverged        Rule = "diverged"
-	FalseAlarm      Rule = "false_alarm"
-	ClosedEarly     Rule = "closed_early"
-	AckCounts       Rule = "ack_counts"
-	Admission       Rule = "admission"
-	ReuseUnnoticed  Rule = "reuse_unnoticed"
-	Form            Rule = "form"
-	Partial         Rule = "partial"
-	WindowEnd       Rule = "window_end"
-	MinWatermark    Rule = "min_watermark"
-	TwoOwners       Rule = "two_owners"
-	TwoValues       Rule = "two_values"
-	WentBack        Rule = "went_back"
-	NotLinearizable Rule = "not_linearizable"
-	PriceStep       Rule = "price_step"
-	PriceRate       Rule = "price_rate"
-	PriceInputs     Rule = "price_inputs"
-	PriceStale      Rule = "price_stale"
-	PriceReset      Rule = "price_reset"
-	AcrossCut       Rule = "across_cut"
-	Paused          Rule = "paused"
-	Stale           Rule = "stale"
-	Unexercised     Rule = "unexercised"
+	Lost             Rule = "lost"
+	Invented         Rule = "invented"
+	ShardSum         Rule = "shard_sum"
+	Diverged         Rule = "diverged"
+	FalseAlarm       Rule = "false_alarm"
+	ClosedEarly      Rule = "closed_early"
+	AckCounts        Rule = "ack_counts"
+	Admission        Rule = "admission"
+	ReuseUnnoticed   Rule = "reuse_unnoticed"
+	Form             Rule = "form"
+	Partial          Rule = "partial"
+	WindowEnd        Rule = "window_end"
+	MinWatermark     Rule = "min_watermark"
+	TwoOwners        Rule = "two_owners"
+	TwoValues        Rule = "two_values"
+	WentBack         Rule = "went_back"
+	NotLinearizable  Rule = "not_linearizable"
+	PriceStep        Rule = "price_step"
+	PriceRate        Rule = "price_rate"
+	PriceInputs      Rule = "price_inputs"
+	PriceStale       Rule = "price_stale"
+	PriceReset       Rule = "price_reset"
+	CapBroken        Rule = "cap_broken"
+	PolicyBroken     Rule = "policy_broken"
+	SteeringLost     Rule = "steering_lost"
+	SteeringDiverged Rule = "steering_diverged"
+	AcrossCut        Rule = "across_cut"
+	Paused           Rule = "paused"
+	Stale            Rule = "stale"
+	Unexercised      Rule = "unexercised"
 )
 
 const examplesPerRule = 5
@@ -74,6 +78,9 @@ type Verdict struct {
 	ReadsLinearized int64 `json:"reads_linearized"`
 	ReusesCaught    int64 `json:"reuses_refused"`
 	Clashes         int64 `json:"clashes"`
+	// Steers are the changes of caps and policy that were acknowledged, and CappedReads the multipliers that a cap bound.
+	Steers      int64 `json:"steers"`
+	CappedReads int64 `json:"capped_reads"`
 	// LongestPauseMS is the longest that a request was held up, by mode.
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
 	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.
@@ -103,6 +110,7 @@ type Checker struct {
 	setup    record.Setup
 	timeline timeline
 	ledger   ledger
+	steering steering
 	waiting  []*record.Call
 
 	// shown[r][o] is the highest watermark for region o that region r has given out.
@@ -121,6 +129,7 @@ func New(notify func(Violation)) *Checker {
 			Examples: []Violation{}},
 		notify:       notify,
 		ledger:       newLedger(),
+		steering:     newSteering(),
 		prices:       map[string]*priceHistory{},
 		streams:      map[streamCell]position{},
 		failingSince: map[nodeWork]record.Time{},
@@ -159,6 +168,7 @@ func (c *Checker) Finish() Verdict {
 		c.fail(Unexercised, "%d events, %d cell reads and %d publications", c.verdict.EventsAcked, c.verdict.CellReads, c.verdict.Publications)
 	}
 	c.checkFinalsCover()
+	c.checkSteeringKept()
 	c.checkLinearizable()
 	return c.verdict
 }
@@ -168,6 +178,8 @@ func (c *Checker) note(call *record.Call) {
 	c.waiting = append(c.waiting, call)
 	if call.Send != nil {
 		c.ledger.add(call, c.knownTo(call, call.Start))
+	} else if call.Steer != nil {
+		c.steering.note(call)
 	} else if call.Read != nil && call.OK() {
 		for _, got := range call.Read.Answers {
 			c.shown[call.Region][0].raise(call.End, got.Watermarks.East, cmp.Compare)
@@ -192,6 +204,8 @@ func (c *Checker) judge(call *record.Call) {
 		c.checkSend(call)
 	case call.Read != nil:
 		c.checkRead(call)
+	case call.Steer != nil:
+		c.checkSteer(call)
 	case call.OK():
 		c.checkPrices(call)
 	}
@@ -211,7 +225,7 @@ func (c *Checker) blame(call *record.Call, rule Rule, format string, args ...any
 
 // reasons are the errors that this workload can get, with their statuses.
 var reasons = map[string]int{
-	"invalid": 400, "too_old": 400, "too_new": 400, "identity_reused": 409,
+	"invalid": 400, "too_old": 400, "too_new": 400, "identity_reused": 409, "conflict": 409,
 	"overloaded": 429, "disk_full": 429, "unavailable": 503, "not_owner": 503,
 }
 

@@ -180,10 +180,13 @@ func TestEachCheckCanFail(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			s := newStory()
 			test.doctor(s)
-			verdict := s.judge()
-			if test.breaks == kept && verdict.Violations > 0 || test.breaks != kept && verdict.ByRule[test.breaks] == 0 {
-				t.Errorf("want %q, got %+v", test.breaks, verdict.Examples)
-			}
+			s.expect(t, test.breaks)
 		})
+	}
+}
+
+func (s *story) expect(t *testing.T, breaks Rule) {
+	if verdict := s.judge(); breaks == kept && verdict.Violations > 0 || breaks != kept && verdict.ByRule[breaks] == 0 {
+		t.Errorf("want %q, got %+v", breaks, verdict.Examples)
 	}
 }

@@ -80,7 +80,7 @@ func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 		return
 	}
 	demand, supply := c.inputs(got.Cell, vantageOf(call.End, got.WatermarkMS), watermark, call.End)
-	least, most := target(demand.least, supply.most), target(demand.most, supply.least)
+	least, most := c.targets(call, got, demand, supply)
 	if value := tenths(got.Multiplier); value < least || value > most {
 		c.blame(call, PriceStale, "%+v, and the record allows a target of %d to %d tenths", got, least, most)
 	}

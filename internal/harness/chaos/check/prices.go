@@ -16,10 +16,6 @@ const (
 	smoothing    = 30
 )
 
-func target(demand, supply int64) int64 {
-	return min(max(10*(demand+smoothing)/(supply+smoothing), floorPrice), ceilingPrice)
-}
-
 func tenths(multiplier float64) int64 { return int64(math.Round(multiplier * 10)) }
 
 func weigh(windows [3]window, kind int) int64 {
@@ -65,6 +61,7 @@ func (c *Checker) checkPrices(call *record.Call) {
 	for _, got := range call.Price.Answers {
 		c.verdict.ReadsChecked++
 		c.checkPartial(call, got.Cell, got.WatermarkMS, got.Partial)
+		c.checkCeilings(call, got)
 		sighted := c.checkPublication(call, got)
 		if isStream(call) {
 			c.checkStreamOrder(call, got)
@@ -184,16 +181,14 @@ func (c *Checker) checkOwner(call *record.Call, a, b record.Multiplier) {
 }
 
 func (c *Checker) checkStep(call *record.Call, got record.Multiplier) {
-	value, previous, goal := tenths(got.Multiplier), tenths(got.Previous), target(got.Demand, got.Supply)
+	value, previous := tenths(got.Multiplier), tenths(got.Previous)
 	valid := math.Abs(got.Multiplier*10-float64(value)) < 1e-9 && floorPrice <= value && value <= ceilingPrice
-	stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= maxStep
-	if got.PublishedMS == 0 {
-		stepped = value == floorPrice && previous == floorPrice
-	} else if value == previous {
-		stepped = false
+	stepped := value == floorPrice && previous == floorPrice
+	if got.PublishedMS != 0 {
+		stepped = value != previous && c.followsTerms(call, got)
 	}
 	if !valid || !stepped {
-		c.blame(call, PriceStep, "%+v, whose target is %d tenths", got, goal)
+		c.blame(call, PriceStep, "%+v, whose policy has %+v", got, c.steering.termsNamed(call, got))
 	}
 }
 

@@ -77,17 +77,18 @@ func (c *Checker) checkSuccession(call *record.Call, earlier, later record.Multi
 		rule = PriceReset
 	}
 	from, unseen := tenths(earlier.Multiplier), int64(min(later.Version-earlier.Version-1, ceilingPrice))
-	follows := distance(from, tenths(later.Previous)) <= maxStep*unseen && (unseen != 1 || from != tenths(later.Previous))
+	between := c.steering.moved(later.Cell, from, tenths(later.Previous))
+	follows := between <= maxStep*unseen && (unseen != 1 || from != tenths(later.Previous))
 	switch {
 	case later.PublishedMS == 0:
 		follows = earlier.PublishedMS == 0 || call.End.Sub(record.FromMS(earlier.PublishedMS)) > forgettable
 	case earlier.PublishedMS == 0: // its version may be above that of the last publication, if that was forgotten
-		follows = distance(from, tenths(later.Previous)) <= maxStep*unseen
+		follows = between <= maxStep*unseen
 	case later.Version <= earlier.Version:
 		follows = later.Version == earlier.Version && valueOf(later) == valueOf(earlier)
 	default:
 		spans := (later.PublishedMS-earlier.PublishedMS)/paceSpan + 1
-		moved := distance(from, tenths(later.Previous)) + moveOf(later)
+		moved := between + c.moveOf(later)
 		if later.PublishedMS <= earlier.PublishedMS || moved > maxStep*spans {
 			c.blame(call, PriceRate, "%+v came %d ms after %+v", later, later.PublishedMS-earlier.PublishedMS, earlier)
 		}
@@ -97,15 +98,17 @@ func (c *Checker) checkSuccession(call *record.Call, earlier, later record.Multi
 	}
 }
 
-func moveOf(m record.Multiplier) int64 { return distance(tenths(m.Multiplier), tenths(m.Previous)) }
+func (c *Checker) moveOf(m record.Multiplier) int64 {
+	return c.steering.moved(m.Cell, tenths(m.Previous), tenths(m.Multiplier))
+}
 
 // checkPace adds up the least that a cell can have moved in the span that ends with seen[i].
 func (c *Checker) checkPace(call *record.Call, seen []sighting, i int) {
 	last, first := seen[i].Multiplier, seen[i].Multiplier
-	moved := moveOf(last)
+	moved := c.moveOf(last)
 	for i = c.ancestor(seen, i); i >= 0 && seen[i].PublishedMS != 0 && last.PublishedMS-seen[i].PublishedMS < paceSpan; i = c.ancestor(seen, i) {
 		if earlier := seen[i].Multiplier; earlier.Version < first.Version { // not the same one under an earlier epoch
-			moved, first = moved+moveOf(earlier)+distance(tenths(earlier.Multiplier), tenths(first.Previous)), earlier
+			moved, first = moved+c.moveOf(earlier)+c.steering.moved(last.Cell, tenths(earlier.Multiplier), tenths(first.Previous)), earlier
 		}
 	}
 	if count := last.Version - first.Version + 1; count > maxPublications || count > 1 && moved > maxStep {

@@ -106,6 +106,12 @@ func (c caller) call(ctx context.Context, node Node, call *record.Call, path str
 	}
 }
 
+// A verb is a body that is sent by another method than POST.
+type verb struct {
+	method string
+	body   any
+}
+
 // roundTrip posts body, or gets if that is nil.
 func (c caller) roundTrip(ctx context.Context, address string, body any) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -122,11 +128,15 @@ func (c caller) roundTrip(ctx context.Context, address string, body any) (*http.
 func (c caller) open(ctx context.Context, address string, body any) (*http.Response, error) {
 	method, content := http.MethodGet, io.Reader(nil)
 	if body != nil {
-		data, err := json.Marshal(body)
+		request, ok := body.(verb)
+		if !ok {
+			request = verb{http.MethodPost, body}
+		}
+		data, err := json.Marshal(request.body)
 		if err != nil {
 			return nil, err
 		}
-		method, content = http.MethodPost, bytes.NewReader(data)
+		method, content = request.method, bytes.NewReader(data)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, address, content)
 	if err != nil {

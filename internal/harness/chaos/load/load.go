@@ -36,6 +36,8 @@ type Config struct {
 	Seed            uint64
 	EventsPerSecond int
 	MaxAge          time.Duration
+	// Steer sets caps and changes the policy, which would harm a cluster that others use.
+	Steer bool
 	// Nodes lists the nodes, dead or alive, with at least one in each region.
 	Nodes    func() []Node
 	Recorder *record.Recorder
@@ -75,6 +77,9 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	streaming, endStreams := context.WithCancel(ctx)
 	for i := range uint64(streamCount) {
 		l.work.Go(func() { l.watch(streaming, rand.New(rand.NewPCG(l.Seed, 100+i))) })
+	}
+	for region := 0; l.Steer && region < len(record.Regions); region++ {
+		l.work.Go(func() { l.steer(ctx, streaming, region, rand.New(rand.NewPCG(l.Seed, 200+uint64(region)))) })
 	}
 	random := rand.New(rand.NewPCG(l.Seed, 2))
 	ticker := time.NewTicker(tick)
@@ -131,11 +136,16 @@ func (l *Load) Divert(region int) (restore func()) {
 }
 
 func (l *Load) sendTo(ctx context.Context, random *rand.Rand, region int, since record.Time, send *record.Send) *record.Call {
-	for !l.gates[region].TryRLock() {
-		region = 1 - region
-	}
+	region = l.enterGate(region)
 	defer l.gates[region].RUnlock()
 	return l.send(ctx, l.pickNode(random, region), since, send)
+}
+
+func (l *Load) enterGate(preferred int) (region int) {
+	for region = preferred; !l.gates[region].TryRLock(); {
+		region = 1 - region
+	}
+	return region
 }
 
 func (l *Load) pickNode(random *rand.Rand, region int) Node {
@@ -184,6 +194,9 @@ func (l *Load) ReadFinal(ctx context.Context) error {
 		}
 	}
 	l.readEverywhere(ctx, record.Read{Cells: l.city.all, WindowEndMS: end, MinWatermarkMS: end, Final: true})
+	if l.Steer {
+		l.listFinal(ctx)
+	}
 	return nil
 }
 

@@ -93,6 +93,9 @@ type Multiplier struct {
 	PublishedMS int64   `json:"published_ms,string"`
 	WatermarkMS int64   `json:"watermark_ms,string"`
 	Partial     bool    `json:"partial"`
+
+	PolicyVersion uint64 `json:"policy_version,string"`
+	Cap           string `json:"cap"`
 }
 
 // Refused names a cell that a read of many multipliers left out.

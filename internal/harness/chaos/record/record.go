@@ -95,7 +95,7 @@ type Conditions struct {
 }
 
 // A Call is one request and its answer, or one line of a stream. One of Send,
-// Read and Price is set.
+// Read, Price and Steer is set.
 type Call struct {
 	Node   string `json:"node"`
 	Region int    `json:"region"`
@@ -113,6 +113,7 @@ type Call struct {
 	Send  *Send  `json:"send,omitempty"`
 	Read  *Read  `json:"read,omitempty"`
 	Price *Price `json:"price,omitempty"`
+	Steer *Steer `json:"steer,omitempty"`
 }
 
 // OK reports whether the call got a well-formed, positive answer.

@@ -1,0 +1,273 @@
+package check
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// capDelay is how soon a change binds the zones of the region that took it, whatever their watermarks.
+const capDelay = 2 * time.Second
+
+// terms are a rule's numbers, in tenths.
+type terms struct{ max, step, cushion int64 }
+
+var defaultTerms = terms{ceilingPrice, maxStep, smoothing}
+
+func (t terms) target(demand, supply int64) int64 {
+	return min(max(10*(demand+t.cushion)/(supply+t.cushion), floorPrice), t.max)
+}
+
+// A change is a cap, a lifting or a policy, over all the attempts to make it.
+type change struct {
+	sent     record.Time  // zero if it never was
+	ack      *record.Call // nil until there is one
+	commitMS int64
+	open     [2]bool // by region: an attempt there may have been stored, unanswered
+}
+
+func (h *change) note(call *record.Call) {
+	h.sent, h.open[call.Region] = cmp.Or(h.sent, call.Start), !Served(call)
+	if call.OK() && h.ack == nil {
+		h.ack, h.commitMS = call, call.Steer.Answer.CommitMS
+	}
+}
+
+func (h *change) sentBefore(at record.Time) bool { return h.sent != 0 && h.sent < at }
+
+// binds reports whether a multiplier had to obey an acknowledged change.
+func (c *Checker) binds(h *change, call *record.Call, got record.Multiplier) bool {
+	if h.ack == nil || got.WatermarkMS >= h.commitMS {
+		return h.ack != nil
+	}
+	from := call.Start.Add(-capDelay)
+	serving := func(c record.Conditions) bool { return c.Mode != record.Faulty }
+	return !isStream(call) && got.OwnerRegion == record.Regions[h.ack.Region] && h.ack.End < from && c.timeline.throughout(from, call.End, serving)
+}
+
+type capState struct {
+	record.Cap
+	set, lift change
+}
+
+type policyState struct {
+	change
+	version uint64 // zero until it is acknowledged
+	cells   map[string]terms
+}
+
+func (p *policyState) termsOf(cell string) terms { return cmp.Or(p.cells[cell], defaultTerms) }
+
+// steering is what the operators have done.
+type steering struct {
+	caps     map[string]*capState
+	capsOver map[string][]*capState // by cell
+	policies []*policyState
+	requests map[uint64]*policyState
+	steered  map[string]bool    // the cells that any cap or rule has held
+	listings [2][2]*record.Call // by region: the last of caps, and of policies
+}
+
+func newSteering() steering {
+	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{}}
+}
+
+func (s *steering) note(call *record.Call) {
+	switch steer := call.Steer; {
+	case steer.Cap != nil:
+		s.noteCap(steer).set.note(call)
+	case steer.Policy != nil:
+		p := s.notePolicy(steer)
+		p.note(call)
+		p.version = cmp.Or(p.version, steer.Answer.Version)
+	case steer.Lift != "":
+		s.capCalled(steer.Lift).lift.note(call)
+	}
+}
+
+// capCalled makes a cap known. Its lifting may be answered before its setting is.
+func (s *steering) capCalled(id string) *capState {
+	s.caps[id] = cmp.Or(s.caps[id], new(capState))
+	return s.caps[id]
+}
+
+func (s *steering) noteCap(steer *record.Steer) *capState {
+	k := s.capCalled(steer.Cap.ID)
+	if k.ID == "" {
+		k.Cap = *steer.Cap
+		for _, area := range k.Areas {
+			for _, cell := range steer.Holds[area] {
+				s.capsOver[cell], s.steered[cell] = append(s.capsOver[cell], k), true
+			}
+		}
+	}
+	return k
+}
+
+func (s *steering) notePolicy(steer *record.Steer) *policyState {
+	if p := s.requests[steer.Policy.RequestID]; p != nil {
+		return p
+	}
+	p := &policyState{cells: map[string]terms{}}
+	for _, r := range slices.Backward(steer.Policy.Rules) {
+		for _, area := range r.Areas {
+			for _, cell := range steer.Holds[area] {
+				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, smoothing)}
+				s.steered[cell] = true
+			}
+		}
+	}
+	s.policies, s.requests[steer.Policy.RequestID] = append(s.policies, p), p
+	return p
+}
+
+// moved is how much of a change of price the limit on steps applies to. Where
+// there are caps and rules, any fall may be a drop to one of them.
+func (s *steering) moved(cell string, from, to int64) int64 {
+	if s.steered[cell] {
+		return max(to-from, 0)
+	}
+	return distance(from, to)
+}
+
+// termsNamed returns the terms that a publication may mean by its policy_version.
+func (s *steering) termsNamed(call *record.Call, got record.Multiplier) (named []terms) {
+	if got.PolicyVersion == 0 {
+		return []terms{defaultTerms}
+	}
+	for _, p := range s.policies {
+		if p.version == got.PolicyVersion {
+			return []terms{p.termsOf(got.Cell)}
+		} else if p.open != [2]bool{} && p.sentBefore(call.End) {
+			named = append(named, p.termsOf(got.Cell))
+		}
+	}
+	return named
+}
+
+// termsAllowed returns those of the latest policy that bound a multiplier, and of all that may have followed it.
+func (c *Checker) termsAllowed(call *record.Call, got record.Multiplier) (allowed []terms) {
+	var least uint64
+	for _, p := range c.steering.policies {
+		if p.version > least && c.binds(&p.change, call, got) {
+			least = p.version
+		}
+	}
+	if least == 0 {
+		allowed = append(allowed, defaultTerms)
+	}
+	for _, p := range c.steering.policies {
+		if (p.version >= max(least, 1) || p.open != [2]bool{}) && p.sentBefore(call.End) {
+			allowed = append(allowed, p.termsOf(got.Cell))
+		}
+	}
+	return allowed
+}
+
+// ceilings returns the lowest cap that may have held a multiplier, and the lowest that had to, if any.
+func (c *Checker) ceilings(call *record.Call, got record.Multiplier) (lowest int64, binding *capState) {
+	lowest = ceilingPrice
+	for _, k := range c.steering.capsOver[got.Cell] {
+		over := k.lift.ack != nil && got.WatermarkMS >= k.lift.commitMS || k.UntilMS != 0 && got.WatermarkMS >= k.UntilMS
+		if k.set.sentBefore(call.End) && !over {
+			lowest = min(lowest, tenths(k.Max))
+		}
+		lasts := k.UntilMS == 0 || call.End.Add(c.setup.ClockSlack).MS() < k.UntilMS && c.timeline.throughout(k.set.sent, call.End, clocksRight)
+		if lasts && !k.lift.sentBefore(call.End) && c.binds(&k.set, call, got) && (binding == nil || k.Max < binding.Max) {
+			binding = k
+		}
+	}
+	return lowest, binding
+}
+
+// checkCeilings holds every multiplier to the caps and the policy that bind it.
+func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
+	if !c.steering.steered[got.Cell] {
+		return
+	}
+	if _, k := c.ceilings(call, got); k != nil {
+		if c.verdict.CappedReads++; got.Multiplier > k.Max {
+			c.blame(call, CapBroken, "%+v, though %s acknowledged %+v at %v with the commit time %d", got, k.set.ack.Node, k.Cap, k.set.ack.End, k.set.commitMS)
+		}
+	}
+	if allowed := c.termsAllowed(call, got); !slices.ContainsFunc(allowed, func(t terms) bool { return tenths(got.Multiplier) <= t.max }) {
+		c.blame(call, PolicyBroken, "%+v, though the policies that it may go by have %+v", got, allowed)
+	}
+}
+
+// followsTerms reports whether a publication is a step toward the target, or a drop to the ceiling, by what it names.
+func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
+	value, previous := tenths(got.Multiplier), tenths(got.Previous)
+	return slices.ContainsFunc(c.steering.termsNamed(call, got), func(t terms) bool {
+		if got.Cap != "" {
+			k := c.steering.caps[got.Cap]
+			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != tenths(k.Max) {
+				return false
+			}
+			t.max = min(t.max, value)
+		}
+		goal := t.target(got.Demand, got.Supply)
+		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step
+		return value <= t.max && (stepped || value == t.max && previous > value)
+	})
+}
+
+// targets bounds what a price that was found still right can be.
+func (c *Checker) targets(call *record.Call, got record.Multiplier, demand, supply bounds[int64]) (least, most int64) {
+	least, _ = c.ceilings(call, got)
+	for _, t := range c.termsAllowed(call, got) {
+		least, most = min(least, t.target(demand.least, supply.most)), max(most, t.target(demand.most, supply.least))
+	}
+	return least, most
+}
+
+func (c *Checker) checkSteer(call *record.Call) {
+	steer := call.Steer
+	switch {
+	case !call.OK():
+	case steer.Final == nil:
+		c.verdict.Steers++
+	case steer.Final.Policies == nil:
+		c.checkListing(call, &c.steering.listings[call.Region][0], c.steering.listings[1-call.Region][0])
+	default:
+		c.checkListing(call, &c.steering.listings[call.Region][1], c.steering.listings[1-call.Region][1])
+	}
+}
+
+func (c *Checker) checkListing(call *record.Call, own **record.Call, twin *record.Call) {
+	for _, other := range []*record.Call{*own, twin} {
+		if other != nil && !reflect.DeepEqual(other.Steer.Final, call.Steer.Final) {
+			c.blame(call, SteeringDiverged, "it ends with %+v, and %s with %+v", *call.Steer.Final, other.Node, *other.Steer.Final)
+		}
+	}
+	*own = call
+}
+
+// checkSteeringKept requires each region to end with every change that was acknowledged, and the highest policy in force.
+func (c *Checker) checkSteeringKept() {
+	for region, calls := range c.steering.listings {
+		var caps []record.Cap
+		var policies []record.Policy
+		if calls[0] != nil {
+			caps = calls[0].Steer.Final.Caps
+		}
+		if calls[1] != nil {
+			policies = calls[1].Steer.Final.Policies
+		}
+		for id, k := range c.steering.caps {
+			i := slices.IndexFunc(caps, func(listed record.Cap) bool { return listed.ID == id })
+			if i < 0 && k.set.ack != nil || i >= 0 && (caps[i].LiftedMS == 0 && k.lift.ack != nil || caps[i].LiftedMS != 0 && k.lift.sent == 0) {
+				c.fail(SteeringLost, "%s ends without %+v, or is wrong about whether it was lifted", record.Regions[region], k.Cap)
+			}
+		}
+		for _, p := range c.steering.policies {
+			listed := slices.ContainsFunc(policies, func(listed record.Policy) bool { return listed.Version == p.version })
+			if p.ack != nil && (!listed || policies[0].Version < p.version) {
+				c.fail(SteeringLost, "%s ends without policy %d, or with a lower one in force", record.Regions[region], p.version)
+			}
+		}
+	}
+}

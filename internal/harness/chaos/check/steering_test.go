@@ -1,0 +1,84 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// A steeredStory goes on from where the park has settled at 5.0. The east caps it
+// at 1.5 and lifts that, and then the west puts a policy whose max is 2.0.
+type steeredStory struct {
+	*story
+	set, lift, put           *record.Call
+	capped, climbing, topped *record.Call
+	listings                 [2][2]*record.Listing
+}
+
+func (s *story) steer(region int, ms int64, steer record.Steer) *record.Call {
+	steer.Holds, steer.Answer.CommitMS = map[string][]string{"city": {park}}, t0+ms+5
+	return s.call(region, ms, ms+10, record.Call{Steer: &steer})
+}
+
+func newSteeredStory() *steeredStory {
+	s := &steeredStory{story: newStory()}
+	storm := record.Cap{ID: "storm", Max: 1.5, Areas: []string{"city"}}
+	policy := record.Policy{RequestID: 1, Rules: []record.Rule{{Areas: storm.Areas, Max: 2, Step: 0.3}}}
+	s.set = s.steer(east, 13_000, record.Steer{Cap: &storm})
+	s.capped = s.readPrice(east, 15_500, 3, 9, 15, 13_250)
+	priceOf(s.capped).Previous, priceOf(s.capped).Cap = 5, storm.ID
+	s.put = s.steer(west, 16_000, record.Steer{Policy: &policy})
+	s.put.Steer.Answer.Version = 7
+	s.lift = s.steer(east, 17_000, record.Steer{Lift: storm.ID})
+	s.climbing, s.topped = s.readPrice(east, 17_500, 3, 10, 18, 17_250), s.readPrice(east, 19_900, 3, 11, 20, 18_250)
+	priceOf(s.climbing).Previous, priceOf(s.topped).Previous = 1.5, 1.8
+	priceOf(s.climbing).PolicyVersion, priceOf(s.topped).PolicyVersion = 7, 7
+	for region := range s.listings {
+		s.listings[region] = [2]*record.Listing{{Caps: []record.Cap{{ID: storm.ID, LiftedMS: 1}}}, {Policies: []record.Policy{{Version: 7}}}}
+		for _, listing := range s.listings[region] {
+			s.steer(region, 21_000, record.Steer{Final: listing})
+		}
+	}
+	return s
+}
+
+// uncapped has the read under the cap give the publication before, with that watermark.
+func (s *steeredStory) uncapped(watermarkMS int64) {
+	*priceOf(s.capped) = *priceOf(s.settled)
+	priceOf(s.capped).WatermarkMS, priceOf(s.capped).Partial = t0+watermarkMS, watermarkMS < 13_500
+}
+
+func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		breaks Rule
+		doctor func(*steeredStory)
+	}{
+		{"untouched", kept, func(*steeredStory) {}},
+		{"a watermark passes a cap", CapBroken, func(s *steeredStory) { s.under(record.Conditions{Mode: record.Faulty}); s.uncapped(13_005) }},
+		{"a watermark stays short of a cap in a fault", kept, func(s *steeredStory) { s.under(record.Conditions{Mode: record.Faulty}); s.uncapped(13_004) }},
+		{"a region ignores its own cap in a cut", CapBroken, func(s *steeredStory) { s.uncapped(13_004) }},
+		{"a cap that was never answered holds", kept, func(s *steeredStory) { refuse(s.set, 503, "unavailable") }},
+		{"a drop names no cap", PriceStep, func(s *steeredStory) { priceOf(s.capped).Cap = "" }},
+		{"a drop names a cap that was never set", PriceStep, func(s *steeredStory) { priceOf(s.capped).Cap = "flood" }},
+		{"a lifted cap still holds", PriceStale, func(s *steeredStory) {
+			s.drop(s.climbing)
+			watermark := priceOf(s.topped).WatermarkMS
+			*priceOf(s.topped) = *priceOf(s.capped)
+			priceOf(s.topped).WatermarkMS = watermark
+		}},
+		{"a price leaps when a cap is lifted", PriceStep, func(s *steeredStory) { s.drop(s.topped); priceOf(s.climbing).Multiplier = 2 }},
+		{"a price passes the policy's max", PolicyBroken, func(s *steeredStory) { priceOf(s.topped).Multiplier, priceOf(s.topped).PolicyVersion = 2.1, 0 }},
+		{"a publication names a policy that nobody put", PriceStep, func(s *steeredStory) { priceOf(s.topped).PolicyVersion = 8 }},
+		{"the regions end apart", SteeringDiverged, func(s *steeredStory) { s.listings[west][0].Caps[0].LiftedMS = 2 }},
+		{"a lifted cap comes back", SteeringLost, func(s *steeredStory) { s.listings[west][0].Caps[0].LiftedMS = 0 }},
+		{"a cap is lost", SteeringLost, func(s *steeredStory) { s.listings[east][0].Caps, s.listings[west][0].Caps = nil, nil }},
+		{"a lower policy wins", SteeringLost, func(s *steeredStory) { s.listings[east][1].Policies = []record.Policy{{Version: 6}, {Version: 7}} }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newSteeredStory()
+			test.doctor(s)
+			s.expect(t, test.breaks)
+		})
+	}
+}

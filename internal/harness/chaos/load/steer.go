@@ -1,0 +1,105 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/uber/h3-go/v4"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/check"
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// Only so many zones get caps and rules. The others hold the default rule to its strictest checks.
+const steeredZones = zoneCount / 2
+
+// steer is one region's operator, who makes a change every few seconds until working ends.
+// A change is repeated until it is answered, or ctx ends.
+func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand) {
+	for Sleep(working, time.Second+upTo(random, 4*time.Second)) {
+		var known struct {
+			Caps    []record.Cap
+			Version uint64 `json:"version,string"`
+		}
+		url := l.pickNode(random, region).URL
+		if l.Ask(working, url+"/v1/caps", nil, &known) != nil || l.Ask(working, url+"/v1/policy", nil, &known) != nil {
+			continue
+		}
+		steer := record.Steer{Holds: map[string][]string{}}
+		switch draw := random.IntN(10); {
+		case draw < 3:
+			steer.Policy = &record.Policy{RequestID: random.Uint64() | 1, IfVersion: &known.Version, Rules: l.drawRules(random, steer.Holds)}
+		case len(known.Caps) > random.IntN(5):
+			steer.Lift = pick(random, known.Caps).ID
+		default:
+			steer.Cap = l.drawCap(random, steer.Holds)
+		}
+		call := l.steerIn(ctx, random, region, 0, steer)
+		for !check.Served(call) && Sleep(ctx, retryPause) {
+			call = l.steerIn(ctx, random, region, call.Since, steer)
+		}
+	}
+}
+
+func (l *Load) drawCap(random *rand.Rand, holds map[string][]string) *record.Cap {
+	c := &record.Cap{ID: fmt.Sprintf("%016x", random.Uint64()|1), Max: pick(random, []float64{1, 1, 1.2, 1.5, 2.3}), Areas: l.drawAreas(random, holds)}
+	if random.IntN(3) == 0 {
+		c.UntilMS = record.Now().Add(2*time.Second + upTo(random, 20*time.Second)).MS()
+	}
+	return c
+}
+
+func (l *Load) drawRules(random *rand.Rand, holds map[string][]string) (rules []record.Rule) {
+	for range random.IntN(5) {
+		rules = append(rules, record.Rule{Areas: l.drawAreas(random, holds), Max: pick(random, []float64{0, 1.3, 2, 3.5}),
+			Step: pick(random, []float64{0, 0.1, 0.3}), Cushion: pick(random, []int64{0, 0, 5, 200})})
+	}
+	return rules
+}
+
+// drawAreas returns a few, from a whole zone down to one cell, and notes which cells they hold.
+func (l *Load) drawAreas(random *rand.Rand, holds map[string][]string) (areas []string) {
+	parent := func(cell string, resolution int) string {
+		return h3.Cell(h3.IndexFromString(cell)).Parent(resolution).String()
+	}
+	for range 1 + random.IntN(3) {
+		cells, resolution := pick(random, l.city.zones[:steeredZones]).Cells, pick(random, []int{3, 5, 7, 8, 8, 9})
+		area := parent(pick(random, cells), resolution)
+		areas, holds[area] = append(areas, area), nil
+		for _, cell := range cells {
+			if parent(cell, resolution) == area {
+				holds[area] = append(holds[area], cell)
+			}
+		}
+	}
+	return areas
+}
+
+// steerIn makes one attempt. Like a send, it goes to the other region if this one is about to be lost.
+func (l *Load) steerIn(ctx context.Context, random *rand.Rand, region int, since record.Time, steer record.Steer) *record.Call {
+	region = l.enterGate(region)
+	defer l.gates[region].RUnlock()
+	call, node := &record.Call{Since: since, Steer: &steer}, l.pickNode(random, region)
+	switch {
+	case steer.Cap != nil:
+		l.call(ctx, node, call, "/v1/caps", steer.Cap, &steer.Answer)
+	case steer.Policy != nil:
+		l.call(ctx, node, call, "/v1/policy", verb{http.MethodPut, steer.Policy}, &steer.Answer)
+	default:
+		l.call(ctx, node, call, "/v1/caps/"+steer.Lift, verb{http.MethodDelete, struct{}{}}, &steer.Answer)
+	}
+	return call
+}
+
+// listFinal asks every node for all the caps and policies that its region keeps.
+func (l *Load) listFinal(ctx context.Context) {
+	for _, node := range l.Nodes() {
+		for _, path := range []string{"/v1/caps?all=true", "/v1/policy/versions"} {
+			listing := new(record.Listing)
+			l.call(ctx, node, &record.Call{Steer: &record.Steer{Final: listing}}, path, nil, listing)
+		}
+	}
+}

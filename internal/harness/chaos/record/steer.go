@@ -1,0 +1,49 @@
+package record
+
+// A Steer is a call about caps or the policy. One of Cap, Lift, Policy and Final is set.
+type Steer struct {
+	Cap    *Cap    `json:"cap,omitempty"`
+	Lift   string  `json:"lift,omitempty"`
+	Policy *Policy `json:"policy,omitempty"`
+	// Holds lists the run's cells in each area that the call names.
+	Holds map[string][]string `json:"holds,omitempty"`
+	// Final is a listing after the last fault and the last change.
+	Final *Listing `json:"final,omitempty"`
+
+	Answer struct {
+		CommitMS int64  `json:"commit_ms,string"`
+		Version  uint64 `json:"version,string"`
+	} `json:"answer,omitzero"`
+}
+
+// A Cap is as it is set. In a Listing it has its commit times too.
+type Cap struct {
+	ID       string   `json:"id"`
+	Max      float64  `json:"max"`
+	Areas    []string `json:"areas"`
+	UntilMS  int64    `json:"until_ms,string"`
+	CommitMS int64    `json:"commit_ms,string,omitempty"`
+	LiftedMS int64    `json:"lifted_ms,string,omitempty"`
+}
+
+// A Policy is as it is put. In a Listing it has its Version too.
+type Policy struct {
+	RequestID uint64  `json:"request_id,string"`
+	IfVersion *uint64 `json:"if_version,string,omitempty"`
+	Version   uint64  `json:"version,string,omitempty"`
+	Rules     []Rule  `json:"rules"`
+}
+
+// A Rule leaves out what is zero.
+type Rule struct {
+	Areas   []string `json:"areas"`
+	Max     float64  `json:"max,omitempty"`
+	Step    float64  `json:"step,omitempty"`
+	Cushion int64    `json:"cushion,omitempty"`
+}
+
+// A Listing has the caps or the policies that a region keeps, with the policy in force first.
+type Listing struct {
+	Caps     []Cap    `json:"caps,omitempty"`
+	Policies []Policy `json:"policies,omitempty"`
+}

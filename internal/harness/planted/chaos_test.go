@@ -1,0 +1,48 @@
+//go:build planted
+
+package planted
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos"
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/check"
+)
+
+func TestChaosCatches(t *testing.T) {
+	for _, bug := range ChaosBugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
+			binary := filepath.Join(t.TempDir(), "twinsurge")
+			if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, out)
+			}
+			ctx, enough := context.WithCancel(t.Context())
+			defer enough()
+			report, err := chaos.Run(ctx, chaos.Config{Duration: 2 * time.Minute, Seed: 1, EventsPerSecond: 1000,
+				Faults: []string{"cut"}, Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + bug.Symptom, enough}})
+			if err != nil || report.ByRule[check.Rule(bug.Symptom)] == 0 {
+				t.Fatalf("not caught: %v, %v", report.ByRule, err)
+			}
+			t.Log(report.ByRule)
+		})
+	}
+}
+
+// tripwire ends a run's faults once its progress has those words.
+type tripwire struct {
+	words string
+	trip  func()
+}
+
+func (w tripwire) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.words) {
+		w.trip()
+	}
+	return len(line), nil
+}
