@@ -718,6 +718,11 @@ components:
                     type: integer
                     description: 'The highest cluster version that it would accept: its program''s, or its --hold-version.'
                     format: uint32
+                refused_clients:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/RefusedClient'
+                    description: The clients that it has refused as overloaded in the last five minutes, the most refused first.
         Policy:
             type: object
             properties:
@@ -862,6 +867,20 @@ components:
                     type: string
                 owner_region:
                     type: string
+        RefusedClient:
+            type: object
+            properties:
+                client:
+                    type: string
+                    description: '"token ID (HOLDER)", or "address IP" in a cluster without tokens.'
+                resource:
+                    type: string
+                    description: What ran out.
+                refusals:
+                    type: string
+                last_ms:
+                    type: string
+            description: A client that has used up its share of something.
         RemoveNodeRequest:
             type: object
             properties:

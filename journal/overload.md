@@ -1,5 +1,7 @@
 # Refusing before it is too late
 
+The lines, the doorman and the damper named here have since become [one admission control](admission.md). The collapses that they answered are its tests.
+
 **The problem.** Six nodes on two shared cores, offered 1.5M events/s for 30 s, fell to almost no acks and stayed there:
 22 leaderships given up, checkpoints 46 s old, and no recovery 35 s after the load had dropped to 100k.
 

@@ -367,9 +367,11 @@ type NodeStatus struct {
 	// 100 is the region's usual, and it is given that much less work.
 	SpeedPercent uint32 `protobuf:"varint,17,opt,name=speed_percent,json=speedPercent,proto3" json:"speed_percent,omitempty"`
 	// The highest cluster version that it would accept: its program's, or its --hold-version.
-	MaxVersion    uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxVersion uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// The clients that it has refused as overloaded in the last five minutes, the most refused first.
+	RefusedClients []*RefusedClient `protobuf:"bytes,18,rep,name=refused_clients,json=refusedClients,proto3" json:"refused_clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -521,6 +523,84 @@ func (x *NodeStatus) GetMaxVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetRefusedClients() []*RefusedClient {
+	if x != nil {
+		return x.RefusedClients
+	}
+	return nil
+}
+
+// A client that has used up its share of something.
+type RefusedClient struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "token ID (HOLDER)", or "address IP" in a cluster without tokens.
+	Client string `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	// What ran out.
+	Resource      string `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
+	Refusals      uint64 `protobuf:"varint,3,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	LastMs        int64  `protobuf:"varint,4,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedClient) Reset() {
+	*x = RefusedClient{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedClient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedClient) ProtoMessage() {}
+
+func (x *RefusedClient) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedClient.ProtoReflect.Descriptor instead.
+func (*RefusedClient) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RefusedClient) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *RefusedClient) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *RefusedClient) GetRefusals() uint64 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *RefusedClient) GetLastMs() int64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
 // One replica's view of a log shard.
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +654,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +666,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +679,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -822,7 +902,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +914,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +927,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeStatus) GetRange() uint32 {
@@ -887,7 +967,7 @@ type RangeCopy struct {
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +979,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +992,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeCopy) GetRange() uint32 {
@@ -994,7 +1074,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1086,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1099,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1037,7 +1117,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1129,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1142,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type MoveZoneRequest struct {
@@ -1075,7 +1155,7 @@ type MoveZoneRequest struct {
 
 func (x *MoveZoneRequest) Reset() {
 	*x = MoveZoneRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1167,7 @@ func (x *MoveZoneRequest) String() string {
 func (*MoveZoneRequest) ProtoMessage() {}
 
 func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1180,7 @@ func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneRequest.ProtoReflect.Descriptor instead.
 func (*MoveZoneRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveZoneRequest) GetZone() string {
@@ -1120,7 +1200,7 @@ type MoveZoneResponse struct {
 
 func (x *MoveZoneResponse) Reset() {
 	*x = MoveZoneResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1212,7 @@ func (x *MoveZoneResponse) String() string {
 func (*MoveZoneResponse) ProtoMessage() {}
 
 func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1225,7 @@ func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneResponse.ProtoReflect.Descriptor instead.
 func (*MoveZoneResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveZoneResponse) GetDone() bool {
@@ -1163,7 +1243,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1255,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1268,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type TakeOverResponse struct {
@@ -1199,7 +1279,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1291,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1304,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type ResumePricingRequest struct {
@@ -1235,7 +1315,7 @@ type ResumePricingRequest struct {
 
 func (x *ResumePricingRequest) Reset() {
 	*x = ResumePricingRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1327,7 @@ func (x *ResumePricingRequest) String() string {
 func (*ResumePricingRequest) ProtoMessage() {}
 
 func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1340,7 @@ func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingRequest.ProtoReflect.Descriptor instead.
 func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ResumePricingResponse struct {
@@ -1271,7 +1351,7 @@ type ResumePricingResponse struct {
 
 func (x *ResumePricingResponse) Reset() {
 	*x = ResumePricingResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1363,7 @@ func (x *ResumePricingResponse) String() string {
 func (*ResumePricingResponse) ProtoMessage() {}
 
 func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1376,7 @@ func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingResponse.ProtoReflect.Descriptor instead.
 func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type StartOverRequest struct {
@@ -1307,7 +1387,7 @@ type StartOverRequest struct {
 
 func (x *StartOverRequest) Reset() {
 	*x = StartOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1399,7 @@ func (x *StartOverRequest) String() string {
 func (*StartOverRequest) ProtoMessage() {}
 
 func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1412,7 @@ func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
 func (*StartOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type StartOverResponse struct {
@@ -1343,7 +1423,7 @@ type StartOverResponse struct {
 
 func (x *StartOverResponse) Reset() {
 	*x = StartOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1435,7 @@ func (x *StartOverResponse) String() string {
 func (*StartOverResponse) ProtoMessage() {}
 
 func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1448,7 @@ func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverResponse.ProtoReflect.Descriptor instead.
 func (*StartOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type RebuildTwinRequest struct {
@@ -1379,7 +1459,7 @@ type RebuildTwinRequest struct {
 
 func (x *RebuildTwinRequest) Reset() {
 	*x = RebuildTwinRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1471,7 @@ func (x *RebuildTwinRequest) String() string {
 func (*RebuildTwinRequest) ProtoMessage() {}
 
 func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1484,7 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type RebuildTwinResponse struct {
@@ -1415,7 +1495,7 @@ type RebuildTwinResponse struct {
 
 func (x *RebuildTwinResponse) Reset() {
 	*x = RebuildTwinResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1507,7 @@ func (x *RebuildTwinResponse) String() string {
 func (*RebuildTwinResponse) ProtoMessage() {}
 
 func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1520,7 @@ func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinResponse.ProtoReflect.Descriptor instead.
 func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type AbandonReplicasRequest struct {
@@ -1454,7 +1534,7 @@ type AbandonReplicasRequest struct {
 
 func (x *AbandonReplicasRequest) Reset() {
 	*x = AbandonReplicasRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1546,7 @@ func (x *AbandonReplicasRequest) String() string {
 func (*AbandonReplicasRequest) ProtoMessage() {}
 
 func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1559,7 @@ func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbandonReplicasRequest) GetNodes() []string {
@@ -1504,7 +1584,7 @@ type AbandonReplicasResponse struct {
 
 func (x *AbandonReplicasResponse) Reset() {
 	*x = AbandonReplicasResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1596,7 @@ func (x *AbandonReplicasResponse) String() string {
 func (*AbandonReplicasResponse) ProtoMessage() {}
 
 func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1609,7 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ScanRangeRequest struct {
@@ -1544,7 +1624,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1636,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1649,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -1604,7 +1684,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1696,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1709,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -1656,7 +1736,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1748,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1761,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -1737,7 +1817,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x80\x04\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xc6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1760,7 +1840,13 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fmachine_busy\x18\x0f \x01(\x01R\vmachineBusy\x12#\n" +
 	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercent\x12\x1f\n" +
 	"\vmax_version\x18\x1e \x01(\rR\n" +
-	"maxVersionJ\x04\b\x10\x10\x11\"\xf0\a\n" +
+	"maxVersion\x12D\n" +
+	"\x0frefused_clients\x18\x12 \x03(\v2\x1b.twinsurge.v1.RefusedClientR\x0erefusedClientsJ\x04\b\x10\x10\x11\"x\n" +
+	"\rRefusedClient\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
+	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
+	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf0\a\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1872,71 +1958,73 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: twinsurge.v1.GetStatusRequest
 	(*Status)(nil),                  // 1: twinsurge.v1.Status
 	(*Problem)(nil),                 // 2: twinsurge.v1.Problem
 	(*NodeStatus)(nil),              // 3: twinsurge.v1.NodeStatus
-	(*ShardStatus)(nil),             // 4: twinsurge.v1.ShardStatus
-	(*RangeStatus)(nil),             // 5: twinsurge.v1.RangeStatus
-	(*RangeCopy)(nil),               // 6: twinsurge.v1.RangeCopy
-	(*RemoveNodeRequest)(nil),       // 7: twinsurge.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 8: twinsurge.v1.RemoveNodeResponse
-	(*MoveZoneRequest)(nil),         // 9: twinsurge.v1.MoveZoneRequest
-	(*MoveZoneResponse)(nil),        // 10: twinsurge.v1.MoveZoneResponse
-	(*TakeOverRequest)(nil),         // 11: twinsurge.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 12: twinsurge.v1.TakeOverResponse
-	(*ResumePricingRequest)(nil),    // 13: twinsurge.v1.ResumePricingRequest
-	(*ResumePricingResponse)(nil),   // 14: twinsurge.v1.ResumePricingResponse
-	(*StartOverRequest)(nil),        // 15: twinsurge.v1.StartOverRequest
-	(*StartOverResponse)(nil),       // 16: twinsurge.v1.StartOverResponse
-	(*RebuildTwinRequest)(nil),      // 17: twinsurge.v1.RebuildTwinRequest
-	(*RebuildTwinResponse)(nil),     // 18: twinsurge.v1.RebuildTwinResponse
-	(*AbandonReplicasRequest)(nil),  // 19: twinsurge.v1.AbandonReplicasRequest
-	(*AbandonReplicasResponse)(nil), // 20: twinsurge.v1.AbandonReplicasResponse
-	(*ScanRangeRequest)(nil),        // 21: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 22: twinsurge.v1.ScanRangeResponse
-	nil,                             // 23: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 24: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 25: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 26: twinsurge.v1.Shards
+	(*RefusedClient)(nil),           // 4: twinsurge.v1.RefusedClient
+	(*ShardStatus)(nil),             // 5: twinsurge.v1.ShardStatus
+	(*RangeStatus)(nil),             // 6: twinsurge.v1.RangeStatus
+	(*RangeCopy)(nil),               // 7: twinsurge.v1.RangeCopy
+	(*RemoveNodeRequest)(nil),       // 8: twinsurge.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 9: twinsurge.v1.RemoveNodeResponse
+	(*MoveZoneRequest)(nil),         // 10: twinsurge.v1.MoveZoneRequest
+	(*MoveZoneResponse)(nil),        // 11: twinsurge.v1.MoveZoneResponse
+	(*TakeOverRequest)(nil),         // 12: twinsurge.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 13: twinsurge.v1.TakeOverResponse
+	(*ResumePricingRequest)(nil),    // 14: twinsurge.v1.ResumePricingRequest
+	(*ResumePricingResponse)(nil),   // 15: twinsurge.v1.ResumePricingResponse
+	(*StartOverRequest)(nil),        // 16: twinsurge.v1.StartOverRequest
+	(*StartOverResponse)(nil),       // 17: twinsurge.v1.StartOverResponse
+	(*RebuildTwinRequest)(nil),      // 18: twinsurge.v1.RebuildTwinRequest
+	(*RebuildTwinResponse)(nil),     // 19: twinsurge.v1.RebuildTwinResponse
+	(*AbandonReplicasRequest)(nil),  // 20: twinsurge.v1.AbandonReplicasRequest
+	(*AbandonReplicasResponse)(nil), // 21: twinsurge.v1.AbandonReplicasResponse
+	(*ScanRangeRequest)(nil),        // 22: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 23: twinsurge.v1.ScanRangeResponse
+	nil,                             // 24: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 25: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 26: twinsurge.v1.Watermarks
+	(*Shards)(nil),                  // 27: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
 	3,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
-	4,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
-	5,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	25, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	23, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	6,  // 6: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	25, // 7: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	24, // 8: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	25, // 9: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	26, // 10: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	0,  // 11: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	7,  // 12: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	9,  // 13: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	11, // 14: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	13, // 15: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	15, // 16: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	17, // 17: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	19, // 18: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	21, // 19: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	1,  // 20: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	8,  // 21: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	10, // 22: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	12, // 23: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	14, // 24: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	16, // 25: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	18, // 26: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	20, // 27: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	22, // 28: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
+	6,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
+	26, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	24, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	4,  // 6: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
+	7,  // 7: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	26, // 8: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	25, // 9: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	26, // 10: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	27, // 11: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	0,  // 12: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	8,  // 13: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	10, // 14: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	12, // 15: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	14, // 16: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	16, // 17: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	18, // 18: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	20, // 19: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	22, // 20: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	1,  // 21: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	9,  // 22: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	11, // 23: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	13, // 24: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	15, // 25: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	17, // 26: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	19, // 27: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	21, // 28: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	23, // 29: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -1951,7 +2039,7 @@ func file_twinsurge_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

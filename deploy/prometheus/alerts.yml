@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: "{{ $labels.region }} is turning away more than 1% of requests."
 
+      - alert: TwinsurgeClientOverItsShare
+        expr: sum by (region, client, resource) (rate(twinsurge_client_refusals_total[1m])) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "In {{ $labels.region }}, {{ $labels.client }} has used up its share of {{ $labels.resource }}, and is being refused."
+
       - alert: TwinsurgeIdentityClash
         expr: max by (region) (increase(twinsurge_shard_identity_clashes_total[15m])) > 0
         labels: {severity: ticket}

@@ -84,3 +84,16 @@ tests:
           - exp_labels: {region: east, severity: ticket}
             exp_annotations:
               summary: "east has not been compared with its twin for minutes. That takes the link, and two replicas of every range."
+
+  - name: a client that keeps being refused is named, and one burst is not
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_client_refusals_total{region="east",node="east-1",client="token A (loader)",resource="log intake"}', values: 0+100x20}
+      - {series: 'twinsurge_client_refusals_total{region="east",node="east-1",client="token B (app)",resource="CPU"}', values: 1 30x19}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TwinsurgeClientOverItsShare
+        exp_alerts:
+          - exp_labels: {region: east, client: token A (loader), resource: log intake, severity: ticket}
+            exp_annotations:
+              summary: "In east, token A (loader) has used up its share of log intake, and is being refused."

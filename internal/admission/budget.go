@@ -1,4 +1,3 @@
-// Package admission decides whose work a node does when it can't do everyone's.
 package admission
 
 import (

@@ -29,7 +29,7 @@ func (r *router) mountExpress() {
 }
 
 // overExpress takes each call through the same door as any other: its token,
-// its limits, the budget, the line and the metrics.
+// its limits, the budget, the queue and the metrics.
 func overExpress[Req, Res any](d *door, answer func(context.Context, *Req) (*Res, error)) expressHandler {
 	return func(ctx context.Context, call *express.Call) {
 		v, err := d.enter(ctx, call.RemoteAddr, call.Authorization, call, call.Size)
@@ -49,7 +49,7 @@ func overExpress[Req, Res any](d *door, answer func(context.Context, *Req) (*Res
 			call.Refuse(refused)
 			return
 		}
-		v.turn.end()
+		v.endTurn()
 		call.Answer(any(res).(proto.Message))
 	}
 }

@@ -52,6 +52,6 @@ func TestExpressCallsMeetTheSameLimits(t *testing.T) {
 		if err := pool.Call(t.Context(), express.GetCell, &apiv1.GetCellRequest{Cell: testCell.String()}, &cell); err != nil || cell.Cell != testCell.String() {
 			t.Errorf("after all that, the connection gave %v, %v", &cell, err)
 		}
-		eventually(t, "nothing is held", func() bool { return n.requests.used.Load() == 0 && n.damper.inFlight.Load() == 0 })
+		eventually(t, "nothing is held", func() bool { return n.Admission.Memory.Used() == 0 })
 	})
 }

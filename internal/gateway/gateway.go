@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/security"
@@ -52,8 +53,8 @@ type Config struct {
 	// MaxBytesInFlight bounds the memory that requests may hold, and again that
 	// which slow subscribers may; 256 MiB if zero.
 	MaxBytesInFlight int64
-	// Cores is how many requests of a kind may compute at once; GOMAXPROCS if zero.
-	Cores int
+	// Admission shares the node among its clients. If nil, the gateway makes its own.
+	Admission *admission.Controller
 }
 
 // The limits of one request.
@@ -81,7 +82,6 @@ type Gateway struct {
 	self    *peer
 	routing atomic.Pointer[routing] // nil until the first view
 	viewing sync.Mutex              // orders calls to SetView
-	gate
 	watches *hub
 	handler http.Handler
 }
@@ -90,7 +90,9 @@ type Gateway struct {
 func New(c Config) *Gateway {
 	c.Resolution = cmp.Or(c.Resolution, 9)
 	c.MaxBytesInFlight = cmp.Or(c.MaxBytesInFlight, 256<<20)
-	c.Cores = cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
+	if c.Admission == nil {
+		c.Admission = admission.New(runtime.GOMAXPROCS(0), c.MaxBytesInFlight)
+	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Metrics = cmp.Or(c.Metrics, prometheus.NewRegistry())
 	if c.Admin == nil {
@@ -99,7 +101,7 @@ func New(c Config) *Gateway {
 	if c.Pricing == nil {
 		c.Pricing = apiv1connect.UnimplementedPricingHandler{}
 	}
-	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}, gate: newGate(c.MaxBytesInFlight, c.Cores)}
+	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.watches = newHub(g)
 	g.handler = g.newHandler()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -39,7 +40,7 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler:           g.Handler(),
-		TLSConfig:         g.Credentials.ForClients(),
+		TLSConfig:         g.clientTLS(),
 		Protocols:         protocols,
 		ConnContext:       g.accepted,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -52,11 +53,22 @@ func (g *Gateway) Server() *http.Server {
 	}
 }
 
+// clientTLS has each handshake wait for its turn. No token has been shown yet, so they are shared out by address.
+func (g *Gateway) clientTLS() *tls.Config {
+	config := g.Credentials.ForClients()
+	if config != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			g.Admission.Handshake(admission.Address(hello.Conn.RemoteAddr().String()))
+			return nil, nil
+		}
+	}
+	return config
+}
+
 type connKey struct{}
 
 // accepted runs in the server's accept loop, and lets a connection's requests find it.
 func (g *Gateway) accepted(ctx context.Context, conn net.Conn) context.Context {
-	g.damper.paceAccepting()
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
@@ -70,30 +82,30 @@ func (g *Gateway) newHandler() http.Handler {
 		}))}
 	r.mux.Handle("/v1/", r.rest)
 
-	serve(r, surgeMethods.ByName("Send"), security.Write, g.writes, g.send)
-	serve(r, surgeMethods.ByName("GetCell"), security.Read, g.reads, g.getCell)
-	serve(r, surgeMethods.ByName("ReadCells"), security.Read, g.reads, g.readCells)
-	serve(r, surgeMethods.ByName("GetMultiplier"), security.Read, g.reads, g.getMultiplier)
-	serve(r, surgeMethods.ByName("ReadMultipliers"), security.Read, g.reads, g.readMultipliers)
-	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, nil, g.getRoutes)
+	serve(r, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
+	serve(r, surgeMethods.ByName("GetCell"), security.Read, admission.Read, g.getCell)
+	serve(r, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, g.readCells)
+	serve(r, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, g.getMultiplier)
+	serve(r, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, g.readMultipliers)
+	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
 	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
 
-	serve(r, adminMethods.ByName("GetStatus"), security.Read, nil, plain(g.Admin.GetStatus))
-	serve(r, adminMethods.ByName("RemoveNode"), security.Admin, nil, plain(g.Admin.RemoveNode))
-	serve(r, adminMethods.ByName("MoveZone"), security.Admin, nil, plain(g.Admin.MoveZone))
-	serve(r, adminMethods.ByName("TakeOver"), security.Admin, nil, plain(g.Admin.TakeOver))
-	serve(r, adminMethods.ByName("ResumePricing"), security.Admin, nil, plain(g.Admin.ResumePricing))
-	serve(r, adminMethods.ByName("StartOver"), security.Admin, nil, plain(g.Admin.StartOver))
-	serve(r, adminMethods.ByName("RebuildTwin"), security.Admin, nil, plain(g.Admin.RebuildTwin))
-	serve(r, adminMethods.ByName("AbandonReplicas"), security.Admin, nil, plain(g.Admin.AbandonReplicas))
-	serve(r, adminMethods.ByName("ScanRange"), security.Read, nil, g.scanRange)
+	serve(r, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))
+	serve(r, adminMethods.ByName("RemoveNode"), security.Admin, admission.Control, plain(g.Admin.RemoveNode))
+	serve(r, adminMethods.ByName("MoveZone"), security.Admin, admission.Control, plain(g.Admin.MoveZone))
+	serve(r, adminMethods.ByName("TakeOver"), security.Admin, admission.Control, plain(g.Admin.TakeOver))
+	serve(r, adminMethods.ByName("ResumePricing"), security.Admin, admission.Control, plain(g.Admin.ResumePricing))
+	serve(r, adminMethods.ByName("StartOver"), security.Admin, admission.Control, plain(g.Admin.StartOver))
+	serve(r, adminMethods.ByName("RebuildTwin"), security.Admin, admission.Control, plain(g.Admin.RebuildTwin))
+	serve(r, adminMethods.ByName("AbandonReplicas"), security.Admin, admission.Control, plain(g.Admin.AbandonReplicas))
+	serve(r, adminMethods.ByName("ScanRange"), security.Read, admission.Control, g.scanRange)
 
-	serve(r, pricingMethods.ByName("SetCap"), security.Admin, nil, plain(g.Pricing.SetCap))
-	serve(r, pricingMethods.ByName("ListCaps"), security.Read, nil, plain(g.Pricing.ListCaps))
-	serve(r, pricingMethods.ByName("LiftCap"), security.Admin, nil, plain(g.Pricing.LiftCap))
-	serve(r, pricingMethods.ByName("GetPolicy"), security.Read, nil, plain(g.Pricing.GetPolicy))
-	serve(r, pricingMethods.ByName("PutPolicy"), security.Admin, nil, plain(g.Pricing.PutPolicy))
-	serve(r, pricingMethods.ByName("ListPolicies"), security.Read, nil, plain(g.Pricing.ListPolicies))
+	serve(r, pricingMethods.ByName("SetCap"), security.Admin, admission.Control, plain(g.Pricing.SetCap))
+	serve(r, pricingMethods.ByName("ListCaps"), security.Read, admission.Control, plain(g.Pricing.ListCaps))
+	serve(r, pricingMethods.ByName("LiftCap"), security.Admin, admission.Control, plain(g.Pricing.LiftCap))
+	serve(r, pricingMethods.ByName("GetPolicy"), security.Read, admission.Control, plain(g.Pricing.GetPolicy))
+	serve(r, pricingMethods.ByName("PutPolicy"), security.Admin, admission.Control, plain(g.Pricing.PutPolicy))
+	serve(r, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
 
 	r.mountExpress()
 	g.mountExtras(r.mux)

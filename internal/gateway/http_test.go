@@ -138,7 +138,7 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 		if stored := w.events(); len(stored) > 0 {
 			t.Errorf("refused requests stored %v", stored)
 		}
-		eventually(t, "the budget is whole again", func() bool { return w.nodes[0][1].requests.used.Load() == 0 })
+		eventually(t, "the budget is whole again", func() bool { return w.nodes[0][1].Admission.Memory.Used() == 0 })
 	})
 }
 
@@ -164,13 +164,13 @@ func TestRefusalsOverGRPCCarryTheirReason(t *testing.T) {
 
 func TestStalledUploadsCannotTakeMoreThanTheBudget(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 1 << 20 }).nodes[0][1]
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 2 << 20 }).nodes[0][1]
 		stalled, err := n.world.dial(t.Context(), "tcp", n.Node+clientPort)
 		if err != nil {
 			t.Fatal(err)
 		}
 		fmt.Fprintf(stalled, "POST /v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: 16000000\r\n\r\n%s", strings.Repeat(" ", 300_000))
-		eventually(t, "the upload is charged", func() bool { return n.requests.used.Load() > 900_000 })
+		eventually(t, "the upload is charged", func() bool { return n.Admission.Memory.Used() > 900_000 })
 		if res, _ := n.curl(t, "/v1/events", afterGood(goodEvent)); res.StatusCode != 200 {
 			t.Errorf("a small request got %s: only what has arrived should be charged", res.Status)
 		}

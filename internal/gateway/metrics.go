@@ -21,8 +21,8 @@ func (g *Gateway) newMeters() meters {
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", g.requests.used.Load)
-	gauge("twinsurge_requests_limit_bytes", "The charge beyond which requests are refused as overloaded.", func() int64 { return g.requests.limit })
+	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", g.Admission.Memory.Used)
+	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", g.Admission.Memory.Limit)
 	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", g.watches.subscribers)
 	gauge("twinsurge_ready", "1 if /readyz would answer 200.", func() int64 {
 		if g.ready() != nil {

@@ -149,12 +149,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	seen := make([]progress, len(open))
 	var s search[event.Cell, quote]
 	s = search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
-		nodes: func(cell event.Cell) []*peer {
-			if c := g.placement(region).rangeOf(cell); !c.prices.vacant(g.Clock.Uptime()) {
-				return g.selfFirst(c.chiefFirst())
-			}
-			return nil
-		},
+		nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).chiefFirst()) },
 		settle: func(at int, from *peer, q *quote) bool {
 			there := g.placement(region)
 			there.learn(there.rangeOf(cells[at]), from, q.refused)
@@ -170,8 +165,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
-			return seen[at].disowned || seen[at].heard && g.placement(region).rangeOf(cells[at]).prices.giveUp(g.Clock.Uptime()) ||
-				g.placement(region).rangeOf(cells[at]).prices.vacant(g.Clock.Uptime())
+			return seen[at].disowned || seen[at].heard && g.placement(region).rangeOf(cells[at]).cold
 		}}
 	if remote {
 		s.hedge = wanHedge
@@ -180,7 +174,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	for at, i := range open {
 		if seen[at].disowned {
 			disowned = append(disowned, i)
-		} else if quotes[i].refused == errNoPublisher && g.placement(region).rangeOf(cells[at]).prices.vacant(g.Clock.Uptime()) {
+		} else if quotes[i].refused == errNoPublisher && g.placement(region).rangeOf(cells[at]).cold {
 			quotes[i].refused = errLoading
 		}
 	}

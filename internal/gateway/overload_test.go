@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -18,87 +16,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
-// crowd sends requests through a line, in made-up time.
-type crowd struct {
-	cores                    int64
-	line                     *line
-	running                  sync.WaitGroup
-	served, refused, working atomic.Int64
-}
-
-func (c *crowd) send(t *testing.T, work time.Duration) {
-	c.running.Go(func() {
-		turn, ok := c.line.join(context.Background())
-		if !ok {
-			c.refused.Add(1)
-			return
-		}
-		defer turn.end()
-		if working := c.working.Add(1); working > c.cores {
-			t.Errorf("%d requests work at once", working)
-		}
-		time.Sleep(work)
-		c.working.Add(-1)
-		c.served.Add(1)
-	})
-}
-
-func (c *crowd) offer(t *testing.T, perSecond, seconds int) (served, refused int64) {
-	for range perSecond * seconds {
-		c.send(t, time.Millisecond)
-		time.Sleep(time.Second / time.Duration(perSecond))
-	}
-	return c.served.Swap(0), c.refused.Swap(0)
-}
-
-func TestALineServesAtCapacityAndRefusesTheRest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const capacity = 2000
-		c := crowd{cores: 2, line: newLine(2)}
-		defer c.running.Wait()
-		if served, refused := c.offer(t, 3*capacity, 5); served < 5*capacity*99/100 || refused < 5*capacity {
-			t.Errorf("in the overload, served %d and refused %d", served, refused)
-		}
-		synctest.Wait()
-		if waiting := len(c.line.newcomers); waiting > 3*capacity/4 {
-			t.Errorf("%d are waiting", waiting)
-		}
-		c.offer(t, capacity/2, 1)
-		if _, refused := c.offer(t, capacity/2, 2); refused > 0 {
-			t.Errorf("after it, refused %d", refused)
-		}
-	})
-}
-
-func TestAStallRefusesNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := crowd{cores: 1, line: newLine(1)}
-		defer c.running.Wait()
-		c.send(t, time.Second)
-		synctest.Wait()
-		if _, refused := c.offer(t, 250, 4); refused > 0 {
-			t.Errorf("refused %d", refused)
-		}
-	})
-}
-
-func TestRefusalsLeaveAtOnceUnlessTheyFlood(t *testing.T) {
-	d, now := damper{cores: 1}, time.Now()
-	for range 100 {
-		if now = now.Add(10 * time.Millisecond); d.delay(1000, now, now) > 0 {
-			t.Fatal("one refusal of a hundred a second was held")
-		}
-	}
-	// A client that comes straight back.
-	start, refusals := now, 0
-	for ; now.Sub(start) < time.Second && refusals < 1e6; refusals++ {
-		now = now.Add(d.delay(1000, now, now))
-	}
-	if cost := time.Duration(refusals) * turnOverhead; cost > time.Second/refusalShare {
-		t.Errorf("%d refusals in a second", refusals)
-	}
-}
-
 // unloaded is the state of a node that has just started.
 type unloaded struct{ State }
 
@@ -106,13 +23,13 @@ func (unloaded) Read(event.Cell, event.Second, *replica.Reading) error { return 
 
 func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, func(c *Config) { c.State = unloaded{c.State} })
+		w := newWorld(t, func(c *Config) { c.State, c.Admission = unloaded{c.State}, admission.New(4, 1<<20) })
 		n, loading := w.nodes[0][0], w.view[0].Successor()
 		for i := range loading.Members {
 			loading.Members[i].Warming = true
 		}
 		n.SetView(&plan.View{Local: loading})
-		most := n.damper.cores * int(time.Second/refusalShare/turnOverhead)
+		const most = 4000 // a tenth of four cores, at 100 µs each
 		for start, refusals := time.Now(), 0; time.Since(start) < time.Second; refusals++ {
 			res, body := n.curl(t, "/v1/cells/"+testCell.String(), "")
 			if res.StatusCode != http.StatusServiceUnavailable || refusals > 0 && res.Header.Get("Retry-After") != "1" {
@@ -201,7 +118,7 @@ func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, appends := countedWorld(t)
 		s := event.ShardOf("a", 0, w.cluster.Shards)
-		w.set(func() { w.refusing[s] = refusal.New(refusal.Overloaded, "no") })
+		w.set(func() { w.refusing[s] = refusal.Exhausted(shard.Intake, "no") })
 		start, batch := time.Now(), packed("a", 0, someEvents(1))
 		for range 200 {
 			if _, err := w.nodes[0][0].send(batch); reasonOf(err) != refusal.Overloaded {
@@ -218,36 +135,4 @@ func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
 			return err == nil
 		})
 	})
-}
-
-func TestACrowdIsBoundedOnlyWhileTheNodeStarves(t *testing.T) {
-	var c doorman
-	c.watching.Store(true) // the test takes the samples
-	admitted := func(arrivals int) (n int) {
-		for range arrivals {
-			if c.enter() {
-				n++
-			}
-		}
-		return n
-	}
-	c.adjust(starvedSamples - 1)
-	if n := admitted(1000); n != 1000 {
-		t.Fatalf("after a short stall, %d of 1000 were let in", n)
-	}
-	for starved := range 10 {
-		c.adjust(starvedSamples + starved)
-	}
-	for range 1000 {
-		c.leave()
-	}
-	if n := admitted(1000); n != leastCrowd {
-		t.Fatalf("a starved node let in %d", n)
-	}
-	for range 4 * time.Second / crowdSampleEvery {
-		c.adjust(0)
-	}
-	if n := admitted(1000); n != 1000 {
-		t.Fatalf("four seconds later, %d of 1000 were let in", n)
-	}
 }

@@ -10,16 +10,21 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 const (
 	// Overlapping questions for one peer share calls, which leave this often and hold up to maxBatch.
 	maxBatch         = 4 * maxCells
 	localGap, wanGap = 2 * time.Millisecond, 20 * time.Millisecond
+
+	// Each call takes a connection, so a client that waited for one would wait behind a flooder.
+	maxCalls, maxSharedCalls = 512, 256
 
 	quickCallLimit = time.Second      // for what a peer answers from memory
 	slowCallLimit  = 10 * time.Second // for what may wait on its disk
@@ -58,6 +63,7 @@ type peer struct {
 	reads     gather.Queue[query, reading]
 	quotes    gather.Queue[event.Cell, quote]
 
+	calls   *admission.Budget // those that one client has to itself
 	rebuffs rebuffs
 
 	standing atomic.Int32
@@ -66,13 +72,13 @@ type peer struct {
 }
 
 func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
-	p := &peer{name: name, region: region, addr: addr, life: g.life}
+	p := &peer{name: name, region: region, addr: addr, life: g.life, calls: admission.NewBudget("calls to other nodes", maxCalls)}
 	p.transport = &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.Credentials.ForPeers()}
 	url := g.Credentials.Scheme() + "://" + addr + relayPrefix(region)
 	p.transport.Protocols = new(http.Protocols)
 	p.transport.Protocols.SetHTTP1(true)
 	p.transport.DisableCompression = true
-	p.transport.MaxConnsPerHost, p.transport.MaxIdleConnsPerHost = 256, 64
+	p.transport.MaxConnsPerHost, p.transport.MaxIdleConnsPerHost = maxCalls+maxSharedCalls, maxCalls // a handshake costs as much as ten calls
 	p.transport.IdleConnTimeout, p.transport.TLSHandshakeTimeout = idleLimit, 2*time.Second
 	fresh := p.transport.Clone()
 	fresh.DisableKeepAlives = true
@@ -87,7 +93,7 @@ func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 		gap = wanGap
 	}
 	p.reads.Gap, p.reads.Max, p.quotes.Gap, p.quotes.Max = gap, maxBatch, gap, maxBatch
-	p.reads.Call = func(qs []query) ([]reading, error) { return p.read(qs, 0, quickCallLimit) }
+	p.reads.Call = func(qs []query) ([]reading, error) { return p.read("", qs, 0, quickCallLimit) }
 	p.quotes.Call = p.quote
 	return p
 }
@@ -111,6 +117,15 @@ func call[Req, Res any](p *peer, limit time.Duration, req *Req,
 		return nil, err
 	}
 	return res.Msg, nil
+}
+
+// congested returns the refusal of a client that has too many calls out to the peer.
+// If that is because the peer is frozen, the client is not to blame, and the search goes on.
+func (p *peer) congested(refused *refusal.Error) *refusal.Error {
+	if p.suspect() {
+		return errNotAnswering
+	}
+	return refused
 }
 
 var errBadAnswer = errors.New("a peer's answer doesn't match the question")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/schema"
@@ -127,12 +128,8 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		}
 	}
 
-	uptime := g.Clock.Uptime()
 	queries, best := make([]query, len(cells)), make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
-		if g.placement(g.Region).rangeOf(cell).windows.vacant(uptime) {
-			return nil, errLoading
-		}
 		queries[i] = query{cell, end}
 	}
 	var refused *refusal.Error
@@ -163,15 +160,17 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		case best[i] == nil && s.expecting():
 			return overloaded && !past
 		case best[i] == nil:
-			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).windows.giveUp(g.Clock.Uptime())
+			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).cold
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()
 		return !wanting || time.Since(start) >= watermarkWait
 	}
 	s.run(ctx)
-	for _, r := range best {
-		if r == nil {
+	for i, r := range best {
+		if r == nil && refused == nil && g.placement(g.Region).rangeOf(cells[i]).cold {
+			return nil, errLoading
+		} else if r == nil {
 			return nil, cmp.Or(refused, errNoReplica)
 		}
 	}
@@ -199,19 +198,25 @@ func (g *Gateway) fresher(a, b replica.Watermarks, wanted event.Millis) bool {
 
 // askRead shares a call only among reads that wait for nothing.
 func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live bool, minWatermark event.Millis, done func([]reading, error)) {
-	switch {
+	switch client := clientIn(ctx); {
 	case to == g.self:
-		go func() { done(g.readHere(withoutVisit(ctx), queries, minWatermark, true), nil) }()
+		go func() { done(g.readHere(withoutVisit(ctx), client, admission.Resumed, queries, minWatermark), nil) }()
 	case live && minWatermark == 0:
 		to.reads.Ask(queries, done)
 	default:
-		go func() { done(to.read(queries, minWatermark, recountPatience)) }()
+		if refused := to.calls.Take(client, 1); refused != nil {
+			done(slices.Repeat([]reading{{refused: to.congested(refused)}}, len(queries)), nil)
+			return
+		}
+		go func() {
+			defer to.calls.Give(client, 1)
+			done(to.read(client, queries, minWatermark, recountPatience))
+		}()
 	}
 }
 
-// readHere answers from this node's replicas, waiting one watermarkTurn for
-// minWatermark. admitted says that the request has been through this node's line.
-func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark event.Millis, admitted bool) []reading {
+// readHere answers from this node's replicas, waiting one watermarkTurn for minWatermark.
+func (g *Gateway) readHere(ctx context.Context, client admission.Client, priority admission.Priority, queries []query, minWatermark event.Millis) []reading {
 	if minWatermark > 0 {
 		waiting, cancel := context.WithTimeout(ctx, watermarkTurn)
 		for i := 0; i < len(queries) && waiting.Err() == nil; i++ {
@@ -219,16 +224,27 @@ func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark ev
 		}
 		cancel()
 	}
-	turn, ok := g.turnToRead(ctx, queries, admitted)
-	if !ok {
-		return slices.Repeat([]reading{{refused: errBusy}}, len(queries))
+	queue, past := g.Admission.CPU, slices.ContainsFunc(queries, func(q query) bool { return g.isPast(q.end) })
+	if past {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, recountPatience)
+		defer cancel()
+		queue, priority = g.Admission.Background, admission.Read
 	}
-	defer turn.end()
+	turn, refused := queue.Join(client, priority)
+	if refused != nil {
+		return slices.Repeat([]reading{{refused: refused}}, len(queries))
+	}
+	defer turn.End()
 	readings := make([]reading, len(queries))
 	for i, q := range queries {
 		if ctx.Err() != nil {
 			readings[i].refused = errNoReplica
 			continue
+		}
+		if past && i > 0 { // a thousand crowded cells would keep the slot for minutes
+			turn.End()
+			turn = queue.Resume(client)
 		}
 		readings[i].refused = refusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
 	}
@@ -237,18 +253,6 @@ func (g *Gateway) readHere(ctx context.Context, queries []query, minWatermark ev
 
 // isPast reports whether a window that ends then has to be recounted.
 func (g *Gateway) isPast(end event.Second) bool { return end < g.Clock.Now().Second()-1 }
-
-func (g *Gateway) turnToRead(ctx context.Context, queries []query, admitted bool) (turn, bool) {
-	switch {
-	case slices.ContainsFunc(queries, func(q query) bool { return g.isPast(q.end) }):
-		return g.recounts.join(ctx)
-	case admitted && len(queries) <= fewCells:
-		return g.glances.rejoin(), true
-	case admitted:
-		return g.reads.rejoin(), true
-	}
-	return g.relayedReads.join(ctx)
-}
 
 // cellMessage holds the thirteen messages of an apiv1.Cell in one allocation.
 type cellMessage struct {

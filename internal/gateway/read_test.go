@@ -336,25 +336,25 @@ func TestForwardedMultipliersShareCallsAndNeverGoBack(t *testing.T) {
 	})
 }
 
-// stallingClock stops whoever next asks for the uptime, as a pause of the process would.
-type stallingClock struct {
-	stillClock
+// stallingContext stops whoever next asks whether it has ended, as a pause of the process would.
+type stallingContext struct {
+	context.Context
 	stall atomic.Int64
 }
 
-func (c *stallingClock) Uptime() time.Duration {
+func (c *stallingContext) Err() error {
 	time.Sleep(time.Duration(c.stall.Swap(0)))
-	return 0
+	return c.Context.Err()
 }
 
 func TestANodesOwnStallIsNotTheTwinsSilence(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		var clock stallingClock
-		w := newWorld(t, func(c *Config) { c.Clock = &clock })
+		w, ctx := newWorld(t), &stallingContext{Context: t.Context()}
 		w.cut.Store(true)
-		time.AfterFunc(twinSilence-time.Millisecond, func() { clock.stall.Store(int64(time.Second)) })
+		time.AfterFunc(twinSilence-time.Millisecond, func() { ctx.stall.Store(int64(time.Second)) })
 		time.AfterFunc(twinSilence+time.Second+longestPause, func() { w.cut.Store(false) })
-		if m, err := w.nodes[1][1].multiplier(testCell); err != nil || m.OwnerRegion != "east" || clock.stall.Load() != 0 {
+		m, err := w.nodes[1][1].getMultiplier(ctx, &apiv1.GetMultiplierRequest{Cell: testCell.String()})
+		if err != nil || m.OwnerRegion != "east" || ctx.stall.Load() != 0 {
 			t.Errorf("got %v, %v", m, err)
 		}
 	})

@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -26,59 +28,50 @@ type rebuffs struct {
 type rebuff struct {
 	refused *refusal.Error
 	until   time.Time
+	client  admission.Client // the only one that it stands for, if it is from the throttle
 }
 
 var errNotAnswering = refusal.New(refusal.Elsewhere, "the node is not answering")
 
 // recall returns the refusal that stands, or nil if the node should be asked.
-func (r *rebuffs) recall(s event.Shard, now time.Time) *refusal.Error {
+func (r *rebuffs) recall(p *part, now time.Time) *refusal.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last, ok := r.byShard[s]
-	switch {
-	case !ok:
+	last, ok := r.byShard[p.shard]
+	switch throttled := ok && last.refused.Resource == shard.Intake; {
+	case !ok || throttled && last.client != p.client:
 	case now.Before(last.until):
 		return last.refused
-	case last.refused.Reason != refusal.Overloaded: // a leader's queue must be refilled by more than a scout
-		r.byShard[s] = rebuff{last.refused, now.Add(rebuffSpan)}
+	case !throttled: // this request is the scout; a leader's queue must be refilled by more than one
+		last.until = now.Add(rebuffSpan)
+		r.byShard[p.shard] = last
 	}
 	return nil
 }
 
-// overloaded returns the refusal that stands, if it is for overload.
-func (r *rebuffs) overloaded(s event.Shard, now time.Time) *refusal.Error {
+// note takes the node's answer to a part.
+func (r *rebuffs) note(p *part, refused *refusal.Error, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if last := r.byShard[s]; now.Before(last.until) && last.refused.Reason == refusal.Overloaded {
-		return last.refused
-	}
-	return nil
-}
-
-// note takes the node's answer about a shard.
-func (r *rebuffs) note(s event.Shard, refused *refusal.Error, now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if refused == nil || !slices.Contains([]refusal.Reason{refusal.Elsewhere, refusal.Unavailable, refusal.Overloaded}, refused.Reason) {
-		if r.byShard[s].refused == nil || r.byShard[s].refused.Reason != refusal.Overloaded { // which acks of earlier requests don't disprove
-			delete(r.byShard, s)
+	if refused != nil && (refused.Reason == refusal.Elsewhere || refused.Reason == refusal.Unavailable || refused.Resource == shard.Intake) {
+		if r.byShard == nil {
+			r.byShard = map[event.Shard]rebuff{}
 		}
-		return
+		repeated := *refused
+		repeated.TryNode = "" // which would be stale by then
+		r.byShard[p.shard] = rebuff{&repeated, now.Add(rebuffSpan), p.client}
+	} else if last, ok := r.byShard[p.shard]; ok && last.refused.Resource != shard.Intake { // acks of earlier requests don't disprove that
+		delete(r.byShard, p.shard)
 	}
-	if r.byShard == nil {
-		r.byShard = map[event.Shard]rebuff{}
-	}
-	// Its hint of who leads would be stale by the time that it was repeated.
-	r.byShard[s] = rebuff{&refusal.Error{Reason: refused.Reason, Message: refused.Message, NoRoom: refused.NoRoom}, now.Add(rebuffSpan)}
 }
 
 // askAppend takes parts to a node, less those that it has just refused the like of.
 func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error)) {
 	receipts, now := make([]receipt, len(parts)), time.Now()
 	var asked []part
-	for i, p := range parts {
-		if receipts[i].refused = to.rebuffs.recall(p.shard, now); receipts[i].refused == nil {
-			asked = append(asked, p)
+	for i := range parts {
+		if receipts[i].refused = to.rebuffs.recall(&parts[i], now); receipts[i].refused == nil {
+			asked = append(asked, parts[i])
 		}
 	}
 	answered := func(answers []receipt, err error) {
@@ -88,7 +81,7 @@ func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error))
 		for i, now := 0, time.Now(); len(answers) > 0; i++ {
 			if receipts[i].refused == nil {
 				receipts[i], answers = answers[0], answers[1:]
-				to.rebuffs.note(parts[i].shard, receipts[i].refused, now)
+				to.rebuffs.note(&parts[i], receipts[i].refused, now)
 			}
 		}
 		done(receipts, err)
@@ -99,15 +92,14 @@ func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error))
 	case to == g.self:
 		g.appendHere(asked, func(answers []receipt) { answered(answers, nil) })
 	default:
-		go func() { answered(to.append(asked)) }()
+		client := asked[0].client
+		if refused := to.calls.Take(client, 1); refused != nil {
+			answered(slices.Repeat([]receipt{{refused: to.congested(refused)}}, len(asked)), nil)
+			return
+		}
+		go func() {
+			defer to.calls.Give(client, 1)
+			answered(to.append(asked))
+		}()
 	}
-}
-
-// overloadedFor returns the refusal that a source's events would meet, if that is known.
-func (g *Gateway) overloadedFor(source string, firstSeq uint64, now time.Time) *refusal.Error {
-	s := event.ShardOf(source, firstSeq, g.Cluster.Shards)
-	if chief := g.placement(g.Region).shards[s].chief.Load(); chief != nil {
-		return chief.rebuffs.overloaded(s, now)
-	}
-	return nil
 }

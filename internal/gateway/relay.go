@@ -43,20 +43,25 @@ func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.AppendRe
 	if len(req.Msg.Parts) > r.g.Cluster.Shards {
 		return nil, errMalformed
 	}
-	turn, ok := r.g.relayedWrites.join(ctx)
-	if !ok {
-		return refuse(errBusy)
+	client := admission.Client(req.Msg.Client)
+	turn, refused := r.g.Admission.CPU.Join(client, admission.Relayed)
+	if refused != nil {
+		return refuse(refused)
+	}
+	if ctx.Err() != nil {
+		turn.End()
+		return nil, ctx.Err()
 	}
 	parts, size, ok := r.parts(req.Msg)
-	if turn.end(); !ok {
+	if turn.End(); !ok {
 		return nil, errMalformed
 	}
-	if !r.g.requests.take(size) {
-		return refuse(errOverloaded)
+	if refused := r.g.Admission.Memory.Take(client, size); refused != nil {
+		return refuse(refused)
 	}
 	answered := make(chan []receipt, 1)
 	r.g.appendHere(parts, func(receipts []receipt) {
-		r.g.requests.give(size)
+		r.g.Admission.Memory.Give(client, size)
 		answered <- receipts
 	})
 	select {
@@ -101,16 +106,16 @@ func (r relay) Read(ctx context.Context, req *connect.Request[relaypb.ReadReques
 	if !ok || len(req.Msg.Ends) != len(cells) {
 		return nil, errMalformed
 	}
-	size := len(cells) * bytesPerQuote
-	if !r.g.requests.take(size) {
-		return nil, connectError(errOverloaded)
+	client, size := admission.Client(req.Msg.Client), len(cells)*bytesPerQuote
+	if refused := r.g.Admission.Memory.Take(client, size); refused != nil {
+		return connect.NewResponse(encodeReadings(slices.Repeat([]reading{{refused: refused}}, len(cells)))), nil
 	}
-	defer r.g.requests.give(size)
+	defer r.g.Admission.Memory.Give(client, size)
 	queries := make([]query, len(cells))
 	for i, cell := range cells {
 		queries[i] = query{cell, event.Second(req.Msg.Ends[i])}
 	}
-	return connect.NewResponse(encodeReadings(r.g.readHere(ctx, queries, event.Millis(req.Msg.MinWatermarkMs), false))), nil
+	return connect.NewResponse(encodeReadings(r.g.readHere(ctx, client, admission.Relayed, queries, event.Millis(req.Msg.MinWatermarkMs)))), nil
 }
 
 func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
@@ -129,7 +134,7 @@ func (r relay) Tail(_ context.Context, req *connect.Request[relaypb.TailRequest]
 }
 
 func (r relay) Scan(_ context.Context, req *connect.Request[apiv1.ScanRangeRequest]) (*connect.Response[apiv1.ScanRangeResponse], error) {
-	res, err := r.g.scanAt(r.g.self, req.Msg)
+	res, err := r.g.scanAt("", r.g.self, req.Msg)
 	if err != nil {
 		return nil, connectError(refusalOf(err))
 	}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
@@ -37,12 +38,12 @@ var errUndecodable = invalid("body", "it can't be decoded")
 // restHandler answers a REST request, or returns the error to answer with.
 type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]string) error
 
-// serve mounts a method that has one answer. Its requests take turns in a line,
-// unless that is nil: routes and an operator's calls are most wanted in an overload.
-func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, in *line, answer func(context.Context, *Req) (*Res, error)) {
+// serve mounts a method that has one answer. Its requests wait for turns, unless
+// their priority is Control: routes and an operator's calls are most wanted in an overload.
+func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority, answer func(context.Context, *Req) (*Res, error)) {
 	overConnect := func(ctx context.Context, req *connect.Request[decoded[Req]]) (*connect.Response[Res], error) {
 		v := visitOf(ctx)
-		defer v.turn.end()
+		defer v.endTurn()
 		if err := cmp.Or(v.awaitTurn(), req.Msg.err); err != nil {
 			return nil, connectError(v.refuse(err))
 		}
@@ -67,7 +68,7 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		}
 		return writeJSON(visitOf(r.Context()), any(res).(proto.Message))
 	}
-	d := r.newDoor(method, need, in)
+	d := r.newDoor(method, need, priority)
 	r.mount(method, d, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
 	if number, ok := expressMethods[method.Name()]; ok {
 		r.express[number] = overExpress(d, answer)
@@ -91,7 +92,7 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 		}
 		return connectError(refusalOf(err))
 	}
-	r.mount(method, r.newDoor(method, security.Read, nil), connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
+	r.mount(method, r.newDoor(method, security.Read, admission.Control), connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
 }
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
@@ -147,8 +148,8 @@ func connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption 
 	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, codecs)
 }
 
-func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, in *line) *door {
-	d := &door{r.gateway, need, in, maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
+func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
+	d := &door{r.gateway, need, priority, method.IsStreamingServer(), maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
 	if need == security.Write {
 		d.bodyLimit = maxSendBytes
 	}
@@ -191,7 +192,7 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 
 func writeJSON(v *visit, m proto.Message) error {
 	body, err := appendJSON(nil, m)
-	if v.turn.end(); err != nil {
+	if v.endTurn(); err != nil {
 		return err
 	}
 	w := v.writer

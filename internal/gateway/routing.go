@@ -31,33 +31,14 @@ type choice struct {
 	// During a move it may be a node that the plan no longer names here.
 	chief atomic.Pointer[peer]
 
-	// A range may serve its windows long before anybody publishes it.
-	windows, prices vacancy
+	// cold says that every planned node of a range is down or still loading. Searching it
+	// again and again would take the cores that loading needs, so one lap is all it gets.
+	cold bool
 }
-
-// vacancy spares a cold range, of which every planned node is down or still loading.
-// Searching it again and again would take the cores that loading needs, so
-// after one fruitless lap nobody is asked for a while.
-type vacancy struct {
-	cold  bool
-	until atomic.Int64 // an Uptime
-}
-
-const vacantFor = 500 * time.Millisecond
 
 // errLoading sends the reader away for a while: its retries would take those cores too.
-var errLoading = &refusal.Error{Reason: refusal.Unavailable, Wait: vacantFor,
+var errLoading = &refusal.Error{Reason: refusal.Unavailable, Wait: 500 * time.Millisecond,
 	Message: "the replicas of the cell's range are still loading: try again in a second, or ask the other region"}
-
-func (v *vacancy) vacant(now time.Duration) bool { return v.cold && int64(now) < v.until.Load() }
-
-// giveUp reports whether a lap without an answer should be the last.
-func (v *vacancy) giveUp(now time.Duration) bool {
-	if v.cold && !v.vacant(now) {
-		v.until.Store(int64(now + vacantFor))
-	}
-	return v.cold
-}
 
 // SetView tells the gateway where things live now.
 func (g *Gateway) SetView(v *plan.View) {
@@ -126,9 +107,8 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 	for r := range p.Ranges {
 		fill(next.ranges, old.ranges, r, p.Ranges[r].Replicas)
 		replicas := p.Ranges[r].Replicas
-		cold := slices.ContainsFunc(replicas, func(name string) bool { return warming[name] }) &&
+		next.ranges[r].cold = slices.ContainsFunc(replicas, func(name string) bool { return warming[name] }) &&
 			!slices.ContainsFunc(replicas, func(name string) bool { return !warming[name] && !down[next.peers[name]] })
-		next.ranges[r].windows.cold, next.ranges[r].prices.cold = cold, cold
 	}
 	return next
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -25,6 +26,7 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	if err := visitOf(ctx).hold(limit * bytesPerRow); err != nil {
 		return nil, err
 	}
+	client := visitOf(ctx).client
 	type page = *apiv1.ScanRangeResponse
 	var found page
 	s := search[*apiv1.ScanRangeRequest, page]{questions: []*apiv1.ScanRangeRequest{req}, hedge: scanHedge, patience: slowCallLimit,
@@ -33,7 +35,7 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 		},
 		ask: func(to *peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
 			go func() {
-				res, err := g.scanAt(to, req)
+				res, err := g.scanAt(client, to, req)
 				done([]page{res}, err)
 			}()
 		},
@@ -59,7 +61,7 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 	return after, int(min(cmp.Or(req.Limit, defaultScanRows), maxScanRows)), nil
 }
 
-func (g *Gateway) scanAt(node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
+func (g *Gateway) scanAt(client admission.Client, node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
 	if node != g.self {
 		return call(node, slowCallLimit, req, node.relay.Scan)
 	}
@@ -67,6 +69,11 @@ func (g *Gateway) scanAt(node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRa
 	if err != nil {
 		return nil, err
 	}
+	turn, refused := g.Admission.Background.Join(client, admission.Read)
+	if refused != nil {
+		return nil, refused
+	}
+	defer turn.End()
 	rows, watermarks, err := g.State.Scan(event.Range(req.Range), after, limit)
 	if err != nil {
 		return nil, err

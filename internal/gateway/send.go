@@ -54,9 +54,6 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if err := v.hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
 		return nil, err
 	}
-	if refused := g.foreseeOverload(req); refused != nil {
-		return nil, refused
-	}
 	parts, err := g.partsOf(v.client, req)
 	if err != nil {
 		return nil, err
@@ -65,21 +62,6 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 		return nil, err
 	}
 	return g.store(ctx, parts, len(req.Batches))
-}
-
-// foreseeOverload refuses a request, still packed, if a shard would refuse its
-// part. The other parts would be stored in vain, as all must be sent again.
-func (g *Gateway) foreseeOverload(req *apiv1.SendRequest) *refusal.Error {
-	if g.placed() != nil {
-		return nil
-	}
-	now := time.Now()
-	for _, batch := range req.Batches {
-		if refused := g.overloadedFor(batch.GetSource(), batch.GetFirstSeq(), now); refused != nil {
-			return refused
-		}
-	}
-	return nil
 }
 
 var (

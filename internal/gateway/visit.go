@@ -22,13 +22,6 @@ const (
 	envelopeBytes = 5
 	// maxDiscardBytes is how much of a refused body is still read.
 	maxDiscardBytes = 4 * maxSendBytes
-	// One sent away from a line is told to stay away for waitFactor times as long as it waited there.
-	waitFactor, longestWait = 4, 9 * time.Second
-)
-
-var (
-	errOverloaded = refusal.New(refusal.Overloaded, "this node has too many requests in flight: wait a moment and send it again")
-	errBusy       = refusal.New(refusal.Overloaded, "requests are coming faster than this node can answer them: wait a moment and send it again")
 )
 
 // visit is one request's stay at the gateway: its context, its body and the
@@ -45,10 +38,11 @@ type visit struct {
 	start         time.Time
 	held          int
 	bodyBytes     int
-	turn          turn
-	letIn         bool           // by the doorman
-	queued        bool           // it has been in its line
-	damped        bool           // its refusal has been held
+	turn          admission.Turn
+	computed      time.Duration  // in the turns that have ended
+	entered       bool           // the controller counts it as in progress
+	queued        bool           // it has waited for its first turn
+	charged       bool           // for its refusal
 	refused       *refusal.Error // the outcome, for the metrics
 }
 
@@ -56,7 +50,8 @@ type visit struct {
 type door struct {
 	gateway   *Gateway
 	need      security.Scope
-	line      *line // nil if its requests take no turns
+	priority  admission.Priority
+	stream    bool // it stays for long and does little, so only its memory counts
 	bodyLimit int
 	observe   func(start time.Time, refused *refusal.Error)
 }
@@ -73,9 +68,6 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Requ
 // enter is admit for any protocol.
 func (d *door) enter(ctx context.Context, remote, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
 	v := &visit{Context: ctx, ReadCloser: body, door: d, authorization: authorization, start: time.Now()}
-	if d.line != nil {
-		d.gateway.damper.inFlight.Add(1)
-	}
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
@@ -83,10 +75,11 @@ func (d *door) enter(ctx context.Context, remote, authorization string, body io.
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
-	if d.line != nil {
-		if v.letIn = d.gateway.doorman.enter(); !v.letIn {
-			return v, errBusy
+	if !d.stream {
+		if refused := d.gateway.Admission.Enter(v.flow(), v.start); refused != nil {
+			return v, refused
 		}
+		v.entered = true
 	}
 	return v, v.hold(bytesPerVisit)
 }
@@ -104,50 +97,57 @@ func clientOf(grant *security.Grant, remote string) admission.Client {
 	return admission.Token(grant.Subject, grant.ID)
 }
 
-// ownLine is known once the body has been read.
-func (v *visit) ownLine() *line {
-	if v.line == v.gateway.reads && v.bodyBytes <= glanceBytes {
-		return v.gateway.glances
-	}
-	return v.line
-}
+func (v *visit) flow() admission.Flow { return admission.Flow{Client: v.client, Priority: v.priority} }
 
-// awaitTurn waits in the line, the first time that it is called.
+// awaitTurn waits in the queue, the first time that it is called: once the body has been read.
 func (v *visit) awaitTurn() error {
-	if v.line == nil || v.queued {
+	if v.priority == admission.Control || v.queued {
 		return nil
 	}
 	v.queued = true
-	joined, ok := time.Now(), false
-	if v.turn, ok = v.ownLine().join(v); ok {
-		return nil
+	priority := v.priority
+	if priority == admission.Read && v.bodyBytes <= glanceBytes {
+		priority = admission.Glance
 	}
-	// A node that is slow even to refuse must be asked less often, or refusing is all that it will do.
-	busy := *errBusy
-	busy.Wait = min(waitFactor*time.Since(joined), longestWait)
-	return &busy
+	var refused *refusal.Error
+	if v.turn, refused = v.gateway.Admission.CPU.Join(v.client, priority); refused != nil {
+		return refused
+	}
+	return v.Err() // the client may have gone meanwhile
 }
+
+func (v *visit) endTurn() { v.computed += v.turn.End() }
 
 // endTurn is called before waiting. Work that no request asked for has no turn to end.
 func endTurn(ctx context.Context) {
 	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
-		v.turn.end()
+		v.endTurn()
 	}
+}
+
+// clientIn returns who asked for the work, if anyone did.
+func clientIn(ctx context.Context) admission.Client {
+	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
+		return v.client
+	}
+	return ""
 }
 
 // resume takes a turn again after waiting for others, if there is much to encode.
 func (v *visit) resume(cells int) {
-	if cells > 1 && v.turn.line == nil {
-		v.turn = v.ownLine().rejoin()
+	if cells > 1 && !v.turn.Held() {
+		v.turn = v.gateway.Admission.CPU.Resume(v.client)
 	}
 }
 
 // refuse records err as the visit's outcome, and returns when it may be sent.
+// Those refusals that a client is likely to come straight back from are charged to it.
 func (v *visit) refuse(err error) *refusal.Error {
-	v.turn.end()
-	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading) && !v.damped {
-		v.damped = true
-		sleep(v, v.gateway.damper.delay(v.bodyBytes, v.start, time.Now()))
+	v.endTurn()
+	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading) && !v.charged {
+		v.charged = true
+		v.leave()
+		sleep(v, v.gateway.Admission.Refuse(v.flow(), v.refused, admission.Waste{Arrived: v.start, BodyBytes: v.bodyBytes, Computed: v.computed}, time.Now()))
 	}
 	return v.refused
 }
@@ -157,7 +157,7 @@ type visitKey struct{}
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
 // withoutVisit is the context to hand to another goroutine. A visit has no lock:
-// if two goroutines ended its turn at once, the line would gain a turn for good.
+// if two goroutines ended its turn at once, the queue would gain a turn for good.
 func withoutVisit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, visitKey{}, nil)
 }
@@ -172,8 +172,8 @@ func (v *visit) Value(key any) any {
 
 // hold charges the request for n more bytes.
 func (v *visit) hold(n int) error {
-	if !v.gateway.requests.take(n) {
-		return errOverloaded
+	if refused := v.gateway.Admission.Memory.Take(v.client, n); refused != nil {
+		return refused
 	}
 	v.held += n
 	return nil
@@ -186,8 +186,8 @@ func (v *visit) Read(p []byte) (int, error) {
 	if v.bodyBytes += n; v.bodyBytes > v.bodyLimit {
 		return 0, connectError(v.refuse(v.tooLarge()))
 	}
-	if v.hold(n*bodyCopies) != nil {
-		return 0, connectError(v.refuse(errOverloaded))
+	if err := v.hold(n * bodyCopies); err != nil {
+		return 0, connectError(v.refuse(err))
 	}
 	if err == io.EOF {
 		if err := v.awaitTurn(); err != nil {
@@ -202,20 +202,23 @@ func (v *visit) tooLarge() *refusal.Error {
 }
 
 func (v *visit) end() {
-	if v.line != nil {
-		v.gateway.damper.inFlight.Add(-1)
-	}
 	v.release()
 	v.observe(v.start, v.refused)
 }
 
 func (v *visit) release() {
-	v.turn.end()
-	v.gateway.requests.give(v.held)
-	if v.letIn {
-		v.gateway.doorman.leave()
+	v.endTurn()
+	v.gateway.Admission.Memory.Give(v.client, v.held)
+	v.held = 0
+	v.leave()
+}
+
+// leave comes before a refusal is held: those cost nothing meanwhile, and would keep the window shut by their own number.
+func (v *visit) leave() {
+	if v.entered {
+		v.entered = false
+		v.gateway.Admission.Leave(v.flow())
 	}
-	v.held, v.letIn = 0, false
 }
 
 // discardBody reads what is left of a refused request, within reason. Simple

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -47,8 +48,8 @@ func encodeReceipts(receipts []receipt) *relaypb.AppendResponse {
 	return res
 }
 
-func (p *peer) read(queries []query, minWatermark event.Millis, limit time.Duration) ([]reading, error) {
-	req := &relaypb.ReadRequest{Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark)}
+func (p *peer) read(client admission.Client, queries []query, minWatermark event.Millis, limit time.Duration) ([]reading, error) {
+	req := &relaypb.ReadRequest{Client: string(client), Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark)}
 	for i, q := range queries {
 		req.Cells[i], req.Ends[i] = uint64(q.cell), int64(q.end)
 	}
@@ -145,12 +146,12 @@ func encodeRefusal(r *refusal.Error) *relaypb.Refusal {
 	if r == nil {
 		return nil
 	}
-	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom}
+	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom, Resource: r.Resource}
 }
 
 func decodeRefusal(r *relaypb.Refusal) *refusal.Error {
 	if r == nil {
 		return nil
 	}
-	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode, NoRoom: r.NoRoom}
+	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode, NoRoom: r.NoRoom, Resource: r.Resource}
 }

@@ -96,6 +96,10 @@ func (s scrape) node(n *apiv1.NodeStatus, ranges int) {
 	s.gauge("disk_free_bytes", "Disk that is left for it.", n.GetDiskFreeBytes())
 	s.counter("wan_sent_bytes_total", "Bytes sent to the other region.", n.GetWanSentBytes())
 	s.counter("messages_total", "Messages exchanged with other nodes.", n.GetMessages())
+	for _, r := range n.GetRefusedClients() {
+		s.labels = prometheus.Labels{"client": r.Client, "resource": r.Resource}
+		s.counter("client_refusals_total", "Requests refused because a client had used up its share of a resource. Only the 16 most refused of the last five minutes are listed.", r.Refusals)
+	}
 }
 
 func (s scrape) shard(r *apiv1.ShardStatus) {

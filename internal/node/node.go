@@ -196,7 +196,7 @@ func (n *node) serve(ctx context.Context) error {
 	tasks, running := errgroup.WithContext(context.Background())
 	tasks.Go(func() error { return serveOn(clientServer, clients) })
 	tasks.Go(func() error { return serveOn(peerServer, peers) })
-	go n.cores.Run(running, n.clock)
+	go n.cores.Run(running, n.clock, n.gateway.Admission.Observe)
 	go n.steerCollector(running)
 	go n.credentials.Refresh(running, n.logger)
 	tasks.Go(func() error { return n.coordinator.Run(running) })

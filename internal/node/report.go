@@ -22,6 +22,11 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 	status := &apiv1.NodeStatus{Cores: uint32(n.cores.All()), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
 		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
 		MachineBusy: n.machine.busy(n.clock.Uptime())}
+	now := time.Now()
+	for _, r := range n.gateway.Admission.Refusals.List(now) {
+		status.RefusedClients = append(status.RefusedClients, &apiv1.RefusedClient{Client: string(r.Client), Resource: r.Resource,
+			Refusals: r.Count, LastMs: status.SampledMs - now.Sub(r.Last).Milliseconds()})
+	}
 	if self, err := procfs.Self(); err == nil {
 		if stat, err := self.Stat(); err == nil {
 			cpu, rss := children.Usage(stat)

@@ -45,6 +45,7 @@ func (a *assessment) findProblems() {
 		a.checkClashes()
 		a.checkPolicy()
 		a.checkVersion()
+		a.checkClients()
 	}
 	if a.Planner == "" {
 		a.add(degraded, "the region has no planner, so nothing can be moved or replaced: "+cmp.Or(a.NoPlannerBecause, "it did not answer"),

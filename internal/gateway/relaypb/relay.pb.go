@@ -29,6 +29,7 @@ type Refusal struct {
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	TryNode       string                 `protobuf:"bytes,3,opt,name=try_node,json=tryNode,proto3" json:"try_node,omitempty"`
 	NoRoom        bool                   `protobuf:"varint,4,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	Resource      string                 `protobuf:"bytes,5,opt,name=resource,proto3" json:"resource,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +90,13 @@ func (x *Refusal) GetNoRoom() bool {
 		return x.NoRoom
 	}
 	return false
+}
+
+func (x *Refusal) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
 }
 
 type PingRequest struct {
@@ -267,8 +275,10 @@ type ReadRequest struct {
 	Ends []int64 `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	// Waits a moment for the watermarks to get here.
 	MinWatermarkMs int64 `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Who is reading: an admission.Client. Empty in a call that several share.
+	Client        string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -320,6 +330,13 @@ func (x *ReadRequest) GetMinWatermarkMs() int64 {
 		return x.MinWatermarkMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
 }
 
 type ReadResponse struct {
@@ -925,12 +942,13 @@ var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\"o\n" +
+	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\"\x8b\x01\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\btry_node\x18\x03 \x01(\tR\atryNode\x12\x17\n" +
-	"\ano_room\x18\x04 \x01(\bR\x06noRoom\"\r\n" +
+	"\ano_room\x18\x04 \x01(\bR\x06noRoom\x12\x1a\n" +
+	"\bresource\x18\x05 \x01(\tR\bresource\"\r\n" +
 	"\vPingRequest\"\x0e\n" +
 	"\fPingResponse\"\xf8\x01\n" +
 	"\rAppendRequest\x129\n" +
@@ -951,11 +969,12 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x04 \x01(\rR\n" +
 	"duplicates\x12,\n" +
-	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"a\n" +
+	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"y\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +
-	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\"\xc8\x01\n" +
+	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\"\xc8\x01\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12G\n" +
 	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x1aU\n" +

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -13,19 +14,18 @@ const (
 	maxAcceptedPerEntry = 2 << 20
 	maxSpansPerEntry    = 16 << 10
 	maxWaitingBytes     = 16 << 20
+	// An event that is already stored is only compared, which costs a small part of counting it.
+	duplicateDiscount = 8
 )
-
-var errQueueFull = refusal.New(refusal.Overloaded, "events are coming faster than this region can take them; resend later")
 
 // intake holds the requests that wait for the next entry.
 type intake struct {
-	waiting      []*Append
-	waitingBytes int
-	admittedAt   time.Duration // when the last of them came
-	throttle     throttle
-	leash        leash
-	heldBack     bool // the last entry left some waiting
-	timed        bool // a timer will commit them
+	waiting    waiting
+	admittedAt time.Duration // when the last of them came
+	throttle   throttle
+	leash      leash
+	heldBack   bool // the last entry left some waiting
+	timed      bool // a timer will commit them
 }
 
 type pendingAck struct {
@@ -52,24 +52,46 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.group.DiskLow():
 		return refusal.New(refusal.DiskFull, "the log's disks are nearly full; resend later, or to the other region")
-	case l.waitingBytes > l.throttle.room():
-		return errQueueFull
-	case l.commitWait() > overloadDelay:
-		return refusal.New(refusal.Overloaded, "the log is not keeping up; resend later")
-	case l.lag > millis(overloadDelay):
-		return refusal.New(refusal.Overloaded, "the windows are %d ms behind the log; resend later", l.lag)
 	case l.ledger.dedupe.Bytes() > l.DedupeBytes:
 		return refusal.New(refusal.Overloaded, "too many batches to remember; send fewer and larger ones, from fewer sources")
 	}
 	return nil
 }
 
+// swamped says why the region is too far behind for a request to wait, or returns nil.
+func (l *leader) swamped() error {
+	switch {
+	case l.commitWait() > overloadDelay:
+		return refusal.Exhausted(Intake, "the log is not keeping up; resend later")
+	case l.lag > millis(overloadDelay):
+		return refusal.Exhausted(Intake, "the windows are %d ms behind the log; resend later", l.lag)
+	}
+	return nil
+}
+
 func (l *leader) admit(request *Append) {
-	if err := l.refusing(); err != nil {
+	err := l.refusing()
+	if err == nil && !l.allows(request.Client) {
+		err = l.swamped()
+	}
+	if err != nil {
 		request.Done(Ack{}, err)
 		return
 	}
-	l.waiting, l.waitingBytes, l.admittedAt = append(l.waiting, request), l.waitingBytes+request.size(), l.env.Uptime()
+	l.waiting.push(request)
+	l.admittedAt = l.env.Uptime()
+	l.waiting.trim(l.throttle.room())
+}
+
+// allows reports whether the throttle would let a client's events in now.
+func (l *leader) allows(c admission.Client) bool {
+	return l.throttle.allows(l.waiting.clients.Modest(c))
+}
+
+// mayAccept reports whether a request is waiting that the throttle lets in.
+func (l *leader) mayAccept() bool {
+	next := l.waiting.clients.Next()
+	return next != nil && l.allows(next.Client)
 }
 
 // commitWait returns how long the oldest entry has waited for its quorum.
@@ -80,29 +102,26 @@ func (l *leader) commitWait() time.Duration {
 	return l.env.Uptime() - l.proposed[0].at
 }
 
-// regulate sets the pace of intake for a beat, and refuses the newest requests if that leaves too many waiting.
+// regulate sets the pace of intake for a beat, and refuses requests if that leaves too many waiting.
 func (l *leader) regulate() {
-	delay := max(l.commitWait(), time.Duration(l.lag)*time.Millisecond)
-	usual, twinBehind := l.history.acceptedAfter(l.ledger.closed-millis(usualSpan)), time.Duration(l.ledger.closed-l.acked)*time.Millisecond
+	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked)*time.Millisecond
 	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
-	l.throttle.beat(quorum.TickInterval, delay, usual, l.heldBack)
-	for last := len(l.waiting) - 1; last >= 0 && l.waitingBytes-l.waiting[last].size() > l.throttle.room(); last-- {
-		request := l.waiting[last]
-		l.waiting[last], l.waiting, l.waitingBytes = nil, l.waiting[:last], l.waitingBytes-request.size()
-		request.Done(Ack{}, errQueueFull)
+	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
+	if next := l.waiting.clients.Next(); next != nil && !l.throttle.allows(false) && !l.waiting.clients.Modest(next.Client) {
+		p.hogging = next.Backlog.bytes
 	}
+	l.throttle.beat(quorum.TickInterval, p)
+	l.waiting.trim(l.throttle.room())
 }
 
 // accept moves waiting requests into an entry, less the events already stored.
 func (l *leader) accept(p *proposal) {
-	if l.heldBack = len(l.waiting) > 0; !l.heldBack || !l.throttle.allows() {
-		return
+	if l.mayAccept() {
+		p.Accepted = make([]byte, 0, min(l.waiting.bytes, maxAcceptedPerEntry))
 	}
-	p.Accepted = make([]byte, 0, min(l.waitingBytes, maxAcceptedPerEntry))
-	taken := 0
-	for spans, rest := 0, l.waitingBytes-maxAcceptedPerEntry; taken < len(l.waiting) && l.throttle.allows() && l.waitingBytes > rest && spans < maxSpansPerEntry; taken++ {
-		request := l.waiting[taken]
-		l.waiting[taken], l.waitingBytes, spans = nil, l.waitingBytes-request.size(), spans+len(request.Spans)
+	for spans, rest := 0, l.waiting.bytes-maxAcceptedPerEntry; l.mayAccept() && l.waiting.bytes > rest && spans < maxSpansPerEntry; {
+		request := l.waiting.pop()
+		spans += len(request.Spans)
 		if !l.timely(request.Spans, event.Millis(p.Closed)) {
 			request.Done(Ack{}, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
 			continue
@@ -118,10 +137,13 @@ func (l *leader) accept(p *proposal) {
 				ack.DuplicatesBySpan[i] = uint32(ack.Duplicates - known)
 			}
 		}
-		l.throttle.spend(len(p.Accepted) - before)
+		stored := weighAll(p.Accepted[before:])
+		cost := stored + max(request.size()-stored, 0)/duplicateDiscount
+		l.throttle.spend(cost)
+		l.waiting.clients.Charge(request.Client, int64(cost), l.throttle.memory())
 		p.acks = append(p.acks, ack)
 	}
-	l.waiting, l.heldBack = l.waiting[taken:], taken < len(l.waiting)
+	l.heldBack = !l.waiting.empty()
 }
 
 // timely decides age on commit time, as forgetting does, so that no event is

@@ -24,7 +24,7 @@ type History struct {
 	log      *wal.Log // nil while closed
 	extent   feed.Extent
 	lines    []line
-	accepted int64 // bytes of this region's spans and steps in every line ever added
+	accepted volume // of this region's spans and steps in every line ever added
 	damage   error
 
 	// The latest entries, by index, which the feed would otherwise parse again. They are never changed.
@@ -33,11 +33,14 @@ type History struct {
 
 const recentEntries = 8 // two pulls' worth, under a heavy load
 
+// volume is a size in the log, and what the events in it weigh with the throttle, which prices always pass.
+type volume struct{ bytes, weight int64 }
+
 // line locates one entry.
 type line struct {
 	closed, twinClosed event.Millis
 	index              uint64
-	acceptedBefore     int64
+	acceptedBefore     volume
 	empty, hasSteps    bool
 	steps              []*leasepb.Step // only in the last recentStepEntries
 }
@@ -65,7 +68,8 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
 	}
-	h.accepted += int64(len(e.Accepted) + weighSteps(e.Steps))
+	h.accepted.bytes += int64(len(e.Accepted) + weighSteps(e.Steps))
+	h.accepted.weight += int64(weighAll(e.Accepted))
 	h.recent[index%recentEntries] = e
 	h.moveHead(at)
 }
@@ -108,13 +112,16 @@ func (h *History) after(t event.Millis) int {
 }
 
 // acceptedAfter returns the size of what this region accepted after t.
-func (h *History) acceptedAfter(t event.Millis) int64 {
+func (h *History) acceptedAfter(t event.Millis) int64 { return h.volumeAfter(t).bytes }
+
+func (h *History) volumeAfter(t event.Millis) volume {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if i := h.after(t); i < len(h.lines) {
-		return h.accepted - h.lines[i].acceptedBefore
+		before := h.lines[i].acceptedBefore
+		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight}
 	}
-	return 0
+	return volume{}
 }
 
 // Extent implements feed.Log.

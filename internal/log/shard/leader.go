@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -166,7 +167,7 @@ func (l *leader) tick() {
 // for the rest. Entries are CommitEvery apart on average, but one may be early:
 // a sender that just missed the beat has already waited once.
 func (l *leader) commitSoon() {
-	if l.timed || len(l.waiting) == 0 || !l.throttle.allows() || !l.canPropose() {
+	if l.timed || !l.mayAccept() || !l.canPropose() {
 		return
 	}
 	l.timed = true
@@ -176,13 +177,13 @@ func (l *leader) commitSoon() {
 // commitAtLull commits once requests have stopped coming, or at latest.
 func (l *leader) commitAtLull(latest time.Duration) {
 	due := func() time.Duration {
-		if l.waitingBytes >= maxAcceptedPerEntry {
+		if l.waiting.bytes >= maxAcceptedPerEntry {
 			return 0
 		}
 		return max(l.paidAt, min(l.admittedAt+lull, latest)) - l.env.Uptime()
 	}
 	l.env.After(due(), func() {
-		if l.timed = l.active() && len(l.waiting) > 0; !l.timed {
+		if l.timed = l.active() && !l.waiting.empty(); !l.timed {
 			return
 		}
 		if due() > 0 {
@@ -290,15 +291,15 @@ func (l *leader) resign() {
 			a.done(Ack{}, refusal.New(refusal.Unavailable, "the log changed leader before the events were confirmed; resend them"))
 		}
 	}
-	for _, request := range l.waiting {
-		request.Done(Ack{}, l.notLeading())
+	for !l.waiting.empty() {
+		l.waiting.pop().Done(Ack{}, l.notLeading())
 	}
 	l.ledger.dedupe.TakeBack(max(l.ledger.closed, l.ledger.seeded))
 }
 
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
-	if err := l.refusing(); err != nil {
+	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {
 		status.Refusing = err.Error()
 	}
 	if l.discord != "" {

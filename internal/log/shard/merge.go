@@ -112,11 +112,13 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+sizeOf(next)/2 > l.allowance) {
 			break
 		}
-		if !l.throttle.merge(len(l.queue[0].Spans)) {
+		weight := weighAll(l.queue[0].Spans)
+		if !l.throttle.merge(weight) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
 		}
-		bytes += weighAll(l.queue[0].Spans) + weighSteps(l.queue[0].Steps)
+		bytes += weight + weighSteps(l.queue[0].Steps)
+		l.waiting.clients.Charge(theTwin, int64(weight), l.throttle.memory())
 		if err := l.mergeEntry(p, l.dequeue()); err != nil {
 			return err
 		}

@@ -5,17 +5,23 @@ import "time"
 const (
 	// The delay is how far the commits or the ranges are behind. Up to calmDelay
 	// intake may grow fast, and up to easeFrom slowly; at easeTo it has stopped.
-	// From overloadDelay, new requests don't even join the queue.
+	// From overloadDelay, requests that would have to wait are refused instead.
 	calmDelay, overloadDelay = 250 * time.Millisecond, time.Second
 	easeFrom, easeTo         = 400 * time.Millisecond, 1200 * time.Millisecond
 	boldGain, waryGain       = 3, 1.5
 	// For this long after an overload, a calm is taken for a lull in it.
 	warySpan = 10 * time.Second
 
+	// Against a flood, intake stops once the lag is strictTo above the least that it has been,
+	// which is forgotten at one part in lagDrift of the passing time. A flood is over after strictSpan.
+	strictTo, strictSpan, lagDrift = 500 * time.Millisecond, time.Second, 100
+
 	// The usual rate is that of the last usualSpan, but at least leastUsualRate bytes a second.
 	usualSpan      = 4 * time.Second
 	leastUsualRate = 1 << 20
 	burstSpan      = 100 * time.Millisecond // how much of the rate may be saved up
+	// Modest clients may overdraw the bucket by overdraftSpan at the usual rate. Who is modest goes by about shareSpan of intake.
+	overdraftSpan, shareSpan = time.Second, 2 * time.Second
 
 	// In an overload the twin's events are sure of twinShare times our own rate. Beyond
 	// that they are paced like ours, but ease off sooner, so that ours gain on them.
@@ -34,6 +40,12 @@ const (
 // accepting, and the multiple falls as the delay grows. In an overload the two
 // settle where the multiple is one, which is at capacity, whatever that is.
 //
+// The pace is kept at the cost of whoever takes the most. A modest client passes
+// while the bucket is empty, and the others wait until that too has been earned.
+// A region that is run at the very limit is slow for all, though, so while a flood
+// is being held back the throttle is strict: it gives way to the first sign of a lag.
+// It can't always be, since a drain or a slow node makes as much lag without any overload.
+//
 // What must wait is not refused for that. A burst, or the end of a stall, makes
 // a queue that goes away; only one that stands is an overload.
 //
@@ -41,28 +53,50 @@ const (
 // once, a flood there would leave nothing for senders here. So in an overload
 // they are rationed, and the rest stays in the twin's log as a backlog.
 type throttle struct {
-	rate     float64       // bytes a second
-	credit   float64       // bytes; the last request taken may overdraw it
-	standing time.Duration // for how long there has been both a queue and a delay
-	wary     time.Duration // what is left of warySpan
-	delayed  bool          // the delay is past calmDelay
-	ceiling  float64       // on the rate, unless zero; see leash
+	rate, usual float64       // bytes a second, as weigh counts them
+	credit      float64       // bytes; the last request taken may overdraw it
+	standing    time.Duration // for how long there has been both a queue and a delay
+	wary        time.Duration // what is left of warySpan
+	strict      time.Duration // and of strictSpan
+	leastLag    time.Duration
+	delayed     bool    // the delay is past calmDelay
+	ceiling     float64 // on the rate, unless zero; see leash
 
 	twinUsual, twinCredit float64
 }
 
+// pressure is what a shard knows of its load.
+type pressure struct {
+	lag, commitWait time.Duration
+	usualBytes      int64 // accepted in the last usualSpan
+	queued          bool  // requests are being held back
+	hogging         int   // the bytes of those, if they wait for credit and are of the client that takes the most
+	shared          bool  // there are other clients
+}
+
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
-func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bool) {
+func (t *throttle) beat(period time.Duration, p pressure) {
+	delay := max(p.lag, p.commitWait)
 	t.delayed = delay > calmDelay
 	if t.wary -= period; t.standing >= standingAfter || delay > overloadDelay {
 		t.wary = warySpan
 	}
-	gain, usual := float64(boldGain), float64(usualBytes)/usualSpan.Seconds()
+	// A sender that is alone may try how much the region can take, and so start fast from cold.
+	harmful := t.wary > 0 || t.strict > 0 || p.shared && (t.delayed || float64(p.hogging) > t.rate*standingAfter.Seconds())
+	if t.strict -= period; p.hogging > 0 && harmful {
+		t.strict = strictSpan
+	}
+	t.leastLag = min(t.leastLag+period/lagDrift, p.lag)
+	gain, usual := float64(boldGain), float64(p.usualBytes)/usualSpan.Seconds()
 	if t.delayed || t.wary > 0 {
 		gain = eased(delay)
 	}
-	t.rate = gain * max(usual, leastUsualRate)
+	if t.strict > 0 {
+		gain = min(gain, waryGain*max(0, 1-float64(p.lag-t.leastLag)/float64(strictTo)))
+	}
+	t.usual = max(usual, leastUsualRate)
+	t.rate = gain * t.usual
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}
@@ -72,9 +106,9 @@ func (t *throttle) beat(period, delay time.Duration, usualBytes int64, queued bo
 	t.twinCredit = earn(t.twinCredit, max(twinShare*gain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
 
 	switch {
-	case !queued:
+	case !p.queued:
 		t.standing = 0
-	case t.delayed || t.ceiling > 0:
+	case t.delayed || t.ceiling > 0 || t.strict > 0:
 		t.standing += period
 	}
 }
@@ -102,14 +136,23 @@ func (t *throttle) merge(bytes int) bool {
 	return true
 }
 
-func (t *throttle) allows() bool { return t.credit > 0 }
+// allows reports whether a client's events may go in now.
+func (t *throttle) allows(modest bool) bool {
+	return t.credit > 0 || modest && t.credit > -t.usual*overdraftSpan.Seconds()
+}
+
+// memory returns how many bytes of intake count as lately, when it is shared among clients.
+func (t *throttle) memory() int64 {
+	return int64((max(t.usual, leastUsualRate) + t.twinUsual) * shareSpan.Seconds())
+}
 
 func (t *throttle) spend(bytes int) { t.credit -= float64(bytes) }
 
 // room returns how many bytes may be waiting when another request joins them.
 func (t *throttle) room() int {
-	if t.standing < standingAfter {
+	if t.standing < standingAfter && t.strict <= 0 {
 		return maxWaitingBytes
 	}
-	return min(int(t.rate*standingWait.Seconds()), maxWaitingBytes)
+	// Not none when the rate is, or modest clients would be refused too.
+	return min(int(max(t.rate, t.usual/2)*standingWait.Seconds()), maxWaitingBytes)
 }

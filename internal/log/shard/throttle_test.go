@@ -36,7 +36,11 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 	for range d / quorum.TickInterval {
 		last := len(p.accepted) - 1
 		total := p.accepted[last]
-		p.beat(quorum.TickInterval, p.lags[len(p.lags)-newsBeats], int64(total-p.accepted[last-int(usualSpan/quorum.TickInterval)]), p.waiting > 0)
+		hogging := p.waiting
+		if offered < p.flood { // and so is modest
+			hogging = 0
+		}
+		p.beat(quorum.TickInterval, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/quorum.TickInterval)]), queued: p.waiting > 0, hogging: hogging})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))

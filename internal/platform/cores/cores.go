@@ -88,10 +88,10 @@ func (g *Governor) change(fn func()) {
 
 func (g *Governor) need(procs int) { g.needed, g.samples, g.used = procs, 0, 0 }
 
-// Run follows the load until ctx ends.
-func (g *Governor) Run(ctx context.Context, clock actor.Clock) {
+// Run follows the load until ctx ends. With each sample it tells onDelay how long it had to wait to run.
+func (g *Governor) Run(ctx context.Context, clock actor.Clock, onDelay func(time.Duration)) {
 	defer g.change(func() { g.need(g.wide) })
-	alarm := time.NewTimer(0)
+	alarm, wide := time.NewTimer(0), false
 	for at, cpu := clock.Uptime(), Used(); ; {
 		due := at.Truncate(sampleEvery) + sampleEvery
 		alarm.Reset(due - clock.Uptime())
@@ -100,8 +100,15 @@ func (g *Governor) Run(ctx context.Context, clock actor.Clock) {
 		case <-ctx.Done():
 			return
 		}
+		if wide {
+			runtime.Gosched() // to the back of the queue, where a goroutine that the network wakes starts
+		}
 		now, total := clock.Uptime(), Used()
-		g.change(func() { g.observe(float64(total-cpu)/float64(now-at), now-due) })
+		g.change(func() {
+			g.observe(float64(total-cpu)/float64(now-at), now-due)
+			wide = g.needed == g.wide
+		})
+		onDelay(now - due)
 		at, cpu = now, total
 	}
 }

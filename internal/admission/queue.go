@@ -1,0 +1,225 @@
+package admission
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// Priority orders one client's own work. It never takes from another client's share.
+type Priority int
+
+// The priorities. Resumed work goes first, and the others share by their weights,
+// since senders behind one address must not be shut out by a reader among them.
+const (
+	Resumed Priority = iota // it was let in before, so it is never refused
+	Relayed                 // another node let it in, and refusing it wastes what it cost there
+	Glance                  // a read of a few cells, which shouldn't wait behind one of hundreds
+	Read
+	Write
+	Control // routes and an operator's calls. They compute little, and take no turns.
+	priorities
+)
+
+var weights = [priorities]time.Duration{Resumed: 1, Relayed: 4, Glance: 4, Read: 2, Write: 1, Control: 1}
+
+const (
+	// turnSlice is how much work a slot does before it lets the rest of the node run.
+	turnSlice = 10 * time.Millisecond
+	// requestCost is about what a request costs outside its turn, in HTTP and system calls.
+	requestCost = 100 * time.Microsecond
+	// turnMemory is how much of each slot's work counts as lately.
+	turnMemory = 250 * time.Millisecond
+	// A lane that hasn't emptied for standingAfter is an overload, not a burst. No
+	// one gap between turns counts for more than longestGap, so a stall isn't either.
+	standingAfter, longestGap = time.Second, 100 * time.Millisecond
+	// Those who have waited standingPatience are sent away from such a lane, and after longestPatience from any.
+	standingPatience, longestPatience = 200 * time.Millisecond, 3 * time.Second
+	// They are told to stay away for awayFactor times as long as they waited.
+	awayFactor, longestAway = 4, 9 * time.Second
+)
+
+// Queue hands out turns to compute, a few at a time, fairly among clients.
+//
+// Go shares the CPU equally among goroutines, so a thousand handlers would leave
+// a log's actor a thousandth, and it would miss its heartbeats. Parked here they
+// cost nothing, and together weigh as much as one goroutine a slot. That is how
+// the log comes before all requests. Waiters have no timers, whose firing would
+// be a flood of its own.
+//
+// A turn is charged by the time that it took, whatever the request's size was.
+// Nobody holds one while waiting for a client, a peer or a log.
+type Queue struct {
+	resource string
+	memory   time.Duration
+
+	mu      sync.Mutex
+	free    []time.Duration // slots, each as how much of its slice is used
+	clients Fair[backlog]
+	clock   time.Duration // moves as turns end, by the time between them, except in stalls
+	readAt  time.Time     // when clock was last moved
+}
+
+// backlog is one client's waiters, by priority.
+type backlog [priorities]lane
+
+type lane struct {
+	waiters []*waiter
+	since   time.Duration // Queue.clock when it was last empty
+	used    time.Duration // by weight, relative to the client's other lanes
+}
+
+type waiter struct {
+	since time.Time
+	slot  chan time.Duration // closed to send the waiter away
+}
+
+// NewQueue returns a queue whose refusals name resource.
+func NewQueue(resource string, slots int) *Queue {
+	return &Queue{resource: resource, memory: time.Duration(slots) * turnMemory, free: make([]time.Duration, slots)}
+}
+
+// Turn is the right to compute. The zero value is none.
+type Turn struct {
+	queue    *Queue
+	client   Client
+	priority Priority
+	start    time.Time
+	slice    time.Duration // how much of its slot's was used before
+}
+
+// Join waits for a turn. It refuses a client that keeps asking for more than its share.
+func (q *Queue) Join(c Client, p Priority) (Turn, *refusal.Error) {
+	t, waited := q.wait(c, p)
+	if t.Held() {
+		return t, nil
+	}
+	refused := refusal.Exhausted(q.resource, "%v is asking for more than its share of this node's %s: wait a moment and send it again", c, q.resource)
+	// A node that is slow even to refuse must be asked less often, or refusing is all that it will do.
+	refused.Wait = min(awayFactor*waited, longestAway)
+	return Turn{}, refused
+}
+
+// Resume waits for another turn for work that has had one.
+func (q *Queue) Resume(c Client) Turn {
+	t, _ := q.wait(c, Resumed)
+	return t
+}
+
+// wait returns a turn, or else how long it waited in vain.
+func (q *Queue) wait(c Client, p Priority) (Turn, time.Duration) {
+	q.mu.Lock()
+	if last := len(q.free) - 1; last >= 0 {
+		slice := q.free[last]
+		q.free = q.free[:last]
+		q.mu.Unlock()
+		return q.begin(c, p, slice), 0
+	}
+	w := &waiter{time.Now(), make(chan time.Duration, 1)}
+	b := &q.clients.Wait(c).Backlog
+	if q.shed(b, w.since); len(b[p].waiters) == 0 {
+		b[p].since = q.clock
+	}
+	b[p].waiters = append(b[p].waiters, w)
+	q.mu.Unlock()
+	if slice, ok := <-w.slot; ok {
+		return q.begin(c, p, slice), 0
+	}
+	return Turn{}, time.Since(w.since)
+}
+
+// begin yields, turn in hand, if the slot's slice is used up. On one core that is
+// also what forms a queue at all: handlers would otherwise wait in Go's scheduler.
+func (q *Queue) begin(c Client, p Priority, slice time.Duration) Turn {
+	if slice >= turnSlice {
+		runtime.Gosched()
+		slice = 0
+	}
+	return Turn{q, c, p, time.Now(), slice}
+}
+
+func (q *Queue) tick(now time.Time) {
+	q.clock, q.readAt = q.clock+min(now.Sub(q.readAt), longestGap), now
+}
+
+// shed sends away those of a client's waiters that have waited too long.
+func (q *Queue) shed(b *backlog, now time.Time) {
+	for p := Resumed + 1; p < priorities; p++ {
+		l, patience := &b[p], longestPatience
+		if q.clock-l.since >= standingAfter {
+			patience = standingPatience
+		}
+		for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > patience {
+			close(l.pop().slot)
+		}
+	}
+}
+
+func (l *lane) pop() *waiter {
+	w := l.waiters[0]
+	l.waiters[0], l.waiters = nil, l.waiters[1:]
+	return w
+}
+
+// next returns the lane whose turn it is, or nil if all are empty.
+func (b *backlog) next() (next *lane) {
+	if len(b[Resumed].waiters) > 0 {
+		return &b[Resumed]
+	}
+	for p := range b {
+		if len(b[p].waiters) > 0 && (next == nil || b[p].used < next.used) {
+			next = &b[p]
+		}
+	}
+	if next != nil { // an idle lane saves nothing up
+		served := next.used
+		for p := range b {
+			b[p].used = max(b[p].used-served, 0)
+		}
+	}
+	return next
+}
+
+// Held reports whether the turn has begun and not ended.
+func (t *Turn) Held() bool { return t.queue != nil }
+
+// End passes the turn on, unless it has been already, and returns how long it took.
+func (t *Turn) End() (took time.Duration) {
+	q := t.queue
+	if q == nil {
+		return 0
+	}
+	t.queue = nil
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	if took = now.Sub(t.start); t.priority != Resumed {
+		took += requestCost
+	}
+	if q.clients.Next() != nil { // what nobody else wanted is free
+		q.tick(now)
+		q.clients.Charge(t.client, int64(took), int64(q.memory))
+		if s := q.clients.shares[t.client]; s != nil && t.priority != Resumed {
+			s.Backlog[t.priority].used += took / weights[t.priority]
+		}
+	}
+	q.pass(t.slice+took, now)
+	return took
+}
+
+// pass gives a slot to the next waiter, if there is one.
+func (q *Queue) pass(slice time.Duration, now time.Time) {
+	for s := q.clients.Next(); s != nil; s = q.clients.Next() {
+		q.shed(&s.Backlog, now)
+		l := s.Backlog.next()
+		if l == nil {
+			q.clients.Done(s)
+			continue
+		}
+		l.pop().slot <- slice
+		return
+	}
+	q.free = append(q.free, slice)
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+const greedy, ordinary = "10.0.0.1", "10.0.0.2"
+
+// from serves a request as if it had come from an address.
+func (n *node) from(ctx context.Context, address, path string, body io.Reader) *httptest.ResponseRecorder {
+	r, w := httptest.NewRequestWithContext(ctx, http.MethodGet, n.url+path, body), httptest.NewRecorder()
+	if r.RemoteAddr = address + ":5000"; body != nil {
+		r.Method = http.MethodPost
+	}
+	n.Handler().ServeHTTP(w, r)
+	return w
+}
+
+// wantOnlyGreedyRefused checks that the ordinary client is served, and that the other is named.
+func (n *node) wantOnlyGreedyRefused(t *testing.T, resource string) {
+	t.Helper()
+	if w := n.from(t.Context(), ordinary, "/v1/events", strings.NewReader(afterGood(goodEvent))); w.Code != http.StatusOK {
+		t.Errorf("another client's write: %d %s", w.Code, w.Body)
+	}
+	if w := n.from(t.Context(), ordinary, "/v1/cells/"+testCell.String(), nil); w.Code != http.StatusOK {
+		t.Errorf("another client's read: %d %s", w.Code, w.Body)
+	}
+	if list := n.Admission.Refusals.List(time.Now()); len(list) != 1 || list[0].Client != "address "+greedy || list[0].Resource != resource {
+		t.Errorf("the refused are %v", list)
+	}
+}
+
+// crowd runs requests that go on until the function that it returns is called.
+func crowd(t *testing.T, size int, request func(ctx context.Context, i int)) (disperse func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	for i := range size {
+		running.Go(func() { request(ctx, i) })
+		synctest.Wait()
+	}
+	time.Sleep(2 * time.Second)
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func TestAReadersStreamsDoNotStopWrites(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const streams = 200
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = streams * bytesPerVisit }).nodes[0][1]
+		defer crowd(t, streams, func(ctx context.Context, _ int) {
+			n.from(ctx, greedy, "/v1/multipliers:watch?zone="+testCell.Zone().String(), nil)
+		})()
+		if open := n.watches.subscribers(); open != streams/2 {
+			t.Errorf("%d streams are open", open)
+		}
+		n.wantOnlyGreedyRefused(t, "request memory")
+	})
+}
+
+// unfinished is the rest of a body, which never comes.
+type unfinished struct{ context.Context }
+
+func (u unfinished) Read([]byte) (int, error) {
+	<-u.Done()
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestASlowWritersBodiesDoNotStopAnothers(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 8 << 20 }).nodes[0][1]
+		defer crowd(t, 200, func(ctx context.Context, i int) { // ever smaller, to fill what is left
+			n.from(ctx, greedy, "/v1/events", io.MultiReader(strings.NewReader(strings.Repeat(" ", 1<<20>>(i/8))), unfinished{ctx}))
+		})()
+		n.wantOnlyGreedyRefused(t, "request memory")
+	})
+}
+
+// crowdedPast is a state in which testCell's past takes long to recount.
+type crowdedPast struct{ State }
+
+const recountTime = 100 * time.Millisecond
+
+func (s crowdedPast) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
+	if cell == testCell && end < testNow.Second() {
+		time.Sleep(recountTime)
+	}
+	return s.State.Read(cell, end, into)
+}
+
+func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
+	for name, at := range map[string]int{"at a replica": 1, "forwarded": 0} {
+		t.Run(name, func(t *testing.T) {
+			inMadeUpTime(t, func(t *testing.T) {
+				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 256<<20) }).nodes[0][at]
+				end := (testNow.Second() - 10).Millis()
+				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(slices.Repeat([]string{testCell.String()}, maxCells), `","`), end)
+				defer time.Sleep(recountPatience + time.Second) // until what was forwarded has given up
+				defer crowd(t, 20, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", strings.NewReader(body)) })()
+				for range 10 {
+					start := time.Now()
+					w := n.from(t.Context(), ordinary, fmt.Sprintf("/v1/cells/%v?window_end_ms=%d", cellsAround(3)[2], end), nil)
+					if w.Code != http.StatusOK || time.Since(start) > 2*recountTime {
+						t.Fatalf("after %v: %d %s", time.Since(start), w.Code, w.Body)
+					}
+				}
+			})
+		})
+	}
+}
