@@ -20,26 +20,34 @@ import (
 func (r *run) crowd(g *region, cell event.Cell, kind event.Kind) { r.crowdAt(g, cell, kind, r.Now()) }
 
 func (r *run) crowdAt(g *region, cell event.Cell, kind event.Kind, at event.Millis) {
+	r.crowdOf(100, g, cell, kind, at)
+}
+
+func (r *run) crowdOf(people uint64, g *region, cell event.Cell, kind event.Kind, at event.Millis) {
 	s := &source{name: fmt.Sprint("crowd-", kind, "-", at)}
-	for actor := range uint64(100) {
+	for actor := range people {
 		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: at, Cell: cell, Kind: kind, Actor: actor}))
 	}
 	r.send(s, 0, len(s.facts), g.id)
 }
 
-// expectPrice waits for a region's first multiplier of a cell.
-func (g *region) expectPrice(cell event.Cell, want rule.Tenths) {
-	g.run.await(func() error {
+// awaitPrice waits for a region's first multiplier of a cell.
+func (g *region) awaitPrice(cell event.Cell) (got board.Publication) {
+	g.run.await(func() (err error) {
 		for _, n := range g.nodes {
-			if got, err := n.Prices.Multiplier(cell); err == nil {
-				if got.Value != want {
-					g.run.fail(fmt.Errorf("%s published %+v, not %d tenths", n.Name, got, want))
-				}
+			if got, err = n.Prices.Multiplier(cell); err == nil {
 				return nil
 			}
 		}
 		return fmt.Errorf("%s doesn't price %v", g.id, cell)
 	})
+	return got
+}
+
+func (g *region) expectPrice(cell event.Cell, want rule.Tenths) {
+	if got := g.awaitPrice(cell); got.Value != want {
+		g.run.fail(fmt.Errorf("%s published %+v, not %d tenths", g.id, got, want))
+	}
 }
 
 // The new owner used to step down from the 5.0 that it had kept through the cut.
@@ -93,6 +101,16 @@ func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id ev
 	})
 }
 
+// swapReplicas has the plan prefer a range's other replica.
+func (g *region) swapReplicas(id event.Range) {
+	next := g.plan.Successor()
+	next.Ranges[id].Replicas = []string{next.Ranges[id].Replicas[1], next.Ranges[id].Replicas[0]}
+	g.adopt(next)
+	for _, n := range g.nodes {
+		g.exchange(n)
+	}
+}
+
 // Each replica used to step at its own moments, and in a swing they were a few steps apart.
 func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
@@ -103,12 +121,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 				r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
 			}
 			if tick%2000 == 1000 {
-				next := g.plan.Successor()
-				next.Ranges[id].Replicas = []string{next.Ranges[id].Replicas[1], next.Ranges[id].Replicas[0]}
-				g.adopt(next)
-				for _, n := range g.nodes {
-					g.exchange(n)
-				}
+				g.swapReplicas(id)
 			}
 			for _, n := range g.nodes {
 				got, err := n.Prices.Multiplier(cell)
@@ -282,7 +295,9 @@ func TestAZoneComesHomeAfterATakeoverWithTheTakersPrices(t *testing.T) {
 		home.twin().insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(quiet.Zone())}}, func() {})
 		read(10 * time.Second)
 		r.await(r.ordersUnfinished)
-		home.expectPrice(quiet, 10)
+		if got := home.awaitPrice(quiet); got.Version != 0 {
+			r.fail(fmt.Errorf("price reset: it came home as %+v, though the taker never published it", got))
+		}
 	})
 }
 

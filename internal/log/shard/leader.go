@@ -83,8 +83,8 @@ func newLeader(s *Shard) *leader {
 	l := &leader{Shard: s, tip: s.ledger.frontier, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
-	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed}
 	l.draft = l.tip.register
+	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
 	return l

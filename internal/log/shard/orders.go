@@ -24,7 +24,8 @@ type orders []*order
 
 type order struct {
 	*shardpb.Order
-	proposed, committed bool
+	proposedAt event.Millis // the commit time of its entry, or zero
+	committed  bool
 }
 
 // obey takes an order on, or says how far it has come.
@@ -33,7 +34,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 	if msg.GetDrain() || msg.GetStartOver() {
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
-		outcome.Done = l.orders[i].committed && l.settled(msg)
+		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.claimedSince(l.orders[i].proposedAt))
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg})
 	}
@@ -85,10 +86,10 @@ func (l *leader) settled(msg *shardpb.Order) bool {
 // carryOut puts the new orders in an entry.
 func (l *leader) carryOut(p *proposal) {
 	for _, o := range l.orders {
-		if o.proposed {
+		if o.proposedAt != 0 {
 			continue
 		}
-		o.proposed, p.after = true, append(p.after, func() { o.committed = true })
+		o.proposedAt, p.after = event.Millis(p.Closed), append(p.after, func() { o.committed = true })
 		l.change().NowMs = p.Closed
 		switch what := o.What.(type) {
 		case *shardpb.Order_HandOver:

@@ -22,6 +22,7 @@ type fence struct {
 	offers []offer      // each node's latest, in the order of their coming
 	// zonesAt is a commit time by which the zone table was as it is now. See leader.greeted.
 	zonesAt event.Millis
+	stepped map[uint32]event.Millis // by range: the commit time of the last step that this leader saw committed
 }
 
 type offer struct {
@@ -59,9 +60,23 @@ func (l *leader) acceptSteps(p *proposal) {
 			}
 		}
 		if accepted := slices.Clip(p.Steps[first:]); len(accepted) > 0 {
-			p.after = append(p.after, func() { l.env.Send(o.from, &leasepb.Committed{Steps: accepted}) })
+			p.after = append(p.after, func() { l.confirm(o.from, accepted) })
 		}
 	}
+}
+
+func (l *leader) confirm(to actor.Addr, steps []*leasepb.Step) {
+	for _, s := range steps {
+		l.stepped[s.Range] = event.Millis(s.CommitMs)
+	}
+	l.env.Send(to, &leasepb.Committed{Steps: steps})
+}
+
+// claimedSince reports whether the holders publish under any zone terms that were raised from that time on.
+func (l *leader) claimedSince(t event.Millis) bool {
+	return l.zonesAt < t || !slices.ContainsFunc(l.leases.Snapshot().Holdings, func(h *leasepb.Holding) bool {
+		return l.stepped[h.Range] <= t
+	})
 }
 
 // twinSteps returns a twin's entry's steps as this log is to keep them. saw is how far the twin had

@@ -1,0 +1,154 @@
+package board
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/rule"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+const (
+	stadium event.Cell   = 0x892a100d2c3ffff
+	noon    event.Millis = 1_800_000_000_000
+)
+
+var cluster = &settings.Cluster{ZoneHomes: map[event.Cell]event.Region{stadium.Zone(): event.East}}
+
+func termsOf(step, ceiling rule.Tenths) rule.Terms {
+	return rule.Terms{Rule: &rule.Rule{Max: 50, Step: step}, Ceiling: ceiling}
+}
+
+func TestAClimbSpreadsEachSecondsStepOverItsTicks(t *testing.T) {
+	for step, want := range map[rule.Tenths][]rule.Tenths{
+		5:  {12, 13, 14, 15, 17, 18, 19, 20},
+		2:  {11, 12, 12, 12, 13, 14, 14, 14},
+		20: {15, 20, 25, 30, 35, 40, 45, 50},
+	} {
+		q, got := New(cluster).Quote(stadium), []rule.Tenths(nil)
+		for tick := range event.Millis(len(want)) {
+			if next, moved := q.Toward(50, termsOf(step, 50), noon+tick*Tick); moved {
+				q = next
+			}
+			got = append(got, q.Value)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with a step of %v: %v", step, got)
+		}
+	}
+}
+
+// The clock jumps about, as it does from one owner to the next, and each quote goes through its stored form.
+func TestNoSecondHoldsMoreThanAStep(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		step, now := rule.Tenths(1+random.IntN(12)), noon
+		q, published := New(cluster).Quote(stadium), []Quote(nil)
+		for range 200 {
+			now += event.Millis(random.IntN(700) - 200)
+			if next, moved := q.Toward(rule.Tenths(10+random.IntN(41)), termsOf(step, 50), now); moved {
+				q = logged(t, &Step{Published: []Dated{{Quote: next}}}).Published[0].Quote
+				published = append(published, q)
+			}
+		}
+		for i, last := range published {
+			moved, count := rule.Tenths(0), 0
+			for _, q := range published[:i+1] {
+				if last.Published-q.Published < 1000 {
+					moved, count = moved+distance(q.Value, q.Previous), count+1
+				}
+			}
+			if moved > step || count > 4 || i > 0 && (last.Previous != published[i-1].Value || last.Published <= published[i-1].Published) {
+				t.Fatalf("seed %d, with a step of %v: %+v", seed, step, published[max(i-4, 0):i+1])
+			}
+		}
+	}
+}
+
+func TestACeilingActsAtOnce(t *testing.T) {
+	q := Quote{numbers: numbers{Value: 50, Previous: 45, Published: noon}}
+	if next, _ := q.Toward(15, termsOf(5, 15), noon); next.Value != 15 {
+		t.Errorf("got %+v", next)
+	}
+}
+
+// logged returns a step as a reader of the log gets it.
+func logged(t *testing.T, s *Step) *Step {
+	read := new(Step)
+	if err := read.Parse(&leasepb.Step{Region: uint32(s.Region), CommitMs: int64(s.Commit), Body: s.Body()}); err != nil {
+		t.Fatal(err)
+	}
+	return read
+}
+
+func dated(n int, term zone.Term, version uint64, value rule.Tenths) Dated {
+	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 11, Published: noon}, Basis{Policy: version % 2}}, term}
+}
+
+func contents(b *Board) map[event.Cell]Quote {
+	all := map[event.Cell]Quote{}
+	for q := range b.All {
+		all[q.Cell] = b.Quote(q.Cell)
+	}
+	return all
+}
+
+// The west takes over having seen only the east's first step.
+func TestBoardsAgreeHoweverTheRegionsStepsInterleave(t *testing.T) {
+	east := []*Step{
+		{Published: []Dated{dated(0, 1, 1, 12)}},
+		{Published: []Dated{dated(0, 1, 2, 13), dated(1, 1, 1, 12)}},
+		{Published: []Dated{dated(2, 1, 1, 12)}}}
+	west := []*Step{
+		{Region: event.West, Claim: zone.Table{zone.AllOf(event.East): 4}, Restated: []Dated{dated(0, 4, 1, 12)}},
+		{Region: event.West, Published: []Dated{dated(2, 4, 1, 11)}}}
+	want := map[event.Cell]Quote{stadium: west[0].Restated[0].Quote, stadium + 2<<18: west[1].Published[0].Quote}
+	for seed := range uint64(50) {
+		b, random, logs := New(cluster), rand.New(rand.NewPCG(seed, 0)), [][]*Step{east, west}
+		for len(logs[0])+len(logs[1]) > 0 {
+			if r := random.IntN(2); len(logs[r]) > 0 {
+				b.Apply(logged(t, logs[r][0]))
+				logs[r] = logs[r][1:]
+			}
+			var err error
+			if b, err = Restore(cluster, b.Snapshot()()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := contents(b); !maps.Equal(got, want) {
+			t.Fatalf("seed %d: %+v", seed, got)
+		}
+	}
+}
+
+func TestAForgottenCellsVersionDoesNotFall(t *testing.T) {
+	b := New(cluster)
+	b.Apply(&Step{Published: []Dated{dated(0, 1, 7, rule.Par), dated(1, 1, 9, 15), dated(2, 1, 3, rule.Par)}})
+	if b.Forget(noon); b.Len() != 3 {
+		t.Fatal("it forgot a recent quote")
+	}
+	b.Forget(noon + 1)
+	if q := b.Quote(stadium); q.Version <= 7 || q.Published != 0 || b.Len() != 1 || b.Quote(stadium+1<<18).Value != 15 {
+		t.Fatalf("got %+v, of %+v", q, contents(b))
+	}
+}
+
+// FuzzStep applies any bytes that parse. The Board must then come back whole from a checkpoint.
+func FuzzStep(f *testing.F) {
+	f.Add((&Step{Published: []Dated{dated(0, 1, 1, 12), dated(5, 3, 2, 50)}, Claim: zone.Table{1: 3}, Restated: []Dated{dated(1, 3, 1, 12)}}).Body())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		s, b := new(Step), New(cluster)
+		if s.Parse(&leasepb.Step{Body: body}) != nil {
+			return
+		}
+		b.Apply(s)
+		if again, err := Restore(cluster, b.Snapshot()()); err != nil || again.Len() != b.Len() {
+			t.Fatalf("%d quotes were saved: %v", b.Len(), err)
+		}
+	})
+}
