@@ -17,6 +17,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [past-seconds](past-seconds.md) | Whether past seconds go in Pebble or in immutable pieces |
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
+| [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
 | **The cluster** | |
 | [control-plane](control-plane.md) | How little etcd can be trusted with |
 | [versions](versions.md) | How a node tells an unknown format from damage, and when a new one may be written |
@@ -29,8 +30,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **Requests** | |
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [read-tail](read-tail.md) | Where a slow read spends its time on shared machines, and what shortens it |
-| [deputy](deputy.md) | How a standby gives out multipliers without putting reads out of order, and takes over without moving one |
-| [laggards](laggards.md) | How a publisher that is short of CPU loses its prices, though it can't tell that it is |
+| [deputy](deputy.md) | How a standby gives out multipliers without putting reads out of order, and takes over without moving one. Replaced by prices in the log |
+| [laggards](laggards.md) | How a publisher that is short of CPU loses its prices, though it can't tell that it is. Replaced likewise |
 | [slow-subscribers](slow-subscribers.md) | Why a stream that was being read looked stopped, and what being behind costs |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
@@ -53,7 +54,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
-the [gatherers of streams](../internal/gateway/gatherers.go), and [certificates and tokens](../docs/guides/security.md).
+and [certificates and tokens](../docs/guides/security.md).
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
 [link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary.

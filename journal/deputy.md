@@ -1,5 +1,7 @@
 # A deputy for the publisher
 
+*This was replaced by [prices in the log](prices-in-the-log.md).*
+
 ## The problem
 
 Single reads missed their 20 ms in 21 intervals of 181 at the full load. In each, the host had taken a third or more of one server's time, in slices of tens of milliseconds.

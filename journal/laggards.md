@@ -1,5 +1,7 @@
 # A publisher that is short of CPU
 
+*This was replaced by [prices in the log](prices-in-the-log.md).*
+
 ## The problem
 
 In the [second check](runs/faults.md#a-second-check-from-the-documents-alone), one two-core machine was far slower than the rest. For half a minute at a time its multipliers had watermarks of 2 to 3.7 s, with no fault under way.

@@ -125,3 +125,16 @@ func (p *Plan) Successor() *Plan {
 	next.Members, next.Shards, next.Ranges = slices.Clone(p.Members), slices.Clone(p.Shards), slices.Clone(p.Ranges)
 	return &next
 }
+
+// Address returns where a node of this region, or of its twin, is reached from here.
+func (v *View) Address(node string, inTwin bool) (addr string, known bool) {
+	switch {
+	case !inTwin:
+		member, known := v.Local.Member(node)
+		return member.PeerAddr, known
+	case v.Twin != nil:
+		member, known := v.Twin.Member(node)
+		return member.WANAddr, known
+	}
+	return "", false
+}

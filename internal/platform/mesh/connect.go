@@ -29,15 +29,9 @@ const (
 )
 
 func (m *Mesh) address(r route) (string, bool) {
-	switch view := m.view.Load(); {
-	case view == nil:
-	case r.region == m.Region:
-		if member, ok := view.Local.Member(r.node); ok {
-			return member.PeerAddr, true
-		}
-	case view.Twin != nil:
-		if member, ok := view.Twin.Member(r.node); ok {
-			return member.WANAddr, true
+	if view := m.view.Load(); view != nil {
+		if addr, ok := (*view).Address(r.node, r.region != m.Region); ok {
+			return addr, true
 		}
 	}
 	m.mu.Lock()
@@ -106,7 +100,7 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 	maps.Copy(request.Header, http.Header{headerRegion: {m.Region.String()},
 		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}})
 	if view := m.view.Load(); view != nil {
-		request.Header.Set(headerVersion, fmt.Sprint(view.Required()))
+		request.Header.Set(headerVersion, fmt.Sprint((*view).Required()))
 	}
 	if err := request.Write(conn); err != nil {
 		return err

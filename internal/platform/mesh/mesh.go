@@ -14,8 +14,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
 )
@@ -46,10 +46,16 @@ type Config struct {
 	Logger            *slog.Logger
 }
 
+// View is what a Mesh needs of a *plan.View.
+type View interface {
+	Address(node string, inTwin bool) (addr string, known bool)
+	Required() format.Version
+}
+
 // Mesh is one node's end of every connection.
 type Mesh struct {
 	Config
-	view     atomic.Pointer[plan.View]
+	view     atomic.Pointer[View]
 	messages atomic.Uint64
 	ctx      context.Context
 	close    context.CancelFunc
@@ -103,7 +109,7 @@ func New(cfg Config) *Mesh {
 }
 
 // SetView tells the Mesh where nodes are.
-func (m *Mesh) SetView(v *plan.View) { m.view.Store(v) }
+func (m *Mesh) SetView(v View) { m.view.Store(&v) }
 
 // Messages counts the messages sent and received.
 func (m *Mesh) Messages() uint64 { return m.messages.Load() }

@@ -3,7 +3,6 @@ package publisher
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -14,6 +13,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
+
+// maxLead is how far past the log's time a price may be dated, which bounds the harm of a wrong
+// clock. It is generous because after a freeze the log's time can trail right clocks by seconds.
+const maxLead event.Millis = 60_000
 
 // draft adds a range's next step to a proposal, if it has one.
 //
@@ -72,8 +75,7 @@ func (r *priced) unsettleAll(windows *window.Range) {
 
 // move fills in the publications of the cells that are off their targets.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure) {
-	// The log's time bounds the clock's, so that a wrong clock dates no price.
-	now := min(max(p.env.Now(), tenure.Stamp), tenure.Stamp+event.Millis(p.Cluster.Lease/time.Millisecond))
+	now := min(max(p.env.Now(), tenure.Stamp), tenure.Stamp+maxLead)
 	windows.Changed(func(changes []window.Change) {
 		for len(r.settled) <= int(changes[len(changes)-1].Slot) {
 			r.settled = append(r.settled, unsettled)
