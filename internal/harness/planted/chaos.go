@@ -1,20 +1,44 @@
 package planted
 
-// ChaosBugs are for `twinsurge chaos` to catch on real processes, whose link it cuts.
-// Their Symptom is the rule that must be broken.
-var ChaosBugs = []Bug{
-	{"a node keeps the first rules that it heard", "settings/register/copy.go",
-		"r.digest != u.Digest || at >= r.expires", "at >= r.expires", "policy_broken"},
-	{"a price comes down to a cap by steps", "pricing/board/quote.go",
-		"min(q.Value-stride, terms.Ceiling)", "q.Value - stride", "price_step"},
-	{"the twin's watermark passes its caps", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/8000%2 == 0 { l.draft = l.draft.Merge(msg.Register) }", "cap_broken"},
-	{"a cap waits for the link", "settings/register/copy.go",
-		"if !r.copy.Update(u) {", "if u.GetClosed()-u.GetTwinClosed() > 1000 || !r.copy.Update(u) {", "cap_broken"},
-	{"a lifted cap still holds", "settings/register/terms.go",
-		"inForce := r.Caps(at)", "inForce := r.Caps(0)", "price_stale"},
-	{"each region keeps its caps to itself", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "", "steering_diverged"},
-	{"a merge undoes a lifting", "settings/register/register.go",
-		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"},
+// A ChaosBug is for `twinsurge chaos` to catch on real processes. Its Symptom is the rule that must be broken.
+type ChaosBug struct {
+	Bug
+	Fault string // the kind that the run causes
+}
+
+// ChaosBugs has one or more for each of the rules on prices, caps and the policy.
+var ChaosBugs = []ChaosBug{
+	{Bug{"a new holder starts every price at 1.0", "pricing/publisher/publisher.go",
+		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price_reset"}, "kill"},
+	{Bug{"a new holder jumps to the target", "pricing/publisher/step.go",
+		"next.Demand, next.Supply, next.Policy =", "if r.applied == 0 && q.Published != 0 { next.Value = target }; next.Demand, next.Supply, next.Policy =", "price_step"}, "kill"},
+	{Bug{"a zone arrives without its prices", "pricing/publisher/step.go",
+		"p.restate(s, r)", "", "price_reset"}, "zone_move"},
+	{Bug{"a takeover starts from nothing", "pricing/publisher/priced.go",
+		"r.Board.Apply(&r.parsed)", "if r.parsed.Region == r.region { r.Board.Apply(&r.parsed) }", "price_reset"}, "takeover"},
+	{Bug{"a publication names the wrong previous", "pricing/board/quote.go",
+		"return next, next.Value != q.Value", "if stride == 2 { next.Previous = (q.Value + next.Value) / 2 }; return next, next.Value != q.Value", "price_step"}, "cut"},
+	{Bug{"a second's moves are not added up", "pricing/board/quote.go",
+		"left-min(left, size), ticks-min(size, 1)", "left-min(left, size, 0), ticks", "price_rate"}, "cut"},
+	{Bug{"five publications a second", "pricing/board/quote.go",
+		"ticksPerSecond              = 4", "ticksPerSecond = 5", "price_rate"}, "cut"},
+	{Bug{"two publications bear one time", "pricing/board/quote.go",
+		"return next, next.Value != q.Value", "if next.Version%8 == 0 { next.Published = q.Published }; return next, next.Value != q.Value", "price_rate"}, "cut"},
+	{Bug{"a standby answers too", "pricing/publisher/reads.go",
+		" || tenure.Term == 0 || ", " || ", "not_linearizable"}, "kill"},
+
+	{Bug{"a node keeps the first rules that it heard", "settings/register/copy.go",
+		"r.digest != u.Digest || at >= r.expires", "at >= r.expires", "policy_broken"}, "cut"},
+	{Bug{"a price comes down to a cap by steps", "pricing/board/quote.go",
+		"min(q.Value-stride, terms.Ceiling)", "q.Value - stride", "price_step"}, "cut"},
+	{Bug{"the twin's watermark passes its caps", "log/shard/ship.go",
+		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/8000%2 == 0 { l.draft = l.draft.Merge(msg.Register) }", "cap_broken"}, "cut"},
+	{Bug{"a cap waits for the link", "settings/register/copy.go",
+		"if !r.copy.Update(u) {", "if u.GetClosed()-u.GetTwinClosed() > 1000 || !r.copy.Update(u) {", "cap_broken"}, "cut"},
+	{Bug{"a lifted cap still holds", "settings/register/terms.go",
+		"inForce := r.Caps(at)", "inForce := r.Caps(0)", "price_stale"}, "cut"},
+	{Bug{"each region keeps its caps to itself", "log/shard/ship.go",
+		"l.draft = l.draft.Merge(msg.Register)", "", "steering_diverged"}, "cut"},
+	{Bug{"a merge undoes a lifting", "settings/register/register.go",
+		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
 }

@@ -15,17 +15,21 @@ import (
 )
 
 func TestChaosCatches(t *testing.T) {
+	clusters := make(chan struct{}, 4) // each is six processes under load
 	for _, bug := range ChaosBugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
+			clusters <- struct{}{}
+			defer func() { <-clusters }()
 			binary := filepath.Join(t.TempDir(), "twinsurge")
-			if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
+			if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug.Bug), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
+			sign := strings.Replace(bug.Symptom, string(check.NotLinearizable), string(check.WentBack), 1) // Porcupine speaks only at the end
 			ctx, enough := context.WithCancel(t.Context())
 			defer enough()
 			report, err := chaos.Run(ctx, chaos.Config{Duration: 2 * time.Minute, Seed: 1, EventsPerSecond: 1000,
-				Faults: []string{"cut"}, Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + bug.Symptom, enough}})
+				Faults: []string{bug.Fault}, Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + sign, enough}})
 			if err != nil || report.ByRule[check.Rule(bug.Symptom)] == 0 {
 				t.Fatalf("not caught: %v, %v", report.ByRule, err)
 			}
