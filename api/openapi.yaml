@@ -493,6 +493,25 @@ components:
                     description: 'In place of events: the same, as a columnar block (docs/formats/block.md).'
                     format: bytes
             description: The i-th event of a batch has the identity (source, first_seq + i).
+        BudgetStatus:
+            type: object
+            properties:
+                store:
+                    type: string
+                    description: '"identities", "windows" or "disk", which are counted in bytes, or "cells".'
+                used:
+                    type: string
+                free:
+                    type: string
+                largest_client:
+                    type: string
+                    description: A token or an address. Cells are charged only while their store is half full, or may be filling fast.
+                held:
+                    type: string
+                allowed:
+                    type: string
+                    description: What that client may hold, if the others add nothing.
+            description: A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
         ByBatch:
             type: object
             properties:
@@ -1119,6 +1138,11 @@ components:
                 policy_conflict:
                     type: string
                     description: In words, if the policy has overruled one that was put at the same time in the other region.
+                budgets:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/BudgetStatus'
+                    description: From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object

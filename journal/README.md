@@ -37,6 +37,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
+| [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
 | **Checking and measuring** | |

@@ -31,7 +31,7 @@ type securedCluster struct {
 	trust *tls.Config
 }
 
-func newSecuredCluster(t *testing.T) *securedCluster {
+func newSecuredCluster(t *testing.T, nodeFlags ...string) *securedCluster {
 	t.Parallel()
 	c := &securedCluster{cluster: &cluster{t: t, dir: clusterDir(t)}, certs: t.TempDir(), trust: &tls.Config{RootCAs: x509.NewCertPool()}}
 	run(t, "certs", "--out", c.certs, "nodes") // all are on loopback, so they can share
@@ -39,7 +39,7 @@ func newSecuredCluster(t *testing.T) *securedCluster {
 	must(t, err)
 	c.trust.RootCAs.AppendCertsFromPEM(ca)
 	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary,
-		NodeFlags: []string{"--zone-home", zone + "=east", "--certs", filepath.Join(c.certs, "nodes")}})
+		NodeFlags: append(nodeFlags, "--zone-home", zone+"=east", "--certs", filepath.Join(c.certs, "nodes"))})
 	must(t, err)
 	t.Cleanup(func() { c.Down() })
 	for _, n := range c.Nodes() {

@@ -648,8 +648,10 @@ type ShardStatus struct {
 	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
 	// In words, if the policy has overruled one that was put at the same time in the other region.
 	PolicyConflict string `protobuf:"bytes,52,opt,name=policy_conflict,json=policyConflict,proto3" json:"policy_conflict,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From the leader only.
+	Budgets       []*BudgetStatus `protobuf:"bytes,35,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -892,6 +894,101 @@ func (x *ShardStatus) GetPolicyConflict() string {
 	return ""
 }
 
+func (x *ShardStatus) GetBudgets() []*BudgetStatus {
+	if x != nil {
+		return x.Budgets
+	}
+	return nil
+}
+
+// A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
+type BudgetStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "identities", "windows" or "disk", which are counted in bytes, or "cells".
+	Store string `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Used  int64  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	Free  int64  `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	// A token or an address. Cells are charged only while their store is half full, or may be filling fast.
+	LargestClient string `protobuf:"bytes,4,opt,name=largest_client,json=largestClient,proto3" json:"largest_client,omitempty"`
+	Held          int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// What that client may hold, if the others add nothing.
+	Allowed       int64 `protobuf:"varint,6,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BudgetStatus) Reset() {
+	*x = BudgetStatus{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BudgetStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BudgetStatus) ProtoMessage() {}
+
+func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BudgetStatus.ProtoReflect.Descriptor instead.
+func (*BudgetStatus) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BudgetStatus) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *BudgetStatus) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *BudgetStatus) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
+func (x *BudgetStatus) GetLargestClient() string {
+	if x != nil {
+		return x.LargestClient
+	}
+	return ""
+}
+
+func (x *BudgetStatus) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *BudgetStatus) GetAllowed() int64 {
+	if x != nil {
+		return x.Allowed
+	}
+	return 0
+}
+
 type RangeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -902,7 +999,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1011,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1024,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeStatus) GetRange() uint32 {
@@ -967,7 +1064,7 @@ type RangeCopy struct {
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1076,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1089,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeCopy) GetRange() uint32 {
@@ -1074,7 +1171,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1183,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1196,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1117,7 +1214,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1226,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1239,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type MoveZoneRequest struct {
@@ -1155,7 +1252,7 @@ type MoveZoneRequest struct {
 
 func (x *MoveZoneRequest) Reset() {
 	*x = MoveZoneRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1264,7 @@ func (x *MoveZoneRequest) String() string {
 func (*MoveZoneRequest) ProtoMessage() {}
 
 func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1277,7 @@ func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneRequest.ProtoReflect.Descriptor instead.
 func (*MoveZoneRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveZoneRequest) GetZone() string {
@@ -1200,7 +1297,7 @@ type MoveZoneResponse struct {
 
 func (x *MoveZoneResponse) Reset() {
 	*x = MoveZoneResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1309,7 @@ func (x *MoveZoneResponse) String() string {
 func (*MoveZoneResponse) ProtoMessage() {}
 
 func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1322,7 @@ func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneResponse.ProtoReflect.Descriptor instead.
 func (*MoveZoneResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveZoneResponse) GetDone() bool {
@@ -1243,7 +1340,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1352,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1365,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type TakeOverResponse struct {
@@ -1279,7 +1376,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1388,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1401,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ResumePricingRequest struct {
@@ -1315,7 +1412,7 @@ type ResumePricingRequest struct {
 
 func (x *ResumePricingRequest) Reset() {
 	*x = ResumePricingRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1424,7 @@ func (x *ResumePricingRequest) String() string {
 func (*ResumePricingRequest) ProtoMessage() {}
 
 func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1437,7 @@ func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingRequest.ProtoReflect.Descriptor instead.
 func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type ResumePricingResponse struct {
@@ -1351,7 +1448,7 @@ type ResumePricingResponse struct {
 
 func (x *ResumePricingResponse) Reset() {
 	*x = ResumePricingResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1460,7 @@ func (x *ResumePricingResponse) String() string {
 func (*ResumePricingResponse) ProtoMessage() {}
 
 func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1473,7 @@ func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingResponse.ProtoReflect.Descriptor instead.
 func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type StartOverRequest struct {
@@ -1387,7 +1484,7 @@ type StartOverRequest struct {
 
 func (x *StartOverRequest) Reset() {
 	*x = StartOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1496,7 @@ func (x *StartOverRequest) String() string {
 func (*StartOverRequest) ProtoMessage() {}
 
 func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1509,7 @@ func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
 func (*StartOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type StartOverResponse struct {
@@ -1423,7 +1520,7 @@ type StartOverResponse struct {
 
 func (x *StartOverResponse) Reset() {
 	*x = StartOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1532,7 @@ func (x *StartOverResponse) String() string {
 func (*StartOverResponse) ProtoMessage() {}
 
 func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1545,7 @@ func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverResponse.ProtoReflect.Descriptor instead.
 func (*StartOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type RebuildTwinRequest struct {
@@ -1459,7 +1556,7 @@ type RebuildTwinRequest struct {
 
 func (x *RebuildTwinRequest) Reset() {
 	*x = RebuildTwinRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1568,7 @@ func (x *RebuildTwinRequest) String() string {
 func (*RebuildTwinRequest) ProtoMessage() {}
 
 func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1581,7 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type RebuildTwinResponse struct {
@@ -1495,7 +1592,7 @@ type RebuildTwinResponse struct {
 
 func (x *RebuildTwinResponse) Reset() {
 	*x = RebuildTwinResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1604,7 @@ func (x *RebuildTwinResponse) String() string {
 func (*RebuildTwinResponse) ProtoMessage() {}
 
 func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1617,7 @@ func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinResponse.ProtoReflect.Descriptor instead.
 func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type AbandonReplicasRequest struct {
@@ -1534,7 +1631,7 @@ type AbandonReplicasRequest struct {
 
 func (x *AbandonReplicasRequest) Reset() {
 	*x = AbandonReplicasRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1643,7 @@ func (x *AbandonReplicasRequest) String() string {
 func (*AbandonReplicasRequest) ProtoMessage() {}
 
 func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1656,7 @@ func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbandonReplicasRequest) GetNodes() []string {
@@ -1584,7 +1681,7 @@ type AbandonReplicasResponse struct {
 
 func (x *AbandonReplicasResponse) Reset() {
 	*x = AbandonReplicasResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1693,7 @@ func (x *AbandonReplicasResponse) String() string {
 func (*AbandonReplicasResponse) ProtoMessage() {}
 
 func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1706,7 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ScanRangeRequest struct {
@@ -1624,7 +1721,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1733,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1746,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -1684,7 +1781,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1793,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1806,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -1736,7 +1833,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1845,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1858,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -1846,7 +1943,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf0\a\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa6\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1883,7 +1980,15 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x12twin_overridden_ms\x18\x1a \x01(\x03R\x10twinOverriddenMs\x12%\n" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12'\n" +
-	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\"T\n" +
+	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\x124\n" +
+	"\abudgets\x18# \x03(\v2\x1a.twinsurge.v1.BudgetStatusR\abudgets\"\xa1\x01\n" +
+	"\fBudgetStatus\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
+	"\x04free\x18\x03 \x01(\x03R\x04free\x12%\n" +
+	"\x0elargest_client\x18\x04 \x01(\tR\rlargestClient\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\x03R\x04held\x12\x18\n" +
+	"\aallowed\x18\x06 \x01(\x03R\aallowed\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +
@@ -1958,7 +2063,7 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: twinsurge.v1.GetStatusRequest
 	(*Status)(nil),                  // 1: twinsurge.v1.Status
@@ -1966,65 +2071,67 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),              // 3: twinsurge.v1.NodeStatus
 	(*RefusedClient)(nil),           // 4: twinsurge.v1.RefusedClient
 	(*ShardStatus)(nil),             // 5: twinsurge.v1.ShardStatus
-	(*RangeStatus)(nil),             // 6: twinsurge.v1.RangeStatus
-	(*RangeCopy)(nil),               // 7: twinsurge.v1.RangeCopy
-	(*RemoveNodeRequest)(nil),       // 8: twinsurge.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 9: twinsurge.v1.RemoveNodeResponse
-	(*MoveZoneRequest)(nil),         // 10: twinsurge.v1.MoveZoneRequest
-	(*MoveZoneResponse)(nil),        // 11: twinsurge.v1.MoveZoneResponse
-	(*TakeOverRequest)(nil),         // 12: twinsurge.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 13: twinsurge.v1.TakeOverResponse
-	(*ResumePricingRequest)(nil),    // 14: twinsurge.v1.ResumePricingRequest
-	(*ResumePricingResponse)(nil),   // 15: twinsurge.v1.ResumePricingResponse
-	(*StartOverRequest)(nil),        // 16: twinsurge.v1.StartOverRequest
-	(*StartOverResponse)(nil),       // 17: twinsurge.v1.StartOverResponse
-	(*RebuildTwinRequest)(nil),      // 18: twinsurge.v1.RebuildTwinRequest
-	(*RebuildTwinResponse)(nil),     // 19: twinsurge.v1.RebuildTwinResponse
-	(*AbandonReplicasRequest)(nil),  // 20: twinsurge.v1.AbandonReplicasRequest
-	(*AbandonReplicasResponse)(nil), // 21: twinsurge.v1.AbandonReplicasResponse
-	(*ScanRangeRequest)(nil),        // 22: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 23: twinsurge.v1.ScanRangeResponse
-	nil,                             // 24: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 25: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 26: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 27: twinsurge.v1.Shards
+	(*BudgetStatus)(nil),            // 6: twinsurge.v1.BudgetStatus
+	(*RangeStatus)(nil),             // 7: twinsurge.v1.RangeStatus
+	(*RangeCopy)(nil),               // 8: twinsurge.v1.RangeCopy
+	(*RemoveNodeRequest)(nil),       // 9: twinsurge.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 10: twinsurge.v1.RemoveNodeResponse
+	(*MoveZoneRequest)(nil),         // 11: twinsurge.v1.MoveZoneRequest
+	(*MoveZoneResponse)(nil),        // 12: twinsurge.v1.MoveZoneResponse
+	(*TakeOverRequest)(nil),         // 13: twinsurge.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 14: twinsurge.v1.TakeOverResponse
+	(*ResumePricingRequest)(nil),    // 15: twinsurge.v1.ResumePricingRequest
+	(*ResumePricingResponse)(nil),   // 16: twinsurge.v1.ResumePricingResponse
+	(*StartOverRequest)(nil),        // 17: twinsurge.v1.StartOverRequest
+	(*StartOverResponse)(nil),       // 18: twinsurge.v1.StartOverResponse
+	(*RebuildTwinRequest)(nil),      // 19: twinsurge.v1.RebuildTwinRequest
+	(*RebuildTwinResponse)(nil),     // 20: twinsurge.v1.RebuildTwinResponse
+	(*AbandonReplicasRequest)(nil),  // 21: twinsurge.v1.AbandonReplicasRequest
+	(*AbandonReplicasResponse)(nil), // 22: twinsurge.v1.AbandonReplicasResponse
+	(*ScanRangeRequest)(nil),        // 23: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 24: twinsurge.v1.ScanRangeResponse
+	nil,                             // 25: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 26: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 27: twinsurge.v1.Watermarks
+	(*Shards)(nil),                  // 28: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
 	3,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
 	5,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
-	6,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	26, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	24, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	7,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
+	27, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	25, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
 	4,  // 6: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	7,  // 7: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	26, // 8: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	25, // 9: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	26, // 10: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	27, // 11: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	0,  // 12: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	8,  // 13: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	10, // 14: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	12, // 15: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	14, // 16: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	16, // 17: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	18, // 18: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	20, // 19: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	22, // 20: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	1,  // 21: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	9,  // 22: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	11, // 23: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	13, // 24: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	15, // 25: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	17, // 26: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	19, // 27: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	21, // 28: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	23, // 29: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 7: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	8,  // 8: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	27, // 9: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	26, // 10: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	27, // 11: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	28, // 12: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	0,  // 13: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	9,  // 14: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	11, // 15: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	13, // 16: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	15, // 17: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	17, // 18: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	19, // 19: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	21, // 20: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	23, // 21: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	1,  // 22: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	10, // 23: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	12, // 24: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	14, // 25: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	16, // 26: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	18, // 27: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	20, // 28: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	22, // 29: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	24, // 30: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -2039,7 +2146,7 @@ func file_twinsurge_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

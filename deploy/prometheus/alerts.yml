@@ -105,6 +105,20 @@ groups:
         annotations:
           summary: "In {{ $labels.region }}, {{ $labels.client }} has used up its share of {{ $labels.resource }}, and is being refused."
 
+      - alert: TwinsurgeBudgetRunningOut
+        expr: max by (region, store, client) (twinsurge_budget_held / twinsurge_budget_allowed) >= 0.75
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "In {{ $labels.region }}, {{ $labels.client }} has used most or all of its share of the room for {{ $labels.store }}. At its share it is refused."
+
+      - alert: TwinsurgeStoreFull
+        expr: min by (region, store) (twinsurge_budget_free) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} has no room left for {{ $labels.store }}, so every client that needs more is refused. Add nodes."
+
       - alert: TwinsurgeIdentityClash
         expr: max by (region) (increase(twinsurge_shard_identity_clashes_total[15m])) > 0
         labels: {severity: ticket}

@@ -97,3 +97,27 @@ tests:
           - exp_labels: {region: east, client: token A (loader), resource: log intake, severity: ticket}
             exp_annotations:
               summary: "In east, token A (loader) has used up its share of log intake, and is being refused."
+
+  - name: a client that nears its share of a store is named, and only a full store pages as full
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_budget_held{region="east",node="east-1",shard="0",store="identities",client="token 1f (billing)"}', values: 0+10x10 100x20}
+      - {series: 'twinsurge_budget_allowed{region="east",node="east-1",shard="0",store="identities",client="token 1f (billing)"}', values: 100x30}
+      - {series: 'twinsurge_budget_held{region="east",node="east-2",shard="1",store="identities",client="token 2e (rides)"}', values: 20x30}
+      - {series: 'twinsurge_budget_allowed{region="east",node="east-2",shard="1",store="identities",client="token 2e (rides)"}', values: 100x30}
+      - {series: 'twinsurge_budget_free{region="east",node="east-1",shard="0",store="identities"}', values: 200x30}
+      - {series: 'twinsurge_budget_free{region="west",node="west-1",shard="0",store="cells"}', values: 50 0x29}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: TwinsurgeBudgetRunningOut}
+      - eval_time: 4m
+        alertname: TwinsurgeBudgetRunningOut
+        exp_alerts:
+          - exp_labels: {region: east, store: identities, client: token 1f (billing), severity: page}
+            exp_annotations:
+              summary: "In east, token 1f (billing) has used most or all of its share of the room for identities. At its share it is refused."
+      - eval_time: 4m
+        alertname: TwinsurgeStoreFull
+        exp_alerts:
+          - exp_labels: {region: west, store: cells, severity: page}
+            exp_annotations:
+              summary: "west has no room left for cells, so every client that needs more is refused. Add nodes."

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
@@ -66,6 +67,13 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.StringVar(&opts.region, "region", "", "east or west")
 	f.StringVar(&cfg.Dir, "data-dir", "", "`directory` for the log and checkpoints")
 	f.StringVar(&cfg.Domain, "domain", "", "failure domain, such as a rack; copies are spread over them")
+	f.Func("memory", "`size` of the memory that clients' budgets follow, such as 8GiB, if less than the machine or container has", func(text string) error {
+		bytes, err := humanize.ParseBytes(text)
+		if cfg.MaxMemory = int64(bytes); err == nil && cfg.MaxMemory < 64<<20 {
+			return errors.New("a node needs at least 64MiB")
+		}
+		return err
+	})
 
 	f.StringVar(&cfg.Listen, "listen", cfg.Listen, "`address` for clients")
 	f.StringVar(&cfg.PeerListen, "peer-listen", cfg.PeerListen, "`address` for the nodes of both regions")

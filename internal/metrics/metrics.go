@@ -4,6 +4,7 @@
 package metrics
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -47,6 +48,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		if event.Shard(shard.Shard) == register.Shard {
 			s.register(shard)
 		}
+		for _, b := range shard.Budgets {
+			s.by("shard", strconv.Itoa(int(shard.Shard))).by("store", b.Store).budget(b)
+		}
 	}
 	s.ranges(copies)
 }
@@ -59,7 +63,9 @@ type scrape struct {
 }
 
 func (s scrape) by(label, value string) scrape {
-	s.labels = prometheus.Labels{label: value}
+	labels := prometheus.Labels{label: value}
+	maps.Copy(labels, s.labels)
+	s.labels = labels
 	return s
 }
 
@@ -126,6 +132,16 @@ func (s scrape) register(r *apiv1.ShardStatus) {
 	s.gauge("caps_in_force", "Caps that hold multipliers down. Only the replicas of log shard 0 have it.", uint64(r.CapsInForce))
 	s.gauge("policy_version", "Version of the price policy.", r.PolicyVersion)
 	s.flag("policy_conflict", "1 if the policy has overruled one that its author had not seen.", r.PolicyConflict != "")
+}
+
+func (s scrape) budget(b *apiv1.BudgetStatus) {
+	s.gauge("budget_used", "How much of a store is used, as a log's leader sees it: cells, or bytes of the other stores.", uint64(b.Used))
+	s.gauge("budget_free", "How much of that store is free.", uint64(b.Free))
+	if b.Held > 0 {
+		s = s.by("client", b.LargestClient)
+		s.gauge("budget_held", "How much of a store its largest holder has.", uint64(b.Held))
+		s.gauge("budget_allowed", "How much of a store its largest holder may have before it is refused.", uint64(b.Allowed))
+	}
 }
 
 func (s scrape) ranges(copies []*apiv1.RangeCopy) {

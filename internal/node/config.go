@@ -20,8 +20,9 @@ import (
 // Config is everything that a node is told.
 type Config struct {
 	Core
-	Domain   string
-	Insisted settings.Values // the settings that flags have named; the others are the cluster's
+	MaxMemory int64 // that the budgets follow, if less than the machine has; zero otherwise
+	Domain    string
+	Insisted  settings.Values // the settings that flags have named; the others are the cluster's
 
 	Listen, PeerListen, EtcdListen string
 	Advertise                      string // the host under which others reach those

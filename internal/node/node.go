@@ -55,6 +55,7 @@ type node struct {
 	wan         wanMeter
 	disk        diskMeter
 	machine     machineMeter
+	memory      memoryGauge
 
 	runtime     *actor.Runtime
 	actors      *Actors
@@ -113,6 +114,8 @@ func (n *node) build() (err error) {
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
 	n.Courtesy, n.Wall = cores.Courtesy, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
+	n.memory.told, n.Memory = n.MaxMemory, n.memory.read
+	n.memory.measure()
 	n.actors = Assemble(&n.Core, n.spawn)
 	self := n.member(n.credentials.Scheme())
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
@@ -198,6 +201,7 @@ func (n *node) serve(ctx context.Context) error {
 	tasks.Go(func() error { return serveOn(peerServer, peers) })
 	go n.cores.Run(running, n.clock, n.gateway.Admission.Observe)
 	go n.steerCollector(running)
+	go n.memory.run(running)
 	go n.credentials.Refresh(running, n.logger)
 	tasks.Go(func() error { return n.coordinator.Run(running) })
 	tasks.Go(func() error { return n.keepTime(ctx, running) })

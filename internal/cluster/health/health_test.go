@@ -94,6 +94,12 @@ func TestProblems(t *testing.T) {
 		{"degraded", "no room for the backlog", "grow", func(f *Facts) { leader(f).NoRoomToMerge = true }},
 		{"degraded", "no planner", "", func(f *Facts) { f.Planner = "" }},
 		{"unavailable", "no plan yet", "", func(f *Facts) { f.Plan = nil }},
+		{"healthy", "80% of its share of the memory for cells, at which its events for new cells are refused: token 1f (maps) holds 8,000", "check the cells", func(f *Facts) {
+			leader(f).Budgets = []*apiv1.BudgetStatus{{Store: "cells", Used: 9000, Free: 22_000, LargestClient: "token 1f (maps)", Held: 8000, Allowed: 10_000}}
+		}},
+		{"degraded", "the memory for windows is full, so every client's events are refused", "status of west", func(f *Facts) {
+			leader(f).Budgets = []*apiv1.BudgetStatus{{Store: "windows", Used: 9000}}
+		}},
 		{"healthy", "2 identities", "fix the sender", func(f *Facts) { leader(f).IdentityClashes = 2 }},
 	} {
 		f := healthy()

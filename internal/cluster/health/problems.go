@@ -42,6 +42,7 @@ func (a *assessment) findProblems() {
 		a.checkRanges()
 		a.checkNodes()
 		a.checkLag()
+		a.checkBudgets()
 		a.checkClashes()
 		a.checkPolicy()
 		a.checkVersion()

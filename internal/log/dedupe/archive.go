@@ -14,7 +14,7 @@ const (
 // the other, and each run in it is linked to the one before it of the same page.
 type archive struct {
 	blocks  []*block
-	dropped uint64 // blocks that have expired
+	dropped uint32 // blocks that have expired
 	bytes   int
 	heads   map[Key]link
 
@@ -24,7 +24,7 @@ type archive struct {
 
 // link leads to a page's latest run, and through that to all before it.
 type link struct {
-	block uint64 // counted from 1, so that 0 is none
+	block uint32 // counted from 1, so that 0 is none; a process would need years to seal them all
 	top   uint16 // no record in those runs goes past it
 }
 
@@ -36,7 +36,7 @@ func (a *archive) push(b *block) {
 		r := &b.runs[i]
 		key := b.key(*r)
 		r.before = a.heads[key]
-		a.heads[key] = link{a.dropped + uint64(len(a.blocks)), max(r.before.top, r.high)}
+		a.heads[key] = link{a.dropped + uint32(len(a.blocks)), max(r.before.top, r.high)}
 		delete(a.crowded, key)
 	}
 }

@@ -76,10 +76,24 @@ func NewTable() *Table {
 // SealAt makes blocks of that many records from now on, for a simulation that would never fill one.
 func (t *Table) SealAt(records int) { t.sealAt = records }
 
+// What a page takes in the archive's map, and in each block that has a run of it; and a record in a block.
+const headBytes, runBytes, recordBytes = 44, 33, 10
+
 // Bytes returns about how much memory the table holds.
 func (t *Table) Bytes() int {
-	const perKey, perRecord = 64, 40
-	return t.archive.bytes + (len(t.archive.heads)+len(t.draft.pages))*perKey + t.draft.records*perRecord
+	const draftPageBytes, draftRecordBytes = 64, 40
+	return t.archive.bytes + len(t.archive.heads)*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes
+}
+
+// Cost returns about how many bytes a page's next record will add, once it is sealed.
+func (t *Table) Cost(key Key) int {
+	if _, drafted := t.draft.pages[key]; drafted {
+		return recordBytes
+	}
+	if _, archived := t.archive.heads[key]; archived {
+		return recordBytes + runBytes
+	}
+	return recordBytes + runBytes + headBytes
 }
 
 // Add appends a record. Stamps may not go back.

@@ -69,6 +69,8 @@ func (s *stage) Apply(f Frame) {
 	}
 }
 
+func (s *stage) Room() *feedpb.Room { return nil }
+
 func (s *stage) Stranded(r event.Range, _ event.Millis) { s.stranded = append(s.stranded, r) }
 
 func newStage(seed uint64) *stage {

@@ -134,6 +134,7 @@ func (f *Follower) onBeat() {
 		return
 	}
 	f.beats++
+	f.room = f.sink.Room()
 	for s := range f.shards {
 		shard, src := event.Shard(s), &f.shards[s]
 		if src.choice != 0 && f.env.Uptime()-src.chosen > returnAfter {

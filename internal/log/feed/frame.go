@@ -6,6 +6,7 @@ package feed
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 )
 
@@ -50,4 +51,6 @@ type Sink interface {
 	// start again from a newer checkpoint. Unless rebuiltFrom is zero, the region
 	// is being refilled, and a checkpoint of the twin's from that time on will do.
 	Stranded(r event.Range, rebuiltFrom event.Millis)
+	// Room says how much the state holds and could still take, or is nil if nothing limits it.
+	Room() *feedpb.Room
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -33,13 +34,15 @@ type reporter struct {
 	seq     uint64
 	saved   bookmarks
 	loading bookmarks
-	last    []report // by shard
+	last    []report     // by shard
+	room    *feedpb.Room // as of the last beat
 }
 
 type report struct {
 	at       time.Duration
 	answered time.Duration // when a pull last moved the foremost ranges
 	lagging  bool
+	room     *feedpb.Room
 	leader   string // as far as is known
 }
 
@@ -72,13 +75,13 @@ func (b bookmarks) cursors(s event.Shard) (list cursors) {
 	return list
 }
 
-// report sends a Progress if one is due: early while the node lags, and once
-// more when it has stopped.
+// report sends a Progress if one is due: early while the node lags or its memory
+// is going fast, and once more when the lag is over.
 func (f *Follower) report(s event.Shard, lagging bool) {
 	last, now := &f.last[s], f.env.Uptime()
 	scale := time.Duration(1 + len(f.plan.Members)/nodesPerReportPeriod)
 	due := reportEvery * scale
-	if lagging {
+	if lagging || shrunk(last.room, f.room) {
 		due = urgentEvery * scale
 	} else if last.lagging {
 		due = urgentEvery // intake may be waiting for this
@@ -86,14 +89,14 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 	if now-last.at < due || len(f.ranges)+len(f.saved) == 0 {
 		return
 	}
-	last.at, last.lagging = now, lagging
+	last.at, last.lagging, last.room = now, lagging, f.room
 	f.seq++
 	var applied cursors
 	for _, r := range f.ranges {
 		applied.add(r.id, r.at[s])
 	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
-		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s)}
+		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s), Room: f.room}
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas
@@ -102,6 +105,11 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 		f.env.Send(f.env.Self().Sibling(actor.Log, s).At(node), progress)
 	}
 	last.leader = "" // until the next answer to a pull names it again
+}
+
+// shrunk reports whether an eighth of what was free is gone.
+func shrunk(was, is *feedpb.Room) bool {
+	return is.GetFreeCells() < was.GetFreeCells()/8*7 && was.GetFreeCells() > 0 || is.GetFreeBytes() < was.GetFreeBytes()/8*7 && was.GetFreeBytes() > 0
 }
 
 // Tracker is a shard leader's picture of its readers. It knows only what nodes
@@ -172,6 +180,23 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 		}
 	}
 	return lag, checkpointed
+}
+
+// Room returns the region's room for cells and for windows, each at the node that has least.
+func (t *Tracker) Room() (cells, windows budget.Room) {
+	tighter := func(a, b budget.Room) budget.Room {
+		if b.Free < a.Free || b.Free == a.Free && b.Used > a.Used {
+			return b
+		}
+		return a
+	}
+	cells, windows = budget.Unlimited, budget.Unlimited
+	for _, h := range t.nodes {
+		if r := h.Room; r != nil {
+			cells, windows = tighter(cells, budget.Room{Used: r.Cells, Free: r.FreeCells}), tighter(windows, budget.Room{Used: r.Bytes, Free: r.FreeBytes})
+		}
+	}
+	return cells, windows
 }
 
 func (t *Tracker) each(list []*feedpb.Cursor, incarnation uint64, fn func(r uint32, at event.Millis)) {

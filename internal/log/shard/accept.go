@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -52,8 +53,6 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.group.DiskLow():
 		return refusal.New(refusal.DiskFull, "the log's disks are nearly full; resend later, or to the other region")
-	case l.ledger.dedupe.Bytes() > l.DedupeBytes:
-		return refusal.New(refusal.Overloaded, "too many batches to remember; send fewer and larger ones, from fewer sources")
 	}
 	return nil
 }
@@ -128,15 +127,7 @@ func (l *leader) accept(p *proposal) {
 		}
 		ack := pendingAck{Ack: Ack{Commit: event.Millis(p.Closed)}, done: request.Done}
 		before := len(p.Accepted)
-		for i := range request.Spans {
-			known := ack.Duplicates
-			if l.acceptSpan(p, &request.Spans[i], &ack); ack.Duplicates > known {
-				if ack.DuplicatesBySpan == nil {
-					ack.DuplicatesBySpan = make([]uint32, len(request.Spans))
-				}
-				ack.DuplicatesBySpan[i] = uint32(ack.Duplicates - known)
-			}
-		}
+		l.acceptSpans(p, request, &ack)
 		stored := weighAll(p.Accepted[before:])
 		cost := stored + max(request.size()-stored, 0)/duplicateDiscount
 		l.throttle.spend(cost)
@@ -157,16 +148,27 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 	return true
 }
 
-func (l *leader) acceptSpan(p *proposal, s *event.Span, ack *pendingAck) {
-	key := dedupe.KeyOf(s.Source, s.FirstSeq)
-	store := func(s *event.Span) {
-		p.Accepted = appendSpan(p.Accepted, s)
-		l.ledger.add(key, s, l.ledger.region, event.Millis(p.Closed))
-		ack.Accepted += s.Count
+func (l *leader) acceptSpans(p *proposal, request *Append, ack *pendingAck) {
+	tab := l.openTab(request.Client)
+	for i := range request.Spans {
+		known := ack.Duplicates
+		if l.acceptSpan(p, &request.Spans[i], &tab, ack); ack.Duplicates > known {
+			if ack.DuplicatesBySpan == nil {
+				ack.DuplicatesBySpan = make([]uint32, len(request.Spans))
+			}
+			ack.DuplicatesBySpan[i] = uint32(ack.Duplicates - known)
+		}
 	}
+	l.closeTab(&tab, event.Millis(p.Closed))
+	// A refusal that asks for a resend comes first, or the sender would give up on events that are fine.
+	ack.Accepted, ack.err = int(tab.used.events), cmp.Or(tab.refused, ack.err)
+}
+
+func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAck) {
+	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	overlaps := l.ledger.dedupe.Overlaps(key, s)
 	if overlaps == nil {
-		store(s)
+		l.store(p, tab, key, s)
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
@@ -174,7 +176,7 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, ack *pendingAck) {
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
-			store(new(event.NewSpan(s.Source, first, events[from:to])))
+			l.store(p, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from
 		case dedupe.Reused:

@@ -51,6 +51,7 @@ type leader struct {
 	settings uint64 // the cluster's fingerprint
 
 	intake
+	budgets
 	inbox
 	outbox
 	twin
@@ -85,6 +86,7 @@ func newLeader(s *Shard) *leader {
 	l.judge = l.newJudge(l.tip.verdict)
 	l.draft = l.tip.register
 	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
+	l.budgets = newBudgets()
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
 	return l
@@ -113,6 +115,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		l.readers.Observe(from.Node, msg, l.ledger.closed, l.env.Uptime())
 	case *digestpb.Samples:
 		l.hearSamples(from.Region, msg)
+	case *feedpb.KnownCells:
+		l.known.take(msg, l.env.Uptime())
 	case *shardpb.Order:
 		if msg.GetRegister() != nil {
 			l.petition(from, msg)
@@ -140,6 +144,7 @@ func (l *leader) tick() {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
+		l.assessRoom()
 	}
 	l.regulate()
 	l.tendLink()
@@ -214,11 +219,14 @@ func (l *leader) commit() {
 	p, now := l.begin(), l.env.Uptime()
 	// Past what the twin has merged of this log too, which after a rebuild was another's.
 	p.Closed = int64(max(l.group.Time(), l.tip.closed+1, l.tip.twinSaw+1))
+	merged := l.ledger.merged
 	if err := l.merge(p, now-l.lastAt); err != nil {
 		l.group.Stop(err)
 		return
 	}
+	l.chargeOthers(l.ledger.merged-merged, event.Millis(p.Closed))
 	l.accept(p)
+	l.writeCharges(p)
 	l.learnZones(p)
 	l.carryOut(p)
 	l.recordFindings(p)
@@ -299,6 +307,7 @@ func (l *leader) resign() {
 
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
+	status.Budgets = l.describeBudgets()
 	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {
 		status.Refusing = err.Error()
 	}

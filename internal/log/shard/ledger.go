@@ -57,6 +57,7 @@ type ledger struct {
 	ownership *lease.Table
 	clashes   uint64
 	lastClash string
+	holdings  holdings
 
 	pricing          bool   // as the last entry says
 	accepted, merged uint64 // events applied by this process
@@ -75,6 +76,7 @@ func (l *ledger) Apply(c quorum.Committed) error {
 		return err
 	}
 	stamp := event.Millis(e.Closed)
+	l.holdings.apply(e)
 	var err error
 	for _, m := range e.Merged {
 		err = errors.Join(err, l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
@@ -125,15 +127,20 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if e.Closed != 0 {
 		l.history.add(c.Index, &l.frontier, e)
 	}
-	// Neither region can accept an equal event any more, and all that the twin did accept is merged.
-	l.dedupe.Forget(min(l.closed, l.twinClosed) - millis(l.cluster.MaxAge) - 2*ageSlack)
+	l.dedupe.Forget(l.horizon())
 	return notify, l.dedupe.Load(e.Seed.GetRecords())
+}
+
+// horizon is the event time before which identities are not needed: neither region
+// can accept an equal event any more, and all that the twin did accept is merged.
+func (l *ledger) horizon() event.Millis {
+	return min(l.closed, l.twinClosed) - millis(l.cluster.MaxAge) - 2*ageSlack
 }
 
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
-		Ownership: l.ownership.Snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
+		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
 }
 
 // writeSnapshot writes a ledger, and the identities that had been stored by then.
@@ -167,6 +174,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()
+	l.holdings = restoreHoldings(at.Holdings)
 	return l.dedupe.Load(snapshot)
 }
 
@@ -175,5 +183,6 @@ func (l *ledger) forgetEvents() {
 	if l.dedupe = dedupe.NewTable(); l.dedupeBlock > 0 {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}
+	l.holdings = holdings{}
 	l.history.reset(&l.frontier)
 }

@@ -94,7 +94,8 @@ func (l *leader) dequeue() *shardpb.Shipped {
 
 // merge moves as much of the inbox into an entry as there is room for.
 func (l *leader) merge(p *proposal, elapsed time.Duration) error {
-	if l.lag > haltLag || l.noRoomToMerge() {
+	// Two regions that each filled their windows in a cut would not fit in one. Room comes back as events age.
+	if l.lag > haltLag || l.noRoomToMerge() || l.windows.Free < 0 {
 		return nil
 	}
 	if len(l.queue) > 0 {

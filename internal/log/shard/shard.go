@@ -6,6 +6,7 @@
 // ledger, and shows them to the feed through its History.
 //
 // ship.go carries entries to the twin, over connections that warm.go keeps ready.
+// budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and leash.go to what the twin can.
 package shard
 
@@ -22,6 +23,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -37,7 +39,6 @@ type Tuning struct {
 	CloseEvery  time.Duration // how often time is closed when nothing is sent
 	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
 	DiskReserve int64         // bytes of the disk that events may not fill
-	DedupeBytes int           // the most that one shard's identities may hold
 	DedupeBlock int           // records in a sealed block of identities; zero is the usual number
 	Log         wal.Limits
 }
@@ -45,7 +46,7 @@ type Tuning struct {
 // DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
 	return Tuning{CommitEvery: settings.SendBeat * 2 / 5, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
-		DiskReserve: 512 << 20, DedupeBytes: 1 << 30, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
+		DiskReserve: 512 << 20, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
 }
 
 // Config places a Shard.
@@ -53,6 +54,7 @@ type Config struct {
 	Cluster *settings.Cluster
 	FS      vfs.FS
 	Dir     string
+	Memory  func() budget.Memory // nil sets no limits
 	Tuning
 }
 
@@ -102,6 +104,9 @@ type replica struct {
 	marks  []mark  // oldest first
 	since  time.Duration
 	free   int64 // on the disk
+
+	disk         budget.Room // for this region's events
+	replicasHere int         // of any log, in the plan
 
 	ballasts ballasts
 
@@ -278,6 +283,7 @@ func (s *Shard) tick(r *replica, count int) {
 	}
 	if count%choreTicks == 0 {
 		s.checkDisk()
+		s.ledger.forgetCharges()
 		s.trim()
 		s.sendBallasts()
 		s.publishStatus()

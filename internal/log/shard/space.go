@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
@@ -24,13 +25,15 @@ func (s *Shard) checkDisk() {
 	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
 		s.free = int64(usage.AvailBytes)
 	}
-	var replicasHere int64
+	s.replicasHere = 0
 	for i := range s.view.Local.Shards {
 		if slices.Contains(s.view.Local.Shards[i].Nodes, s.env.Self().Node) {
-			replicasHere++
+			s.replicasHere++
 		}
 	}
-	s.group.SetDiskLow(s.free < s.DiskReserve+replicasHere*s.history.acceptedAfter(s.ledger.twinSaw))
+	logBytes, _, _ := s.log.Bytes(0)
+	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - int64(s.replicasHere)*s.history.acceptedAfter(s.ledger.twinSaw)}
+	s.group.SetDiskLow(s.disk.Free < 0)
 }
 
 // trim drops the log that neither a range nor the twin can need. The twin needs

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -26,6 +27,7 @@ type twins struct {
 	t       testing.TB
 	cluster settings.Cluster
 	tuning  Tuning
+	memory  budget.Memory
 	nodes   [2][]*testNode
 	cut     bool
 }
@@ -56,7 +58,7 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 
 func (w *twins) start(n *testNode) {
 	w.Start(n.addr, func(env actor.Env) actor.Actor {
-		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Tuning: w.tuning})
+		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning})
 		return n.Shard
 	})
 	p := &plan.Plan{Shards: []plan.Shard{{Nodes: names, Founders: names}}}

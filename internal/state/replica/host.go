@@ -11,8 +11,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -38,6 +40,8 @@ type Config struct {
 	Rules *rule.Source
 	// MaxUnsaved bounds the memory of events that no checkpoint holds yet, however large the ranges; 1 GiB if zero.
 	MaxUnsaved int64
+	// Memory says what the node has, for its reports to the logs; nil sets no limits.
+	Memory func() budget.Memory
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
 	// Courtesy is for loading a range that others serve meanwhile.
@@ -119,6 +123,8 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.retire(m.Range)
 	case []checkpoint.Report:
 		h.record(m)
+	case *feedpb.ListCells:
+		h.listCells(from, m)
 	case *plan.View:
 		h.mu.Lock()
 		h.plan = m.Local

@@ -171,6 +171,18 @@ func (r *Range) Admit(cell event.Cell) Slot {
 // Cell returns the cell that has a slot.
 func (r *Range) Cell(slot Slot) event.Cell { return r.live.cells.ids[slot] }
 
+// CellCount returns about how many cells are in memory.
+func (r *Range) CellCount() int { return int(r.live.cells.count()) }
+
+// Cells returns the cells that are in memory.
+func (r *Range) Cells() []event.Cell {
+	defer runtime.KeepAlive(r)
+	r.catchUp()
+	cells := make([]event.Cell, 0, r.CellCount())
+	r.live.cells.used.each(func(s Slot) { cells = append(cells, r.Cell(s)) })
+	return cells
+}
+
 // MemoryBytes returns about how much memory the range holds.
 func (r *Range) MemoryBytes() int64 {
 	defer runtime.KeepAlive(r)

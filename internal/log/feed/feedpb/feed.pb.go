@@ -351,6 +351,7 @@ type Progress struct {
 	Saved []*Cursor `protobuf:"bytes,5,rep,name=saved,proto3" json:"saved,omitempty"`
 	// Ranges that are being loaded, and will then read on from there.
 	Loading       []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
+	Room          *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +428,214 @@ func (x *Progress) GetLoading() []*Cursor {
 	return nil
 }
 
+func (x *Progress) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+// What one copy of every range would hold, and how much more before this node
+// is full, if all were like the ranges here.
+type Room struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         int64                  `protobuf:"varint,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	FreeCells     int64                  `protobuf:"zigzag64,2,opt,name=free_cells,json=freeCells,proto3" json:"free_cells,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	FreeBytes     int64                  `protobuf:"zigzag64,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Room) GetCells() int64 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
+func (x *Room) GetFreeCells() int64 {
+	if x != nil {
+		return x.FreeCells
+	}
+	return 0
+}
+
+func (x *Room) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Room) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+// A shard's leader asks a replica of a range for its KnownCells.
+type ListCells struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	// How many more cells the set should have room for.
+	Room          uint32 `protobuf:"varint,2,opt,name=room,proto3" json:"room,omitempty"`
+	Salt          uint64 `protobuf:"fixed64,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCells) Reset() {
+	*x = ListCells{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCells) ProtoMessage() {}
+
+func (x *ListCells) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
+func (*ListCells) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListCells) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *ListCells) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *ListCells) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+// The cells that a range has in memory, as a budget.CellSet.
+type KnownCells struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Room          uint32                 `protobuf:"varint,2,opt,name=room,proto3" json:"room,omitempty"`
+	Salt          uint64                 `protobuf:"fixed64,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	Slots         []uint32               `protobuf:"fixed32,4,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownCells) Reset() {
+	*x = KnownCells{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownCells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownCells) ProtoMessage() {}
+
+func (x *KnownCells) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownCells.ProtoReflect.Descriptor instead.
+func (*KnownCells) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KnownCells) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *KnownCells) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *KnownCells) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *KnownCells) GetSlots() []uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
@@ -457,7 +666,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04late\x18\n" +
 	" \x03(\x06R\x04late\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
-	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\"\xea\x01\n" +
+	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\"\x94\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -465,7 +674,25 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"validForMs\x120\n" +
 	"\aapplied\x18\x04 \x03(\v2\x16.twinsurge.feed.CursorR\aapplied\x12,\n" +
 	"\x05saved\x18\x05 \x03(\v2\x16.twinsurge.feed.CursorR\x05saved\x120\n" +
-	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloadingB9Z7github.com/twinsurge/twinsurge/internal/log/feed/feedpbb\x06proto3"
+	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloading\x12(\n" +
+	"\x04room\x18\a \x01(\v2\x14.twinsurge.feed.RoomR\x04room\"p\n" +
+	"\x04Room\x12\x14\n" +
+	"\x05cells\x18\x01 \x01(\x03R\x05cells\x12\x1d\n" +
+	"\n" +
+	"free_cells\x18\x02 \x01(\x12R\tfreeCells\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x04 \x01(\x12R\tfreeBytes\"I\n" +
+	"\tListCells\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
+	"\x04room\x18\x02 \x01(\rR\x04room\x12\x12\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"`\n" +
+	"\n" +
+	"KnownCells\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
+	"\x04room\x18\x02 \x01(\rR\x04room\x12\x12\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x14\n" +
+	"\x05slots\x18\x04 \x03(\aR\x05slotsB9Z7github.com/twinsurge/twinsurge/internal/log/feed/feedpbb\x06proto3"
 
 var (
 	file_twinsurge_feed_feed_proto_rawDescOnce sync.Once
@@ -479,32 +706,36 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 	return file_twinsurge_feed_feed_proto_rawDescData
 }
 
-var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Position)(nil),          // 0: twinsurge.feed.Position
 	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
 	(*Pull)(nil),              // 2: twinsurge.feed.Pull
 	(*Stretch)(nil),           // 3: twinsurge.feed.Stretch
 	(*Progress)(nil),          // 4: twinsurge.feed.Progress
-	(*registerpb.Have)(nil),   // 5: twinsurge.register.Have
-	(*leasepb.Step)(nil),      // 6: twinsurge.lease.Step
-	(*registerpb.Update)(nil), // 7: twinsurge.register.Update
+	(*Room)(nil),              // 5: twinsurge.feed.Room
+	(*ListCells)(nil),         // 6: twinsurge.feed.ListCells
+	(*KnownCells)(nil),        // 7: twinsurge.feed.KnownCells
+	(*registerpb.Have)(nil),   // 8: twinsurge.register.Have
+	(*leasepb.Step)(nil),      // 9: twinsurge.lease.Step
+	(*registerpb.Update)(nil), // 10: twinsurge.register.Update
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
-	0, // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
-	1, // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
-	5, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
-	0, // 3: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
-	6, // 4: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
-	7, // 5: twinsurge.feed.Stretch.register:type_name -> twinsurge.register.Update
-	1, // 6: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1, // 7: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1, // 8: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
+	1,  // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
+	8,  // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
+	0,  // 3: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
+	9,  // 4: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
+	10, // 5: twinsurge.feed.Stretch.register:type_name -> twinsurge.register.Update
+	1,  // 6: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1,  // 7: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1,  // 8: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	5,  // 9: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }
@@ -518,7 +749,7 @@ func file_twinsurge_feed_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_feed_feed_proto_rawDesc), len(file_twinsurge_feed_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,7 +108,9 @@ type Entry struct {
 	// Prices that this region published. They come before the entry's ownership.
 	Steps []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Caps and policies, from either region.
-	Register      *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	// What clients were charged since the last entry that said.
+	Charges       []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,143 @@ func (x *Entry) GetRegister() *registerpb.Records {
 	return nil
 }
 
+func (x *Entry) GetCharges() []*Charge {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+type Charge struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	// By budget.Store.
+	Amounts       []int64 `protobuf:"varint,2,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Charge) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *Charge) GetAmounts() []int64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+// What clients were charged for one store, in one period of commit time.
+type Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Clients       []string               `protobuf:"bytes,4,rep,name=clients,proto3" json:"clients,omitempty"`
+	Amounts       []int64                `protobuf:"varint,5,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Holdings) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Holdings) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Holdings) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Holdings) GetClients() []string {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Holdings) GetAmounts() []int64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
 // One entry of the twin's, split by whether we had accepted the same events.
 type Merged struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -262,7 +401,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[1]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +413,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[1]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +426,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Merged) GetClosed() int64 {
@@ -339,7 +478,7 @@ type Pairing struct {
 
 func (x *Pairing) Reset() {
 	*x = Pairing{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +490,7 @@ func (x *Pairing) String() string {
 func (*Pairing) ProtoMessage() {}
 
 func (x *Pairing) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +503,7 @@ func (x *Pairing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairing.ProtoReflect.Descriptor instead.
 func (*Pairing) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pairing) GetIncarnation() uint64 {
@@ -454,7 +593,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +605,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +618,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -574,7 +713,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +725,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +738,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -677,7 +816,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +828,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +841,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -748,7 +887,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +899,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +912,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -827,7 +966,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +978,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +991,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -901,7 +1040,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1052,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1065,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -956,7 +1095,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1107,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1120,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Knock) GetBack() bool {
@@ -1012,13 +1151,14 @@ type Ledger struct {
 	Seeded        int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	Verdict       *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Register      *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Holdings      []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1170,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1183,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -1123,6 +1263,13 @@ func (x *Ledger) GetRegister() *registerpb.Records {
 	return nil
 }
 
+func (x *Ledger) GetHoldings() []*Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 // Order is an operator's command to a shard's replicas.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1146,7 +1293,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1305,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1318,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1330,7 +1477,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1489,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1502,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -1385,7 +1532,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1544,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1557,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -1445,7 +1592,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\xd0\x04\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\x83\x05\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -1464,7 +1611,17 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04seed\x18\f \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x123\n" +
 	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"{\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
+	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\":\n" +
+	"\x06Charge\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
+	"\aamounts\x18\x02 \x03(\x03R\aamounts\"\x82\x01\n" +
+	"\bHoldings\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x18\n" +
+	"\aclients\x18\x04 \x03(\tR\aclients\x12\x18\n" +
+	"\aamounts\x18\x05 \x03(\x03R\aamounts\"{\n" +
 	"\x06Merged\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
@@ -1526,7 +1683,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"5\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x18\n" +
-	"\aballast\x18\x02 \x01(\fR\aballast\"\xa9\x03\n" +
+	"\aballast\x18\x02 \x01(\fR\aballast\"\xe0\x03\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -1541,7 +1698,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06seeded\x18\t \x01(\x03R\x06seeded\x123\n" +
 	"\averdict\x18\n" +
 	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"\xf3\x02\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x125\n" +
+	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\xf3\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -1583,65 +1741,69 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(*Entry)(nil),              // 1: twinsurge.shard.Entry
-	(*Merged)(nil),             // 2: twinsurge.shard.Merged
-	(*Pairing)(nil),            // 3: twinsurge.shard.Pairing
-	(*Greeting)(nil),           // 4: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 5: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 6: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 7: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 8: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 9: twinsurge.shard.Comparison
-	(*Knock)(nil),              // 10: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 11: twinsurge.shard.Ledger
-	(*Order)(nil),              // 12: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 13: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 14: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 15: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 16: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 17: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 18: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 19: twinsurge.lease.Zones
-	(*digestpb.Samples)(nil),   // 20: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 21: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 22: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 23: twinsurge.register.Reply
+	(*Charge)(nil),             // 2: twinsurge.shard.Charge
+	(*Holdings)(nil),           // 3: twinsurge.shard.Holdings
+	(*Merged)(nil),             // 4: twinsurge.shard.Merged
+	(*Pairing)(nil),            // 5: twinsurge.shard.Pairing
+	(*Greeting)(nil),           // 6: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 7: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 8: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 9: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 10: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 11: twinsurge.shard.Comparison
+	(*Knock)(nil),              // 12: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 13: twinsurge.shard.Ledger
+	(*Order)(nil),              // 14: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 15: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 16: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 17: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 18: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 19: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 20: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 21: twinsurge.lease.Zones
+	(*digestpb.Samples)(nil),   // 22: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 23: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 24: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 25: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
-	2,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
-	3,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	15, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	7,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	16, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	17, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	18, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	17, // 7: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 8: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	3,  // 9: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	19, // 10: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	4,  // 11: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 12: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	7,  // 13: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	18, // 14: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	17, // 15: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	4,  // 16: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	4,  // 17: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	20, // 18: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	3,  // 19: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	21, // 20: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	16, // 21: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	18, // 22: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	13, // 23: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	22, // 24: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	23, // 25: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
+	5,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
+	17, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	9,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	18, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	19, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	20, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	2,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
+	19, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	5,  // 10: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	21, // 11: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	6,  // 12: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	8,  // 13: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	9,  // 14: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	20, // 15: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	19, // 16: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	6,  // 17: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	6,  // 18: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	22, // 19: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	5,  // 20: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	23, // 21: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	18, // 22: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	20, // 23: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	3,  // 24: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	15, // 25: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	24, // 26: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	25, // 27: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -1649,7 +1811,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[11].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[13].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -1665,7 +1827,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,88 @@
+// Package budget divides among clients the stores that their events make grow.
+//
+// There is one rule, the dynamic threshold of Choudhury and Hahne for a switch's
+// shared buffer: a client may add to a store while it holds less than alpha times
+// what is still free. So the largest holder is refused first, no number of clients
+// can fill the store, and what is left is room for those that hold little.
+package budget
+
+import "math"
+
+// Store is something that events take room in.
+type Store int
+
+// The stores. Entries of the log have these numbers in them.
+const (
+	Identities Store = iota // bytes of one shard's dedupe table
+	Cells                   // cells that the region has in memory
+	Windows                 // bytes of one copy of all the region's windows
+	Disk                    // bytes of a log leader's disk
+
+	Stores = iota
+)
+
+func (s Store) String() string { return [Stores]string{"identities", "cells", "windows", "disk"}[s] }
+
+// alpha is a half for what a cut can double: a client alone gets a third, and if it takes that in
+// both regions, the merge still leaves a third for others. Windows are most of a node's memory, so
+// one client must be able to use most of them, and there the merge can wait until events have aged out.
+var alpha = [Stores]float64{Identities: 0.5, Cells: 2, Windows: 2, Disk: 0.5}
+
+// Allowance returns what a client would hold when it was refused, if nobody else added anything.
+func (s Store) Allowance(r Room, held int64) int64 {
+	return max(0, int64(float64(held+r.Free)*alpha[s]/(1+alpha[s])))
+}
+
+// Amounts has a number for each store.
+type Amounts [Stores]int64
+
+// Room is how full a store is. Free is negative in one that is over its limit.
+type Room struct{ Used, Free int64 }
+
+// Unlimited is the room of a store of which nothing is known.
+var Unlimited = Room{Free: math.MaxInt64 / 4}
+
+const (
+	// EventBytes is a usual event's part of the windows, and MaxEventBytes that of one with a new actor.
+	EventBytes, MaxEventBytes = 6, 48
+	// CellBytes is a cell's sums, totals and price, and their copies while a checkpoint is made.
+	CellBytes = 512
+)
+
+// Memory is what a node has. The zero Memory sets no limits.
+type Memory struct {
+	Limit     int64 // the most that the process may ever hold
+	Available int64 // what it could still get, if other programs share the machine
+}
+
+const (
+	// processBytes is what a node takes for its buffers and caches under load.
+	processBytes = 512 << 20
+	// maxIdentityBytes holds on any machine: a snapshot copies the whole table, and a restart reads it.
+	maxIdentityBytes = 2 << 30
+)
+
+// ForIdentities returns the room of one dedupe table, on a node with that many. They share an eighth of the memory.
+func (m Memory) ForIdentities(bytes int64, tables int) Room {
+	return m.room(bytes, min(m.Limit/8/int64(max(tables, 1)), maxIdentityBytes), 1)
+}
+
+// ForCells returns a node's room for cells, which may take a quarter of its memory.
+func (m Memory) ForCells(cells int64) Room { return m.room(cells, m.Limit/4/CellBytes, CellBytes) }
+
+// ForCellSets returns the room for a whole region's cells in a log leader's CellSets, which only a very large region fills first.
+func (m Memory) ForCellSets(cells int64) Room {
+	return m.room(cells, m.Limit/16/CellSetBytes, CellSetBytes)
+}
+
+// ForWindows returns a node's room for windows, their cells included: three quarters of what the process itself leaves.
+func (m Memory) ForWindows(bytes int64) Room {
+	return m.room(bytes, max(m.Limit-processBytes, m.Limit/2)/4*3, 1)
+}
+
+func (m Memory) room(used, limit, unitBytes int64) Room {
+	if m.Limit == 0 {
+		return Room{used, Unlimited.Free}
+	}
+	return Room{used, min(limit-used, m.Available/unitBytes)}
+}

@@ -1,0 +1,235 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	// chargeEvery is how often a leader writes what it has charged into the log.
+	chargeEvery = time.Second
+	// An event is in a window for eventLife. Its cell leaves memory at the first base piece after that.
+	eventLife, cellLife = 15 * time.Minute, 25 * time.Minute
+)
+
+// budgets is what a leader needs to hold its clients to the rule of package budget.
+//
+// It charges its own ledger at once, and the other replicas charge theirs from the log,
+// so that a successor refuses the same clients.
+//
+// Cells and windows are filled through every shard of both regions, and measured at
+// the ranges, a second or two late. In that time a client can send more than a small
+// node holds. So a leader takes each client to be doing through every shard what it does
+// here, and counts what it has just sent as if each event cost as much as one can.
+type budgets struct {
+	cells, windows budget.Room // at the node that has least
+	known          knownCells
+
+	recent, earlier spell // since charges were last written, and the time before
+}
+
+// spell is what clients have sent in about chargeEvery.
+type spell struct {
+	since  time.Duration
+	usage  map[admission.Client]usage
+	events int64 // of all of them
+}
+
+type usage struct {
+	charged       budget.Amounts
+	events, cells int64 // cells counts each event that may be for a new one
+}
+
+func newBudgets() budgets {
+	return budgets{cells: budget.Unlimited, windows: budget.Unlimited, recent: spell{usage: map[admission.Client]usage{}}}
+}
+
+// holdings has the part of a ledger that says who holds each store.
+type holdings [budget.Stores]budget.Holdings
+
+func (s *Shard) memory() budget.Memory {
+	if s.Memory == nil {
+		return budget.Memory{}
+	}
+	return s.Memory()
+}
+
+// assessRoom takes in what the ranges have reported.
+func (l *leader) assessRoom() {
+	l.cells, l.windows = l.readers.Room()
+	l.cells.Free = min(l.cells.Free, l.memory().ForCellSets(l.cells.Used).Free)
+	if l.watchCells(0) {
+		l.tendCells()
+	}
+}
+
+func (l *leader) rooms() [budget.Stores]budget.Room {
+	return [...]budget.Room{budget.Identities: l.memory().ForIdentities(int64(l.ledger.dedupe.Bytes()), l.replicasHere),
+		budget.Cells: l.cells, budget.Windows: l.windows, budget.Disk: l.disk}
+}
+
+// holding returns how much of a store a client is taken to hold.
+func (l *leader) holding(store budget.Store, client admission.Client) int64 {
+	h, shards := &l.ledger.holdings[store], int64(l.Cluster.Shards)
+	switch charged := h.Held(client); {
+	case store == budget.Cells:
+		return charged * shards
+	case store == budget.Windows && charged > 0:
+		// What an event costs depends on the others, so the windows are divided as the charges
+		// are. The bound spares a client that has this shard to itself while another fills the rest.
+		share := float64(charged) / float64(h.All())
+		return min(int64(share*float64(l.windows.Used)), charged*shards*budget.MaxEventBytes/budget.EventBytes)
+	default:
+		return charged
+	}
+}
+
+// leaders returns how many let events in at once.
+func (l *leader) leaders() int64 { return 2 * int64(l.Cluster.Shards) }
+
+// tab is what one request has used, and what it may, while its spans are accepted.
+type tab struct {
+	client      admission.Client
+	used, limit usage
+	refused     error // why some events were left out
+	cuts        int   // spans that were made for that
+}
+
+func (l *leader) openTab(client admission.Client) tab {
+	t, rooms := tab{client: client}, l.rooms()
+	left := func(store budget.Store) int64 {
+		held := l.holding(store, client)
+		return store.Allowance(rooms[store], held) - held
+	}
+	recent, earlier := l.recent.usage[client], l.earlier.usage[client]
+	t.limit.charged = budget.Amounts{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk)}
+	t.limit.events = left(budget.Windows)/l.leaders()/budget.MaxEventBytes - recent.events - earlier.events
+	t.limit.cells = left(budget.Cells)/l.leaders() - recent.cells - earlier.cells
+	return t
+}
+
+// These don't name other clients, as status does.
+var (
+	errNoIdentities = refusal.Exhausted("identities", "this client has used up its share of the memory for identities; "+
+		"send fewer and larger batches, from fewer sources, with seqs that count up")
+	errNoWindows = refusal.Exhausted("windows", "this client has used up its share of the memory for windows; resend later")
+	errNoDisk    = refusal.New(refusal.DiskFull, "this client has used up its share of the log's disk; resend later, or to the other region")
+)
+
+// store adds a span of new events to an entry, as far as the tab allows. A resend of
+// what is stored doesn't come here, and so is answered whatever its client holds.
+func (l *leader) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
+	used := &t.used
+	add := func(s *event.Span) {
+		before := len(p.Accepted)
+		p.Accepted, used.events = appendSpan(p.Accepted, s), used.events+int64(s.Count)
+		used.charged[budget.Windows] += int64(s.Count) * budget.EventBytes
+		used.charged[budget.Identities] += int64(l.ledger.dedupe.Cost(key))
+		used.charged[budget.Disk] += int64(len(p.Accepted) - before)
+		l.ledger.add(key, s, l.ledger.region, event.Millis(p.Closed))
+	}
+	switch {
+	case used.charged[budget.Identities] >= t.limit.charged[budget.Identities]:
+		t.refused = errNoIdentities
+	case used.charged[budget.Disk] >= t.limit.charged[budget.Disk]:
+		t.refused = errNoDisk
+	case used.events >= t.limit.events:
+		t.refused = errNoWindows
+	case l.watchCells(used.events + int64(s.Count)):
+		l.known.sift(t, s, add)
+	default:
+		used.cells += int64(s.Count)
+		add(s)
+	}
+}
+
+func (l *leader) closeTab(t *tab, at event.Millis) {
+	if t.used == (usage{}) {
+		return
+	}
+	u := l.recent.usage[t.client]
+	for store, amount := range t.used.charged {
+		l.ledger.holdings[store].Charge(t.client, amount, at)
+		u.charged[store] += amount
+	}
+	u.events, u.cells = u.events+t.used.events, u.cells+t.used.cells
+	l.recent.usage[t.client], l.recent.events = u, l.recent.events+t.used.events
+}
+
+// chargeOthers accounts for the twin's events, so that clients here aren't taken to hold them.
+func (l *leader) chargeOthers(events uint64, at event.Millis) {
+	l.closeTab(&tab{client: budget.Others, used: usage{charged: budget.Amounts{budget.Windows: int64(events) * budget.EventBytes}}}, at)
+}
+
+// writeCharges tells the other replicas, though not in every entry: a client's name is as long as a few events.
+func (l *leader) writeCharges(p *proposal) {
+	if now := l.env.Uptime(); now-l.recent.since >= chargeEvery {
+		for _, client := range slices.Sorted(maps.Keys(l.recent.usage)) {
+			p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(l.recent.usage[client].charged)[:]})
+		}
+		l.earlier, l.recent = l.recent, spell{since: now, usage: map[admission.Client]usage{}}
+	}
+}
+
+func (h *holdings) apply(e *shardpb.Entry) {
+	for _, c := range e.Charges {
+		for store, amount := range c.Amounts[:min(len(c.Amounts), len(h))] {
+			h[store].Charge(admission.Client(c.Client), amount, event.Millis(e.Closed))
+		}
+	}
+}
+
+// forgetCharges follows what leaves each store.
+func (l *ledger) forgetCharges() {
+	for store, through := range [...]event.Millis{budget.Identities: l.horizon(), budget.Cells: l.closed - millis(cellLife),
+		budget.Windows: l.closed - millis(eventLife), budget.Disk: l.history.Extent().Trimmed} {
+		l.holdings[store].Forget(through)
+	}
+}
+
+func (h *holdings) snapshot() (periods []*shardpb.Holdings) {
+	for store := range h {
+		for _, p := range h[store].Periods() {
+			saved := &shardpb.Holdings{Store: uint32(store), From: int64(p.From), Through: int64(p.Through)}
+			for _, client := range slices.Sorted(maps.Keys(p.Charges)) {
+				saved.Clients, saved.Amounts = append(saved.Clients, string(client)), append(saved.Amounts, p.Charges[client])
+			}
+			periods = append(periods, saved)
+		}
+	}
+	return periods
+}
+
+func restoreHoldings(periods []*shardpb.Holdings) (h holdings) {
+	for _, saved := range periods {
+		p := budget.Period{From: event.Millis(saved.From), Through: event.Millis(saved.Through), Charges: map[admission.Client]int64{}}
+		for i := range min(len(saved.Clients), len(saved.Amounts)) {
+			p.Charges[admission.Client(saved.Clients[i])] = saved.Amounts[i]
+		}
+		if int(saved.Store) < len(h) {
+			h[saved.Store].Restore(p)
+		}
+	}
+	return h
+}
+
+func (l *leader) describeBudgets() (budgets []*apiv1.BudgetStatus) {
+	for i, room := range l.rooms() {
+		if store := budget.Store(i); room.Free < budget.Unlimited.Free {
+			client, _ := l.ledger.holdings[store].Largest()
+			held := l.holding(store, client)
+			budgets = append(budgets, &apiv1.BudgetStatus{Store: store.String(), Used: room.Used, Free: max(room.Free, 0),
+				LargestClient: string(client), Held: held, Allowed: store.Allowance(room, held)})
+		}
+	}
+	return budgets
+}

@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// try sends spans as a client, and again only if the leader changes.
+func (w *twins) try(region event.Region, client admission.Client, spans ...event.Span) (ack Ack, err error) {
+	w.t.Helper()
+	for {
+		answered := false
+		w.Tell(w.leader(region).env.Self(), &Append{Client: client, Spans: spans, Done: func(a Ack, e error) { ack, err, answered = a, e, true }})
+		w.await("the answer", time.Minute, func() bool { return answered })
+		if reason := refusal.ReasonOf(err); reason != refusal.Elsewhere && reason != refusal.Unavailable {
+			return ack, err
+		}
+		w.Run(50 * time.Millisecond)
+	}
+}
+
+// fill sends one request after another until the client is refused, for want of what.
+func (w *twins) fill(region event.Region, client admission.Client, what string, request func(i int) []event.Span) {
+	w.t.Helper()
+	for i := range 1000 {
+		if _, err := w.try(region, client, request(i)...); err != nil {
+			w.wantRefused(err, what)
+			return
+		}
+	}
+	w.t.Fatalf("%s was never refused", client)
+}
+
+func (w *twins) wantRefused(err error, what string) {
+	w.t.Helper()
+	if reason := refusal.ReasonOf(err); reason != refusal.Overloaded && reason != refusal.DiskFull || !strings.Contains(err.Error(), what) {
+		w.t.Fatalf("got %v, want a refusal for want of %s", err, what)
+	}
+}
+
+func (w *twins) wantTaken(region event.Region, client admission.Client, spans ...event.Span) {
+	w.t.Helper()
+	if _, err := w.try(region, client, spans...); err != nil {
+		w.t.Fatalf("%v refuses %s: %v", region, client, err)
+	}
+}
+
+// tinySources returns a function that makes requests of one event from each of 500 new sources.
+func tinySources(prefix string) func(int) []event.Span {
+	return func(i int) (spans []event.Span) {
+		for j := range 500 {
+			spans = append(spans, span(fmt.Sprint(prefix, i, "/", j), 0, 1))
+		}
+		return spans
+	}
+}
+
+func smallMachines(w *twins) {
+	w.memory = budget.Memory{Limit: 96 << 20, Available: 96 << 20}
+	w.tuning.DedupeBlock = 512
+}
+
+func TestOnlyTheClientWithTheMostIdentitiesIsRefused(t *testing.T) {
+	w := newTwins(t, 1, smallMachines, func(w *twins) { w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 64<<10 })
+	w.fill(east, "greedy", "identities", tinySources("a"))
+	if ack, err := w.try(east, "greedy", tinySources("a")(0)...); err != nil || ack.Duplicates != 500 {
+		t.Fatalf("a resend, which takes no room, got %+v, %v", ack, err)
+	}
+	stillHolds := func(when string) {
+		t.Helper()
+		w.settle()
+		_, err := w.try(east, "greedy", tinySources("b"+when)(0)...)
+		w.wantRefused(err, "identities")
+		w.wantTaken(east, "modest", tinySources("c"+when)(0)...)
+		w.wantTaken(west, "modest", tinySources("d"+when)(0)...)
+	}
+	stillHolds("at first")
+
+	w.Run(2 * chargeEvery)
+	old := w.nodes[east][slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.leader != nil })]
+	w.kill(old)
+	stillHolds("under a new leader")
+
+	w.start(old)
+	charged := w.leader(east).ledger.closed
+	w.await("the charges to be trimmed", time.Minute, func() bool {
+		w.reportCheckpoints(east)
+		return !slices.ContainsFunc(w.nodes[east], func(n *testNode) bool { return n.history.Extent().Trimmed < charged-millis(chargeEvery) })
+	})
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+		w.start(n)
+	}
+	stillHolds("from a snapshot")
+}
+
+func TestAClientThatFillsBothRegionsInACutLeavesRoomForOthers(t *testing.T) {
+	w := newTwins(t, 1, smallMachines)
+	w.cut = true
+	w.fill(east, "greedy", "identities", tinySources("a"))
+	w.fill(west, "greedy", "identities", tinySources("b"))
+	w.cut = false
+	w.settle()
+	w.wantTaken(east, "modest", tinySources("c")(0)...)
+	w.wantTaken(west, "modest", tinySources("d")(0)...)
+}
+
+func TestAClientIsTakenAgainOnceItsIdentitiesAreForgotten(t *testing.T) {
+	w := newTwins(t, 1, smallMachines, func(w *twins) { w.cluster.MaxAge = time.Second })
+	w.fill(east, "greedy", "identities", tinySources("a"))
+	w.Run(90 * time.Second)
+	w.wantTaken(east, "greedy", event.NewSpan("s", 0, []event.Event{{Time: w.leader(east).ledger.closed, Cell: 0x892a100d2c3ffff}}))
+}
+
+// reportRoom tells a region's leader how full its ranges are, for an hour.
+func (w *twins) reportRoom(region event.Region, room *feedpb.Room) {
+	l := w.leader(region)
+	l.Receive(w.nodes[region][0].addr, &feedpb.Progress{Seq: uint64(l.ledger.closed), ValidForMs: 3_600_000, Room: room})
+	w.Run(2 * assessEvery)
+}
+
+func TestFullWindowsRefuseTheLargestSenderAndThenHoldTheMergeBack(t *testing.T) {
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second) // until the preferred replica leads
+	w.reportRoom(east, &feedpb.Room{FreeCells: 1 << 30, Bytes: 1 << 30, FreeBytes: 4 << 20})
+	w.fill(east, "greedy", "windows", func(i int) []event.Span { return []event.Span{span(fmt.Sprint(i), 0, 5000)} })
+	w.wantTaken(east, "modest", span("m", 0, 10))
+
+	w.reportRoom(east, &feedpb.Room{FreeCells: 1 << 30, Bytes: 1 << 30, FreeBytes: -1})
+	w.wantTaken(west, "modest", span("m", 10, 20))
+	if w.Run(5 * time.Second); w.leader(east).ledger.merged > 0 {
+		t.Fatal("events were merged into windows that are over their limit")
+	}
+	w.reportRoom(east, &feedpb.Room{FreeCells: 1 << 30, Bytes: 1 << 30, FreeBytes: 1})
+	w.merged(east, time.Minute)
+}
+
+func TestAtTheLimitOnCellsEveryOtherEventIsStoredAndAResendGetsFurther(t *testing.T) {
+	const known, events = event.Cell(0x892a100d2c3ffff), 6000
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	w.reportRoom(east, &feedpb.Room{Cells: 1000, FreeBytes: 1 << 30})
+	set := budget.NewCellSet(1, 7)
+	set.Add(known)
+	w.leader(east).Receive(w.nodes[east][0].addr, &feedpb.KnownCells{Salt: set.Salt, Slots: set.Slots})
+	batch, _ := event.DecodeBlock(nil, span("s", 0, events).Block)
+	for i := 1; i < events; i += 2 {
+		batch[i].Cell = 0x892a100d2c7ffff
+	}
+	for _, want := range []int{maxCuts, 2 * maxCuts, events / 2} {
+		_, err := w.try(east, "mapper", event.NewSpan("s", 0, batch))
+		w.wantRefused(err, `seq 1 of source "s" for 892a100d2c7ffff`)
+		if stored := len(w.recount(east, 0)); stored != want {
+			t.Fatalf("%d events are stored, want %d", stored, want)
+		}
+	}
+	w.reportRoom(east, &feedpb.Room{Cells: 1000, FreeCells: 1 << 30, FreeBytes: 1 << 30})
+	w.wantTaken(east, "mapper", event.NewSpan("s", 0, batch))
+	w.settle()
+	w.wantEachOnce(events)
+}
+
+// smallDisk is as large as size, and holds only the log.
+type smallDisk struct {
+	vfs.FS
+	size uint64
+}
+
+func (d smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	names, err := d.List(dir)
+	usage := vfs.DiskUsage{AvailBytes: d.size}
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(dir, name)); err == nil {
+			usage.AvailBytes -= uint64(info.Size())
+		}
+	}
+	return usage, err
+}
+
+func TestOnlyTheClientThatFillsTheDiskInACutIsRefused(t *testing.T) {
+	w := newTwins(t, 1)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+		n.disk = smallDisk{n.disk, uint64(w.tuning.DiskReserve) + 4<<20}
+		w.start(n)
+	}
+	w.cut = true
+	w.fill(east, "greedy", "disk", func(i int) []event.Span { return []event.Span{span(fmt.Sprint(i), 0, 10_000)} })
+	w.Run(time.Second)
+	w.wantTaken(east, "modest", span("m", 0, 10_000))
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	// A range's cells are fetched again for those that have left memory, and soon after a refusal for those that came by other shards.
+	refreshCellsEvery, refreshAfterRefusal, askAgainAfter = time.Minute, 3 * time.Second, 500 * time.Millisecond
+	// maxCellsAsked bounds the sets that are asked for at once.
+	maxCellsAsked = 512 << 10
+	// maxCuts bounds the spans that one request becomes when events are left out of it. A resend gets further.
+	maxCuts = 1024
+)
+
+// knownCells lets a leader tell an event for a new cell. Only the ranges know which
+// cells they have, and looking each event's up costs a cache miss. So it is empty
+// while there is ample room for cells, and otherwise has a set from each range.
+type knownCells struct {
+	ranges   []rangeCells
+	next     int // the range to look at first, so that all get their turn
+	neededAt time.Duration
+	events   []event.Event // scratch
+}
+
+type rangeCells struct {
+	budget.CellSet               // the zero set until the range has answered
+	room           int           // for more cells
+	takenAt, due   time.Duration // due is when to ask again
+	asked          int           // times since it last answered
+}
+
+// watchCells reports whether new cells must be counted: once their store is half full, or the events that the
+// ranges have yet to report, and so many more, would take half of a newcomer's allowance if all were for
+// new cells. The other half lasts until the sets have come.
+func (l *leader) watchCells(events int64) bool {
+	k, unreported := &l.known, l.leaders()*(l.earlier.events+l.recent.events+events)
+	if l.cells.Used >= l.cells.Free || unreported >= budget.Cells.Allowance(l.cells, 0)/2 {
+		if k.neededAt = l.env.Uptime(); k.ranges == nil {
+			k.ranges = make([]rangeCells, l.Cluster.Ranges)
+			l.tendCells()
+		}
+	}
+	return k.ranges != nil
+}
+
+// tendCells asks for the sets that are due, or drops them all if they are no longer needed.
+func (l *leader) tendCells() {
+	k, now, ranges := &l.known, l.env.Uptime(), int64(l.Cluster.Ranges)
+	if now-k.neededAt > refreshCellsEvery {
+		*k = knownCells{}
+	}
+	// A set has room for its part of what this leader could let in before the ranges report again.
+	const leastRoom = 256
+	room := min(max(l.cells.Free/l.leaders()/ranges, leastRoom), maxCellsAsked)
+	var cellsAsked int64
+	for n := min(len(k.ranges), len(l.view.Local.Ranges)); n > 0 && cellsAsked < maxCellsAsked; n-- {
+		id := k.next
+		k.next = (id + 1) % len(l.view.Local.Ranges)
+		if r, replicas := &k.ranges[id], l.view.Local.Ranges[id].Replicas; now >= r.due && len(replicas) > 0 {
+			l.env.Send(l.env.Self().Sibling(actor.State, 0).At(replicas[r.asked%len(replicas)]),
+				&feedpb.ListCells{Range: uint32(id), Room: uint32(room), Salt: l.env.Rand().Uint64()})
+			r.asked, r.due, cellsAsked = r.asked+1, now+askAgainAfter, cellsAsked+room+l.cells.Used/ranges
+		}
+	}
+}
+
+func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
+	if int(answer.Range) < len(k.ranges) {
+		k.ranges[answer.Range] = rangeCells{CellSet: budget.CellSet{Salt: answer.Salt, Slots: answer.Slots},
+			room: int(answer.Room), takenAt: now, due: now + refreshCellsEvery}
+	}
+}
+
+// admit reports whether an event for a cell may be stored, and puts a new cell on the tab. While the
+// range's set is missing or full, each event that it doesn't know is taken for a new cell, but not charged.
+func (k *knownCells) admit(t *tab, cell event.Cell) bool {
+	r := &k.ranges[cell.Range(len(k.ranges))]
+	if r.Has(cell) {
+		return true
+	}
+	if t.used.cells >= t.limit.cells {
+		if r.asked == 0 {
+			r.due = min(r.due, r.takenAt+refreshAfterRefusal)
+		}
+		return false
+	}
+	if t.used.cells++; r.room > 0 {
+		r.Add(cell)
+		t.used.charged[budget.Cells]++
+		t.used.charged[budget.Windows] += budget.CellBytes
+		if r.room--; r.room == 0 {
+			r.due = 0
+		}
+	}
+	return true
+}
+
+// sift passes store a span, or if some of its events are for cells that its client has no room for, each run of the others.
+func (k *knownCells) sift(t *tab, s *event.Span, store func(*event.Span)) {
+	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
+	from := 0
+	storeUpTo := func(to int) {
+		if to > from {
+			store(new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), k.events[from:to])))
+			t.cuts++
+		}
+	}
+	for i := range k.events {
+		if cell := k.events[i].Cell; !k.admit(t, cell) {
+			if t.refused == nil {
+				t.refused = refusal.Exhausted("cells", "this client has used up its share of the memory for cells, so events for new ones are refused, "+
+					"such as seq %d of source %q for %v; its other events are still taken", s.FirstSeq+uint64(i), s.Source, cell)
+			}
+			if t.cuts >= maxCuts {
+				return
+			}
+			storeUpTo(i)
+			from = i + 1
+		}
+	}
+	if from == 0 {
+		store(s)
+	} else {
+		storeUpTo(len(k.events))
+	}
+}

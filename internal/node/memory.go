@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/platform/memory"
+)
+
+const (
+	measureMemoryEvery = 250 * time.Millisecond
+	// assumedMemory stands in where the system doesn't say.
+	assumedMemory = 8 << 30
+)
+
+// memoryGauge holds the latest measure of the node's memory, for actors, which may not read files.
+type memoryGauge struct {
+	told   int64 // by --memory, unless zero
+	latest atomic.Pointer[budget.Memory]
+}
+
+func (g *memoryGauge) read() budget.Memory { return *g.latest.Load() }
+
+func (g *memoryGauge) measure() {
+	limit, available := memory.Measure(os.DirFS("/"))
+	if limit = min(limit, debug.SetMemoryLimit(-1)); g.told > 0 {
+		limit = min(limit, g.told)
+	} else if limit == memory.Unknown {
+		limit = assumedMemory
+	}
+	// The kernel would kill something before the last of it was gone.
+	g.latest.Store(&budget.Memory{Limit: limit, Available: available - limit/64})
+}
+
+func (g *memoryGauge) run(ctx context.Context) {
+	for tick := time.Tick(measureMemoryEvery); ; {
+		select {
+		case <-tick:
+			g.measure()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// Room measures the node's ranges against its memory, and scales that to all the region's ranges.
+func (s *sink) Room() *feedpb.Room {
+	if len(s.running) == 0 || s.cfg.Memory == nil {
+		return nil
+	}
+	var cells, bytes int64
+	for _, r := range s.running {
+		r.mu.Lock()
+		cells, bytes = cells+int64(r.windows.CellCount()), bytes+r.windows.MemoryBytes()
+		r.mu.Unlock()
+	}
+	scaled := func(room budget.Room) (used, free int64) {
+		return room.Used * int64(len(s.slots)) / int64(len(s.running)), room.Free * int64(len(s.slots)) / int64(len(s.running))
+	}
+	room, memory := new(feedpb.Room), s.cfg.Memory()
+	room.Cells, room.FreeCells = scaled(memory.ForCells(cells))
+	room.Bytes, room.FreeBytes = scaled(memory.ForWindows(bytes))
+	return room
+}
+
+// listCells tells a log's leader which cells a range has in memory.
+func (h *Host) listCells(to actor.Addr, ask *feedpb.ListCells) {
+	if int(ask.Range) >= len(h.slots) || to.Region != h.region {
+		return
+	}
+	if r := h.slots[ask.Range].Load(); r != nil {
+		r.mu.Lock()
+		cells := r.windows.Cells()
+		r.mu.Unlock()
+		set := budget.NewCellSet(len(cells)+int(ask.Room), ask.Salt)
+		for _, cell := range cells {
+			set.Add(cell)
+		}
+		h.env.Send(to, &feedpb.KnownCells{Range: ask.Range, Room: ask.Room, Salt: set.Salt, Slots: set.Slots})
+	}
+}

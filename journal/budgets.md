@@ -1,0 +1,55 @@
+# Budgets
+
+## The problem
+
+A review sent three kinds of valid traffic that stopped everyone.
+
+- **Clashes.** 80 requests of 263 KB in all, with the same identities in both regions and every other event different, took 10 GB. The merge cut a span wherever the verdict changed: 50,000 spans, each with its 128-byte source.
+- **Identities.** 9.4M sources of one event filled a shard's fixed 1 GiB, and every sender in both regions was refused for up to an hour.
+- **Cells.** 5M new cells killed nodes of 1.5 GiB in 20 s. Nothing limited them.
+
+## Clashes
+
+The span now stays whole, and the origin bits that a block already had mark its echoes. One such pair went from 8.5 MB of log and 477 KB of identities to under 256 KB and 4 KB.
+Reading the merge showed a second amplifier: one-event resends that hop between more large batches than the cache of copies holds unpack 50,000 events each (3.1 GiB allocated for 2,000 of them).
+Contested spans are now settled in the order of our own log. What remains is one read of an entry for each of our entries that a resend touches.
+
+## Who is refused
+
+| rule | why not |
+|---|---|
+| The largest holder, once the store is full | Two senders leapfrog each other without bound. |
+| A max-min fair share | The total grows like the harmonic series, so it needs a second limit, at which all are refused. |
+| A quota for each token | Someone must choose it, and the usual cluster has one client. |
+| **Less than alpha times what is free** | Chosen: one comparison, never full, and the largest goes first. Switches divide their buffers so (Choudhury and Hahne, 1998). |
+
+Holdings are in the log. If only the leader knew them, each new leader would give the same client a share of what was left.
+They are kept in up to 16 periods, and not as a decaying sum. On paper, decay blames a steady sender for a burst that is older than its own traffic but still in the store.
+
+## Cells
+
+Identities go to a shard by source, and cells to ranges, so the one who can refuse doesn't know what is new. Asking the ranges for each request makes every write a read.
+So a leader fetches each range's cells, and only while room is short. Looking an event up then takes 75 ns (3M cells, Zipf, a busy machine), against about 1,000 for all else that it costs; otherwise the budgets take 330 ns a request.
+
+The first version used Bloom filters. Their 0.5% of errors would have let a flood through at thousands of cells a second, uncharged, and ruled out storing the rest of a mixed batch. Fingerprints take 6 bytes a cell and err about once in a billion.
+
+## What the first version got wrong
+
+It passed the review's scenarios, which have one sender that waits for each answer. With eight senders over both regions and nodes of 1.5 GiB, it did not:
+
+| | first version | now |
+|---|---|---|
+| New cells taken, against a limit of 1.06M | 3.3M, and a bystander refused from then on | 0.97M, and every send answered |
+| New actors in known cells: a bystander's sends answered | 15 to 100% | 100% |
+| The largest node | 1,527 MiB | 953 MiB |
+
+The ranges report a second or two late, and eight leaders each spent the same free room in that time. Now each takes an eighth, and counts unreported events at their worst.
+And it charged 6 bytes an event where a new actor costs 40, so the store was all but full before the sender looked large. Now the measured size is divided in proportion to the charges.
+
+## What falls short
+
+- Windows are attributed by events, not by what each cost. Of two clients, the one that sends more is refused first even if the other's events are dearer.
+- A leader judges by its own shard. A client that has a shard to itself, while another fills the windows through the rest, is taken for up to eight times its size.
+- Totals are for all time, so a client that keeps changing cells grows the checkpoints for ever, by a budget's worth of cells each 25 minutes at most. Checkpoints, and the prices that outlive their cells in memory, are charged to nobody.
+- A region doesn't hear of its twin's room. If the twin has smaller machines, it holds back the merge to save its windows, and has no defence for its identities.
+- The simulator runs with no limits on memory.
