@@ -1126,7 +1126,7 @@ components:
                         format: uint32
                 overridden_ms:
                     type: string
-                    description: When this log, or its twin, last went on without some replicas; zero if a rebuild has followed.
+                    description: When this log, or its twin, last went on without some replicas; zero if it has been rebuilt since.
                 twin_overridden_ms:
                     type: string
                 policy_version:
@@ -1138,6 +1138,16 @@ components:
                 policy_conflict:
                     type: string
                     description: In words, if the policy has overruled one that was put at the same time in the other region.
+                forgetful:
+                    type: array
+                    items:
+                        type: string
+                    description: The regions whose log has lost events that it accepted, and that the other holds.
+                differing_origins:
+                    type: array
+                    items:
+                        type: string
+                    description: The regions whose own events are counted differently by the two.
                 budgets:
                     type: array
                     items:

@@ -23,7 +23,15 @@ It is the operator's decision, and not automatic, because the region serves noth
 
 ## The comparison
 
-Nothing in the logs decides whether a rebuild is needed. An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show there at all. The digests decide.
+An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show in the logs at all. So at first the digests alone decided, and the region
+that was overridden last was rebuilt. The simulator showed both to be wrong:
+
+- With five nodes the ranges had counted all the lost events, so the digests agreed, and a resend would have counted twice. A receipt now names the last entry with events that the twin has,
+  and a log that lacks that entry records it before it ships anything more.
+- In seed 712 the west lost events and the east then had a harmless override. Rebuilding the east would have destroyed the only copy. Now a log that has forgotten comes first, then
+  an overridden region whose own events are counted differently. If that leaves a tie, status says so.
+
+The digests:
 
 - **Linear in the totals.** A cell's hash times its counts can be added up from events as they are applied, and from a checkpoint as it is loaded. So nothing new is stored, old data needs no
   migration, and each load checks what the disk really holds. A hash of whole events would cover actors and times too, but pieces don't keep events, so it would be a number copied from checkpoint to checkpoint.
@@ -46,6 +54,10 @@ A new fault rebuilds a region that needs no rebuild, and then everything is owed
 
 Seeds 1,000 to 3,999 passed, 62 of them with regions that differed and 381 with a log that started over. A later flag for a stranded twin, set by a receipt that straggled and
 never cleared, left seeds 5032, 5116 and 5793 unhealthy before it was committed.
+In seed 578 three overrides left nothing of a region's logs. Status asked for a rebuild, but the simulated operator gave that order only after a fault that wipes a region. It now obeys.
+
+Seed 316 lost an event that was acknowledged *after* an override. One of the two remaining voters had just had its clock behind, so commit times went on from the old end of the log, among
+entries that the twin had already merged, and were never shipped. The first entry after an override now waits for the twin's receipt and goes past it. In a cut it waits only while the clock is behind the log.
 
 `TestOverrideOfEntriesThatNoDiskHoldsAnyMore` relied on a slow disk to keep two replicas from copying a log. With other random draws one of them did, and the log rightly went on, so the test failed for
 missing its own precondition. It now cuts each off at the moment that it hears of the override. What it demands is unchanged.

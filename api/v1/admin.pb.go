@@ -640,7 +640,7 @@ type ShardStatus struct {
 	// As in Status, for the ranges whose leases this shard keeps.
 	ComparedMs      int64    `protobuf:"varint,23,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
 	DifferingRanges []uint32 `protobuf:"varint,24,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
-	// When this log, or its twin, last went on without some replicas; zero if a rebuild has followed.
+	// When this log, or its twin, last went on without some replicas; zero if it has been rebuilt since.
 	OverriddenMs     int64 `protobuf:"varint,25,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
 	TwinOverriddenMs int64 `protobuf:"varint,26,opt,name=twin_overridden_ms,json=twinOverriddenMs,proto3" json:"twin_overridden_ms,omitempty"`
 	// Shard 0 keeps the policy and the caps.
@@ -648,6 +648,10 @@ type ShardStatus struct {
 	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
 	// In words, if the policy has overruled one that was put at the same time in the other region.
 	PolicyConflict string `protobuf:"bytes,52,opt,name=policy_conflict,json=policyConflict,proto3" json:"policy_conflict,omitempty"`
+	// The regions whose log has lost events that it accepted, and that the other holds.
+	Forgetful []string `protobuf:"bytes,41,rep,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// The regions whose own events are counted differently by the two.
+	DifferingOrigins []string `protobuf:"bytes,42,rep,name=differing_origins,json=differingOrigins,proto3" json:"differing_origins,omitempty"`
 	// From the leader only.
 	Budgets       []*BudgetStatus `protobuf:"bytes,35,rep,name=budgets,proto3" json:"budgets,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -892,6 +896,20 @@ func (x *ShardStatus) GetPolicyConflict() string {
 		return x.PolicyConflict
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetForgetful() []string {
+	if x != nil {
+		return x.Forgetful
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetDifferingOrigins() []string {
+	if x != nil {
+		return x.DifferingOrigins
+	}
+	return nil
 }
 
 func (x *ShardStatus) GetBudgets() []*BudgetStatus {
@@ -1943,7 +1961,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa6\b\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf1\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -1980,7 +1998,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x12twin_overridden_ms\x18\x1a \x01(\x03R\x10twinOverriddenMs\x12%\n" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12'\n" +
-	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\x124\n" +
+	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\x12\x1c\n" +
+	"\tforgetful\x18) \x03(\tR\tforgetful\x12+\n" +
+	"\x11differing_origins\x18* \x03(\tR\x10differingOrigins\x124\n" +
 	"\abudgets\x18# \x03(\v2\x1a.twinsurge.v1.BudgetStatusR\abudgets\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +

@@ -39,11 +39,11 @@ groups:
           summary: "{{ $labels.region }} is behind on the other region's events, so its answers are partial. Check the link, and the other region."
 
       - alert: TwinsurgeRegionsDiffer
-        expr: max by (region) ((twinsurge_shard_differing_ranges + twinsurge_shard_stranded) * twinsurge_shard_leader) > 0
+        expr: max by (region) ((twinsurge_shard_differing_ranges + twinsurge_shard_lost_events) * twinsurge_shard_leader) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.region }} and its twin hold different totals. 'twinsurge status' says which to rebuild."
+          summary: "{{ $labels.region }} and its twin hold different events. 'twinsurge status' says which to rebuild."
 
       - alert: TwinsurgeRegionsNotCompared
         expr: max by (region) (min by (region, shard) (twinsurge_shard_compared_age_seconds)) > 480

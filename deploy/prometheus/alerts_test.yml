@@ -57,10 +57,10 @@ tests:
     input_series:
       - {series: 'twinsurge_shard_leader{region="east",node="east-1",shard="0"}', values: 1x40}
       - {series: 'twinsurge_shard_differing_ranges{region="east",node="east-1",shard="0"}', values: 0 0 3x18 0x19}
-      - {series: 'twinsurge_shard_stranded{region="east",node="east-1",shard="0"}', values: 0x40}
+      - {series: 'twinsurge_shard_lost_events{region="east",node="east-1",shard="0"}', values: 0x40}
       - {series: 'twinsurge_shard_leader{region="east",node="east-2",shard="0"}', values: 0x40}
       - {series: 'twinsurge_shard_differing_ranges{region="east",node="east-2",shard="0"}', values: 3x40}
-      - {series: 'twinsurge_shard_stranded{region="east",node="east-2",shard="0"}', values: 0x40}
+      - {series: 'twinsurge_shard_lost_events{region="east",node="east-2",shard="0"}', values: 0x40}
     alert_rule_test:
       - {eval_time: 1m, alertname: TwinsurgeRegionsDiffer}
       - eval_time: 2m
@@ -68,7 +68,7 @@ tests:
         exp_alerts:
           - exp_labels: {region: east, severity: page}
             exp_annotations:
-              summary: "east and its twin hold different totals. 'twinsurge status' says which to rebuild."
+              summary: "east and its twin hold different events. 'twinsurge status' says which to rebuild."
       - {eval_time: 7m, alertname: TwinsurgeRegionsDiffer}
 
   - name: a comparison that has stopped is no all-clear

@@ -71,10 +71,10 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 		if err != nil {
 			return setback(err)
 		}
-		pairing, overridden := make(map[string]int), int64(0)
+		pairing, overridden, differ := make(map[string]int), int64(0), len(status.DifferingRanges) > 0
 		for _, s := range status.Shards {
 			pairing[s.Pairing]++
-			overridden = max(overridden, s.OverriddenMs)
+			overridden, differ = max(overridden, s.OverriddenMs), differ || len(s.Forgetful) > 0
 		}
 		if status.NeedsRebuild && Emptied(status) {
 			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{})
@@ -84,7 +84,7 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 		switch paired := pairing["paired"]; {
 		case err != nil:
 			return setback(err)
-		case !status.NeedsRebuild && (len(status.DifferingRanges) > 0 && paired == len(status.Shards) || pairing["twin_lost"] > 0):
+		case !status.NeedsRebuild && (differ && paired == len(status.Shards) || pairing["twin_lost"] > 0):
 			return "", fmt.Errorf("it is %s that lost data, and this would drop the last copy of it; rebuild %[1]s instead", lost.Twin())
 		case status.NeedsRebuild || paired == 0 || paired < len(status.Shards):
 			return fmt.Sprintf("%d of %d log shards are paired, and %d are being refilled", paired, len(status.Shards), pairing["rebuilding"]), nil

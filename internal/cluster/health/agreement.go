@@ -1,53 +1,88 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// checkAgreement says what the digests have shown, and which region to rebuild if they differ.
-// That is the one that was overridden last: it may have lost what its twin holds, whereas its
-// twin is given all that its logs hold before the rebuild begins.
+// suspicion is how strong a reason there is to rebuild a region, if the two differ.
+type suspicion int
+
+const (
+	blameless suspicion = iota
+	overridden
+	// Its ranges had counted events of its own that it lost before the twin had them.
+	miscounting
+	// The twin has events that it has lost, and a rebuild of the twin would destroy them.
+	forgetful
+)
+
+func (a *assessment) suspect(r event.Region) (most suspicion, overriddenMs int64) {
+	var forgot, ownDiffer bool
+	for _, s := range a.status.Shards {
+		at, lacking := s.OverriddenMs, s.Pairing == "stranded"
+		if r != a.Region {
+			at, lacking = s.TwinOverriddenMs, s.Pairing == "twin_lost"
+		}
+		overriddenMs, forgot = max(overriddenMs, at), forgot || lacking || slices.Contains(s.Forgetful, r.String())
+		ownDiffer = ownDiffer || slices.Contains(s.DifferingOrigins, r.String())
+	}
+	switch {
+	case forgot:
+		return forgetful, overriddenMs
+	case overriddenMs == 0:
+		return blameless, 0
+	case ownDiffer:
+		return miscounting, overriddenMs
+	}
+	return overridden, overriddenMs
+}
+
+// checkAgreement says what the logs and the digests have shown, and which region to rebuild if the two differ.
 func (a *assessment) checkAgreement() {
-	s, twin := a.status, a.Region.Twin()
-	var ours, theirs int64 // the latest overrides
+	s, differ := a.status, ""
 	s.ComparedMs = math.MaxInt64
 	for i, shard := range s.Shards {
-		ours, theirs = max(ours, shard.OverriddenMs), max(theirs, shard.TwinOverriddenMs)
 		s.DifferingRanges = append(s.DifferingRanges, shard.DifferingRanges...)
+		s.NeedsRebuild = s.NeedsRebuild || shard.Pairing == "refused" || shard.Pairing == "stranded"
 		if i < len(s.Ranges) { // else it has none to compare
 			s.ComparedMs = min(s.ComparedMs, shard.ComparedMs)
 		}
 	}
-	slices.Sort(s.DifferingRanges)
-	some := func(pairing string) bool {
-		return slices.ContainsFunc(s.Shards, func(shard *apiv1.ShardStatus) bool { return shard.Pairing == pairing })
+	if slices.Sort(s.DifferingRanges); s.DifferingRanges != nil {
+		differ = counted("range", s.DifferingRanges)
 	}
-	s.NeedsRebuild = some("refused") || some("stranded")
-	if s.DifferingRanges == nil {
-		if s.ComparedMs < max(ours, theirs) {
+	if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return len(s.Forgetful) > 0 }); shards != nil {
+		differ = cmp.Or(differ, named)
+	}
+	ours, oursAt := a.suspect(a.Region)
+	theirs, theirsAt := a.suspect(a.Region.Twin())
+	if differ == "" {
+		if s.ComparedMs < max(oursAt, theirsAt) {
 			a.add(degraded, "the regions have not been compared since a log went on without some of its replicas",
 				"that takes ten seconds once both are level, with two replicas of every range")
 		}
 		return
 	}
-	differ := counted("range", s.DifferingRanges) + ": the regions differ"
 	s.NeedsRebuild = s.NeedsRebuild || ours >= theirs
-	if max(ours, theirs) == 0 {
-		a.add(degraded, differ+", and no override explains it",
-			"`twinsurge compare` names the cells; `twinsurge region rebuild` refills the region that is wrong from the other; unless it was restored from a backup, please report this")
-		return
+	differ += ": the regions differ"
+	switch lost := a.Region; {
+	case ours != theirs:
+		if theirs > ours {
+			lost = lost.Twin()
+		}
+		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost),
+			fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", lost, lost.Twin()))
+	case ours == forgetful:
+		a.add(degraded, differ+", and each has lost events that the other holds",
+			"have senders resend what they sent before the loss, then `twinsurge region rebuild` either region; without that, what only it holds of the other's events is gone")
+	default:
+		a.add(degraded, differ+", and nothing shows which is wrong",
+			"`twinsurge compare` names the cells, and `twinsurge region rebuild` refills the region that is wrong from the other; unless both were overridden, please report this")
 	}
-	lost, other := a.Region, twin
-	if theirs > ours {
-		lost, other = twin, a.Region
-	}
-	next := fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", lost, other)
-	if min(ours, theirs) > 0 {
-		next += fmt.Sprintf("; %s was overridden too, so first have senders resend anything that it lost", other)
-	}
-	a.add(degraded, fmt.Sprintf("%s, since a log of %s went on without some of its replicas", differ, lost), next)
 }

@@ -111,25 +111,31 @@ func TestProblems(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRegionThatWasOverriddenLastNeedsARebuild(t *testing.T) {
+func TestStatusNamesTheRegionToRebuild(t *testing.T) {
+	east, west, both := []string{"east"}, []string{"west"}, []string{"east", "west"}
 	for _, c := range []struct {
 		ours, theirs, compared int64
+		forgetful, origins     []string
 		differs, needsRebuild  bool
 		says                   string
 	}{
 		{ours: 5, compared: 6},
 		{ours: 5, compared: 4, says: "not been compared"},
 		{theirs: 5, compared: 4, says: "not been compared"},
+		{ours: 5, compared: 6, forgetful: east, needsRebuild: true, says: "region rebuild east"},
 		{ours: 5, differs: true, needsRebuild: true, says: "region rebuild east"},
-		{theirs: 5, differs: true, says: "region rebuild west"},
-		{ours: 4, theirs: 5, differs: true, says: "east was overridden too"},
-		{differs: true, needsRebuild: true, says: "no override explains it"},
+		{theirs: 5, differs: true, origins: east, says: "region rebuild west"},
+		{ours: 5, theirs: 4, differs: true, origins: west, says: "region rebuild west"},
+		{ours: 5, theirs: 4, differs: true, origins: east, forgetful: west, says: "region rebuild west"},
+		{ours: 4, theirs: 5, forgetful: both, needsRebuild: true, says: "have senders resend"},
+		{differs: true, needsRebuild: true, says: "nothing shows which"},
 	} {
 		f := healthy()
 		shard := f.Reports["a"].Shards[0]
 		if shard.OverriddenMs, shard.TwinOverriddenMs, shard.ComparedMs = c.ours, c.theirs, c.compared; c.differs {
 			shard.DifferingRanges = []uint32{0}
 		}
+		shard.Forgetful, shard.DifferingOrigins = c.forgetful, c.origins
 		s, said := Assess(f), ""
 		for _, p := range s.Problems {
 			said += p.What + p.NextStep

@@ -17,13 +17,15 @@ const maxSeeds = "1000"
 
 // scenarios has the script that must catch a bug which random seeds seldom reach.
 var scenarios = map[string]string{
-	"identities forgotten during a cut":                 "CutOutlastsTheAgeOfABlockOfIdentities",
-	"a zone is handed over before its publishers stop":  "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
-	"a publisher that trails keeps its prices":          "APublisherThatIsShortOfCPULosesItsPrices",
-	"a log starts over before its twin has all of it":   "ARebuildInPlaceLosesNothing",
-	"a lease has no margin for drift":                   "ALeaseEndsBeforeALogWithAFastClockExpiresIt",
-	"a lease trusts the monotonic clock alone":          "ALeaseEndsWhileItsMachineIsSuspended",
-	"a claim leaves the other region's prices in place": "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
+	"identities forgotten during a cut":                           "CutOutlastsTheAgeOfABlockOfIdentities",
+	"a zone is handed over before its publishers stop":            "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
+	"a publisher that trails keeps its prices":                    "APublisherThatIsShortOfCPULosesItsPrices",
+	"a log that has forgotten what its twin holds goes unnoticed": "WhatTheTwinHoldsComesBackAfterAnOverride",
+	"digests that differ go unnoticed":                            "RangesThatCountWhatNoLogHoldsAreFound",
+	"a log starts over before its twin has all of it":             "ARebuildInPlaceLosesNothing",
+	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",
+	"a lease trusts the monotonic clock alone":                    "ALeaseEndsWhileItsMachineIsSuspended",
+	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 }
 
 func TestSimulatorCatches(t *testing.T) {

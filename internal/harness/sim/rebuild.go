@@ -40,13 +40,18 @@ func (g *region) forfeit() {
 // attendRebuild does what "region rebuild" would, if status asks for it.
 func (g *region) attendRebuild() {
 	r, status := g.run, g.status()
-	if len(status.GetDifferingRanges()) > 0 {
+	some := func(match func(*apiv1.ShardStatus) bool) bool { return slices.ContainsFunc(status.GetShards(), match) }
+	if len(status.GetDifferingRanges()) > 0 || some(func(s *apiv1.ShardStatus) bool { return len(s.Forgetful) > 0 }) {
 		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited && !r.shape.wildClocks {
-			r.fail(fmt.Errorf("false alarm: the %v says that ranges %v differ", g.id, status.DifferingRanges))
+			r.fail(fmt.Errorf("false alarm: the %v says that the regions differ: %v", g.id, status.Shards))
 		}
 	}
-	if slices.ContainsFunc(status.GetShards(), func(s *apiv1.ShardStatus) bool { return s.Pairing == "stranded" }) {
+	if some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "stranded" }) {
 		r.Reached["log stranded"] = 1
+	}
+	if g.forfeited && g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) {
+		g.forfeit() // overrides have left nothing of that log
+		g.established, g.startedOver = false, true
 	}
 	switch {
 	case !status.GetNeedsRebuild() || g.spared:
@@ -81,7 +86,7 @@ func rebuildNeedlessly(g *region, _ time.Duration) func() {
 // uncompared says why status doesn't yet vouch that the regions agree up to those commit times.
 func (r *run) uncompared(through replica.Watermarks) (err error) {
 	for _, g := range r.regions {
-		if s := g.status(); s.GetComparedMs() <= int64(max(through[0], through[1])) || len(s.DifferingRanges) > 0 {
+		if s := g.status(); s.GetComparedMs() <= int64(max(through[0], through[1])) || len(s.DifferingRanges) > 0 || s.NeedsRebuild {
 			err = errors.Join(err, fmt.Errorf("the %v has compared up to %d, and ranges %v differ", g.id, s.GetComparedMs(), s.GetDifferingRanges()))
 		}
 	}

@@ -51,6 +51,26 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 	}
 }
 
+// Seed 316. Commit times used to go on from the end of the surviving log, so the twin was never sent the next entries.
+func TestAnOverrideWithAClockBehindCommitsPastWhatTheTwinHas(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+		n := east.find(east.plan.Shards[0].Nodes[0])
+		r.After(time.Second, func() { n.ClockError -= time.Hour })
+		east.abandonBehind(4 * time.Second)
+		n.ClockError += time.Hour
+	})
+}
+
+// In a cut the lost events reach neither log, but only the ranges on the nodes that run on.
+func TestRangesThatCountWhatNoLogHoldsAreFound(t *testing.T) {
+	scenario(t, 4, func(s *shape) { s.nodes, s.sendEvery, s.cluster.Ranges = 5, 40*ms, 4 }, func(r *run, east, _ *region) {
+		heal := cutRegions(east, 0)
+		r.pass(time.Second)
+		east.abandonBehind(2 * time.Second)
+		heal()
+	})
+}
+
 func TestARebuildInPlaceLosesNothing(t *testing.T) {
 	scenario(t, 3, func(s *shape) { s.cluster.Shards, s.sendEvery = 3, 40*ms }, func(r *run, east, west *region) {
 		for _, g := range []*region{east, west, east} {

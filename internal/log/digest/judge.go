@@ -29,6 +29,7 @@ type docket struct {
 	latest   int64 // the latest mark that decided anything
 	compared int64
 	differs  bool
+	in       [2]bool // what each region took in
 }
 
 type heard struct {
@@ -42,7 +43,8 @@ func NewJudge(shard event.Shard, shards, ranges int, earlier *digestpb.Verdict) 
 	j := &Judge{dockets: map[uint32]*docket{}}
 	for r := range uint32(ranges) {
 		if event.Range(r).LeaseShard(shards) == shard {
-			j.dockets[r] = &docket{latest: earlier.GetComparedMs(), compared: earlier.GetComparedMs(), differs: slices.Contains(earlier.GetDiffering(), r)}
+			d := &docket{latest: earlier.GetComparedMs(), compared: earlier.GetComparedMs(), differs: slices.Contains(earlier.GetDiffering(), r)}
+			j.dockets[r], d.in = d, [2]bool{earlier.GetInEast(), earlier.GetInWest()}
 		}
 	}
 	return j
@@ -73,16 +75,18 @@ func (d *docket) decide(mark int64) {
 			copies[h.region] = append(copies[h.region], h)
 		}
 	}
-	differ, equal := false, true
+	differ, equal, in := false, true, [2]bool{}
 	for _, a := range copies[event.East] {
 		for _, b := range copies[event.West] {
-			differ = differ || a.East != b.East || a.West != b.West || a.Both != b.Both && a.Settled && b.Settled
+			in = [2]bool{in[event.East] || a.East != b.East, in[event.West] || a.West != b.West}
+			differ = differ || in != [2]bool{} || a.Both != b.Both && a.Settled && b.Settled
 			equal = equal && a.Both == b.Both
 		}
 	}
 	if all := min(len(copies[event.East]), len(copies[event.West])) >= replicas; differ || all {
 		// Being settled speaks of the mark before.
 		d.latest, d.compared, d.differs = mark, mark-int64(Period), differ || d.differs && !equal
+		d.in = in
 	}
 }
 
@@ -96,6 +100,7 @@ func (j *Judge) Verdict() *digestpb.Verdict {
 	for r, d := range j.dockets {
 		if v.ComparedMs = min(v.ComparedMs, d.compared); d.differs {
 			v.Differing = append(v.Differing, r)
+			v.InEast, v.InWest = v.InEast || d.in[event.East], v.InWest || d.in[event.West]
 		}
 	}
 	slices.Sort(v.Differing)

@@ -3,6 +3,7 @@ package shard
 import (
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
@@ -28,7 +29,7 @@ func (l *leader) hearSamples(region event.Region, msg *digestpb.Samples) {
 	}
 }
 
-// recordFindings puts a new verdict in an entry, and the time of a new override in either region.
+// recordFindings puts a new verdict in an entry, and what either log is now known to have gone through.
 func (l *leader) recordFindings(p *proposal) {
 	if p.Pairing != nil { // the entry adopts a twin
 		return
@@ -36,12 +37,45 @@ func (l *leader) recordFindings(p *proposal) {
 	if v := l.judge.Verdict(); v != nil && !proto.Equal(v, l.tip.verdict) {
 		p.Verdict = v
 	}
-	ours := l.tip.pairing
+	ours, theirs := l.tip.pairing, l.theirs
+	change := func() *shardpb.Pairing {
+		if p.Pairing == nil {
+			p.Pairing = proto.CloneOf(ours)
+		}
+		return p.Pairing
+	}
 	if count, era := l.group.Overrides(); count > 0 && era != ours.OverrideEra {
-		p.Pairing = proto.CloneOf(ours)
-		p.Pairing.OverrideEra, p.Pairing.OverriddenAt = era, p.Closed
-	} else if l.theirs.GetOverriddenAt() > ours.TwinOverriddenAt && l.theirs.Incarnation == ours.TwinIncarnation {
-		p.Pairing = proto.CloneOf(ours)
-		p.Pairing.TwinOverriddenAt = l.theirs.OverriddenAt
+		change().OverrideEra, change().OverriddenAt = era, p.Closed
+	}
+	if l.forgot && !ours.Forgot {
+		change().Forgot = true
+	}
+	if theirs.GetIncarnation() != ours.TwinIncarnation {
+		return
+	}
+	if theirs.OverriddenAt > ours.TwinOverriddenAt {
+		change().TwinOverriddenAt = theirs.OverriddenAt
+	}
+	// A further override may have lost our own record of it.
+	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot && !ours.TwinForgot || theirs.TwinForgot && !ours.Forgot) {
+		next := change()
+		next.Forgot, next.TwinForgot = next.Forgot || theirs.TwinForgot, next.TwinForgot || theirs.Forgot
+	}
+}
+
+// describeFindings adds to a status what the log has recorded of the regions' agreement.
+func (l *ledger) describeFindings(status *apiv1.ShardStatus) {
+	status.ComparedMs, status.DifferingRanges = l.verdict.GetComparedMs(), l.verdict.GetDiffering()
+	status.OverriddenMs, status.TwinOverriddenMs = l.pairing.GetOverriddenAt(), l.pairing.GetTwinOverriddenAt()
+	differs := [2]bool{l.verdict.GetInEast(), l.verdict.GetInWest()}
+	var forgot [2]bool
+	forgot[l.region], forgot[l.region.Twin()] = l.pairing.GetForgot(), l.pairing.GetTwinForgot()
+	for r := range event.Region(2) {
+		if forgot[r] {
+			status.Forgetful = append(status.Forgetful, r.String())
+		}
+		if differs[r] {
+			status.DifferingOrigins = append(status.DifferingOrigins, r.String())
+		}
 	}
 }

@@ -124,6 +124,14 @@ func (h *History) volumeAfter(t event.Millis) volume {
 	return volume{}
 }
 
+// lacks reports whether the log has no entry at a commit time that it has not trimmed.
+func (h *History) lacks(closed event.Millis) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := h.after(closed - 1)
+	return closed > h.extent.Trimmed && (i == len(h.lines) || h.lines[i].closed != closed)
+}
+
 // Extent implements feed.Log.
 func (h *History) Extent() feed.Extent {
 	h.mu.Lock()

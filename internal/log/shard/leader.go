@@ -47,6 +47,7 @@ type leader struct {
 	bytes    int // of those
 	lastAt   time.Duration
 	paidAt   time.Duration // when the next entry may be, for the average to hold
+	ledAt    time.Duration // when the spell began
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 
@@ -81,7 +82,7 @@ type proposal struct {
 }
 
 func newLeader(s *Shard) *leader {
-	l := &leader{Shard: s, tip: s.ledger.frontier, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
+	l := &leader{Shard: s, tip: s.ledger.frontier, ledAt: s.env.Uptime(), nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
 	l.draft = l.tip.register
@@ -172,7 +173,7 @@ func (l *leader) tick() {
 // for the rest. Entries are CommitEvery apart on average, but one may be early:
 // a sender that just missed the beat has already waited once.
 func (l *leader) commitSoon() {
-	if l.timed || !l.mayAccept() || !l.canPropose() {
+	if l.timed || !l.mayAccept() || !l.canPropose() || l.mayCommitBehindTwin() {
 		return
 	}
 	l.timed = true
@@ -213,12 +214,12 @@ func (l *leader) begin() *proposal {
 
 // commit proposes an ordinary entry, if the log has room for one.
 func (l *leader) commit() {
-	if !l.canPropose() {
+	if !l.canPropose() || l.mayCommitBehindTwin() {
 		return
 	}
 	p, now := l.begin(), l.env.Uptime()
-	// Past what the twin has merged of this log too, which after a rebuild was another's.
-	p.Closed = int64(max(l.group.Time(), l.tip.closed+1, l.tip.twinSaw+1))
+	// Past what the twin has merged of this log too, which after a rebuild or an override was another's.
+	p.Closed = int64(max(l.group.Time(), l.tip.closed+1, l.tip.twinSaw+1, l.twinHas+1))
 	merged := l.ledger.merged
 	if err := l.merge(p, now-l.lastAt); err != nil {
 		l.group.Stop(err)
@@ -243,6 +244,17 @@ func (l *leader) commit() {
 		}
 	}
 	l.propose(p)
+}
+
+// mayCommitBehindTwin reports whether an override has lost entries that the twin may have
+// merged, and nothing says how far those went. It would never be sent an entry stamped among them.
+// If it is silent, the time of day must do, unless that is plainly behind.
+func (l *leader) mayCommitBehindTwin() bool {
+	count, era := l.group.Overrides()
+	if l.twinHas != 0 || count == 0 || era == l.tip.pairing.GetOverrideEra() {
+		return false
+	}
+	return l.env.Uptime()-l.ledAt < linkTimeout || l.group.Time() < l.tip.closed
 }
 
 func (l *leader) propose(p *proposal) {

@@ -30,6 +30,8 @@ type frontier struct {
 	pairing                                           *shardpb.Pairing
 	verdict                                           *digestpb.Verdict
 	register                                          *register.Register
+
+	twinLastEvents event.Millis // the twin's commit time of the last events merged
 }
 
 func (f *frontier) advance(e *shardpb.Entry) {
@@ -40,7 +42,15 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
 	f.register = f.register.Merge(e.Register)
+	for _, m := range e.Merged {
+		if len(m.Fresh)+len(m.Echoes) > 0 {
+			f.twinLastEvents = event.Millis(m.Closed)
+		}
+	}
 	if e.Pairing != nil {
+		if e.Pairing.TwinIncarnation != f.pairing.GetTwinIncarnation() {
+			f.twinLastEvents = 0
+		}
 		f.pairing = e.Pairing
 	}
 	f.verdict = cmp.Or(e.Verdict, f.verdict)
@@ -139,7 +149,7 @@ func (l *ledger) horizon() event.Millis {
 
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
-		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
+		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict, TwinLastEvents: int64(l.twinLastEvents),
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
 }
 
@@ -170,7 +180,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 		snapshot = snapshot[n+int(size):]
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
-		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register)}
+		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register), event.Millis(at.TwinLastEvents)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()

@@ -48,6 +48,7 @@ type inbox struct {
 	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
+	lastEvents  event.Millis // of the last that had any
 
 	pace      event.Millis
 	enough    event.Millis // where drainSpeed has got to; entries are whole, and the next makes up for an overshoot
@@ -70,6 +71,9 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 	for _, e := range append(slices.Clip(s.Entries), &shardpb.Shipped{Closed: s.Through, Saw: s.Saw}) {
 		if event.Millis(e.Closed) > l.received {
 			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+sizeOf(e), event.Millis(e.Closed)
+			if len(e.Spans) > 0 {
+				l.lastEvents = l.received
+			}
 		}
 	}
 	return true

@@ -38,6 +38,7 @@ type twin struct {
 	theirs   *shardpb.Pairing
 	heardAt  time.Duration
 	discord  string
+	forgot   bool // see Pairing.forgot; not yet in an entry
 	stranded bool // we have lost events of theirs that they have trimmed since
 
 	theirNonce, echo uint64 // as last heard, and as last committed after
@@ -137,7 +138,7 @@ func (l *leader) nextPairing() *shardpb.Pairing {
 func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
-	p.Pairing.OverriddenAt, p.Pairing.TwinOverriddenAt = 0, 0
+	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, false, false, false
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}

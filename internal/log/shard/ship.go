@@ -30,6 +30,7 @@ const (
 type outbox struct {
 	target       string // the twin's leader; empty while probing
 	sent, acked  event.Millis
+	twinHas      event.Millis  // the most that any receipt has shown
 	ackedAt      time.Duration // when acked last moved
 	reading      bool
 	twinStranded bool // it has lost events that it once confirmed, and we have trimmed them
@@ -103,7 +104,7 @@ func (l *leader) sendReceipt(to actor.Addr, restart bool) {
 	}
 	l.repliedAt, l.replied = l.env.Uptime(), l.ledger.twinClosed
 	l.env.Send(to, &shardpb.Receipt{Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received),
-		Restart: restart, Seeded: int64(l.ledger.seeded)})
+		Restart: restart, Seeded: int64(l.ledger.seeded), LastEvents: int64(max(l.lastEvents, l.ledger.twinLastEvents))})
 }
 
 func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
@@ -115,8 +116,13 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 		l.sendSeed(node, event.Millis(r.Seeded))
 		return
 	}
+	l.twinHas = max(l.twinHas, event.Millis(r.Received))
 	if l.ledger.closed == 0 || node != l.target && l.linked() && !r.Restart {
 		return
+	}
+	if l.open() && !l.ledger.pairing.Forgot && l.history.lacks(event.Millis(r.LastEvents)) {
+		l.forgot = true
+		return // until that is committed, as the next events that the twin is sent would hide it
 	}
 	if node != l.target || r.Restart && now-l.rewoundAt > rewindEvery {
 		l.target, l.sent, l.rewoundAt = node, event.Millis(r.Received), now

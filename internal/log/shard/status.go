@@ -26,10 +26,9 @@ func (s *Shard) publishStatus() {
 	status.BacklogBytes = uint64(s.history.acceptedAfter(l.twinSaw))
 	status.IdentityClashes, status.LastClash = l.clashes, l.lastClash
 	status.EventsAccepted, status.EventsMerged = l.accepted, l.merged
-	status.ComparedMs, status.DifferingRanges = l.verdict.GetComparedMs(), l.verdict.GetDiffering()
-	status.OverriddenMs, status.TwinOverriddenMs = l.pairing.GetOverriddenAt(), l.pairing.GetTwinOverriddenAt()
 	status.PolicyVersion, status.PolicyConflict = l.register.Policy().Version, l.register.Conflict()
 	status.CapsInForce = uint32(l.register.InForce(l.closed))
+	l.describeFindings(status)
 	status.Pairing = phaseNames[l.pairing.GetPhase()]
 	status.PricingMuted = !s.witness && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
 	if group.Voter {

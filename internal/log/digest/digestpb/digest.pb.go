@@ -167,7 +167,10 @@ type Verdict struct {
 	// Every copy of each has been compared, over the events committed before this time.
 	ComparedMs int64 `protobuf:"varint,1,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
 	// In order.
-	Differing     []uint32 `protobuf:"varint,2,rep,packed,name=differing,proto3" json:"differing,omitempty"`
+	Differing []uint32 `protobuf:"varint,2,rep,packed,name=differing,proto3" json:"differing,omitempty"`
+	// Some of those differ in what that region took in.
+	InEast        bool `protobuf:"varint,3,opt,name=in_east,json=inEast,proto3" json:"in_east,omitempty"`
+	InWest        bool `protobuf:"varint,4,opt,name=in_west,json=inWest,proto3" json:"in_west,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +219,20 @@ func (x *Verdict) GetDiffering() []uint32 {
 	return nil
 }
 
+func (x *Verdict) GetInEast() bool {
+	if x != nil {
+		return x.InEast
+	}
+	return false
+}
+
+func (x *Verdict) GetInWest() bool {
+	if x != nil {
+		return x.InWest
+	}
+	return false
+}
+
 var File_twinsurge_digest_digest_proto protoreflect.FileDescriptor
 
 const file_twinsurge_digest_digest_proto_rawDesc = "" +
@@ -230,11 +247,13 @@ const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\"Q\n" +
 	"\aSamples\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
-	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"H\n" +
+	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"z\n" +
 	"\aVerdict\x12\x1f\n" +
 	"\vcompared_ms\x18\x01 \x01(\x03R\n" +
 	"comparedMs\x12\x1c\n" +
-	"\tdiffering\x18\x02 \x03(\rR\tdifferingB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
+	"\tdiffering\x18\x02 \x03(\rR\tdiffering\x12\x17\n" +
+	"\ain_east\x18\x03 \x01(\bR\x06inEast\x12\x17\n" +
+	"\ain_west\x18\x04 \x01(\bR\x06inWestB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
 
 var (
 	file_twinsurge_digest_digest_proto_rawDescOnce sync.Once

@@ -467,13 +467,16 @@ type Pairing struct {
 	ShadowTo   int64 `protobuf:"varint,5,opt,name=shadow_to,json=shadowTo,proto3" json:"shadow_to,omitempty"`
 	// If the twin was rebuilt: our commit time at which its copy starts.
 	TwinRebuiltAt int64 `protobuf:"varint,6,opt,name=twin_rebuilt_at,json=twinRebuiltAt,proto3" json:"twin_rebuilt_at,omitempty"`
-	// The latest override: the era of its lineage, and its first commit time, unless a rebuild has followed.
+	// The latest override: the era of its lineage, and its first commit time.
 	OverrideEra  uint64 `protobuf:"varint,7,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
 	OverriddenAt int64  `protobuf:"varint,8,opt,name=overridden_at,json=overriddenAt,proto3" json:"overridden_at,omitempty"`
 	// The twin's overridden_at, as last heard.
 	TwinOverriddenAt int64 `protobuf:"varint,9,opt,name=twin_overridden_at,json=twinOverriddenAt,proto3" json:"twin_overridden_at,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The twin has events that this log accepted and has lost; and the reverse, as last heard.
+	Forgot        bool `protobuf:"varint,10,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	TwinForgot    bool `protobuf:"varint,11,opt,name=twin_forgot,json=twinForgot,proto3" json:"twin_forgot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -567,6 +570,20 @@ func (x *Pairing) GetTwinOverriddenAt() int64 {
 		return x.TwinOverriddenAt
 	}
 	return 0
+}
+
+func (x *Pairing) GetForgot() bool {
+	if x != nil {
+		return x.Forgot
+	}
+	return false
+}
+
+func (x *Pairing) GetTwinForgot() bool {
+	if x != nil {
+		return x.TwinForgot
+	}
+	return false
 }
 
 // Greeting heads every message between twins. It tells of no entry that is not committed.
@@ -958,8 +975,10 @@ type Receipt struct {
 	// Held in memory: where to go on from.
 	Received int64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
 	// The last shipment didn't follow on from `received`, or was a probe.
-	Restart       bool  `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
-	Seeded        int64 `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Restart bool  `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
+	Seeded  int64 `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	// The commit time of the last entry with events, up to `received`.
+	LastEvents    int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1044,13 @@ func (x *Receipt) GetRestart() bool {
 func (x *Receipt) GetSeeded() int64 {
 	if x != nil {
 		return x.Seeded
+	}
+	return 0
+}
+
+func (x *Receipt) GetLastEvents() int64 {
+	if x != nil {
+		return x.LastEvents
 	}
 	return 0
 }
@@ -1139,21 +1165,22 @@ func (x *Knock) GetBallast() []byte {
 
 // Ledger is a shard's replicated state, less the dedupe table.
 type Ledger struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Closed        int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	TwinClosed    int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
-	TwinSaw       int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
-	Checkpointed  int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
-	Pairing       *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
-	Ownership     *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Clashes       uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
-	LastClash     string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
-	Seeded        int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	Verdict       *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Register      *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
-	Holdings      []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Closed         int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	TwinClosed     int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
+	TwinSaw        int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
+	Checkpointed   int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
+	Pairing        *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	Ownership      *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Clashes        uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	LastClash      string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
+	Seeded         int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Verdict        *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
+	Holdings       []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -1261,6 +1288,13 @@ func (x *Ledger) GetRegister() *registerpb.Records {
 		return x.Register
 	}
 	return nil
+}
+
+func (x *Ledger) GetTwinLastEvents() int64 {
+	if x != nil {
+		return x.TwinLastEvents
+	}
+	return 0
 }
 
 func (x *Ledger) GetHoldings() []*Holdings {
@@ -1626,7 +1660,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xe0\x02\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x99\x03\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1637,7 +1671,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\x12!\n" +
 	"\foverride_era\x18\a \x01(\x04R\voverrideEra\x12#\n" +
 	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12,\n" +
-	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\"\xc9\x02\n" +
+	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\x12\x16\n" +
+	"\x06forgot\x18\n" +
+	" \x01(\bR\x06forgot\x12\x1f\n" +
+	"\vtwin_forgot\x18\v \x01(\bR\n" +
+	"twinForgot\"\xc9\x02\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -1670,20 +1708,22 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xa6\x01\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xc7\x01\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x03R\breceived\x12\x18\n" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
-	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\"x\n" +
+	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x1f\n" +
+	"\vlast_events\x18\x06 \x01(\x03R\n" +
+	"lastEvents\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
 	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"5\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x18\n" +
-	"\aballast\x18\x02 \x01(\fR\aballast\"\xe0\x03\n" +
+	"\aballast\x18\x02 \x01(\fR\aballast\"\x8a\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -1698,7 +1738,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06seeded\x18\t \x01(\x03R\x06seeded\x123\n" +
 	"\averdict\x18\n" +
 	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x125\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12(\n" +
+	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x125\n" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\xf3\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
