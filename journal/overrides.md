@@ -55,6 +55,7 @@ A new fault rebuilds a region that needs no rebuild, and then everything is owed
 Seeds 1,000 to 3,999 passed, 62 of them with regions that differed and 381 with a log that started over. A later flag for a stranded twin, set by a receipt that straggled and
 never cleared, left seeds 5032, 5116 and 5793 unhealthy before it was committed.
 In seed 578 three overrides left nothing of a region's logs. Status asked for a rebuild, but the simulated operator gave that order only after a fault that wipes a region. It now obeys.
+In seed 324 a second override lost the entry by which the logs had started over. The twin refuses that earlier life, and the command says to empty the disks, which the simulated operator now does too.
 
 Seed 316 lost an event that was acknowledged *after* an override. One of the two remaining voters had just had its clock behind, so commit times went on from the old end of the log, among
 entries that the twin had already merged, and were never shipped. The first entry after an override now waits for the twin's receipt and goes past it. In a cut it waits only while the clock is behind the log.

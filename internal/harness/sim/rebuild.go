@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -57,7 +58,7 @@ func (g *region) attendRebuild() {
 	case !status.GetNeedsRebuild() || g.spared:
 	case operator.Emptied(status):
 		if !g.established {
-			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, func(error) {})
+			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, g.wipeIfTold)
 		}
 	case g.forfeited || g.startedOver:
 		g.startOver()
@@ -66,12 +67,19 @@ func (g *region) attendRebuild() {
 
 func (g *region) startOver() {
 	g.order(drainOrder, func(err error) {
-		if err == nil && g.twin().established {
+		if g.wipeIfTold(err); err == nil && g.twin().established {
 			g.run.Reached["region started over"] = 1
 			g.established, g.startedOver, g.unsureUntil = false, true, g.run.Elapsed()+orderTimeout+g.run.shape.weather.StraggleFor
 			g.order(startOverOrder, func(error) {})
 		}
 	})
+}
+
+// wipeIfTold is for a region that an override has taken back to before it started over.
+func (g *region) wipeIfTold(refusal error) {
+	if refusal != nil && strings.Contains(refusal.Error(), "stop all its nodes, and start them on empty disks") && g.forfeited {
+		g.run.After(0, func() { g.run.strike(fault{"wipe after an override", loseRegion}, g, time.Second) })
+	}
 }
 
 // rebuildNeedlessly has a region start over that has lost nothing, and so may lose nothing by it.
