@@ -19,6 +19,12 @@ Kafka and `send` dropped unknown names on purpose, since "a topic has other read
 
 A packed block and the Go client's `Event` can't say "no kind" or "no actor". That is left as it is.
 
+## Strangers' connections and streams
+
+Without a token, 30 HTTP/2 connections could take gigabytes, and 2,500 idle sockets all of a node's files. Refusing connections at a limit would hand the port to whoever came first, and a limit by address
+fails behind a load balancer, so the oldest of the largest holder is closed instead. Charging a stream only inside its handler isn't enough: Go writes a small answer after the handler has returned, and waits there if the client's window is zero.
+So the wrapper flushes before it gives the charge back. Resetting the streams beyond the budget still grew a node by 415 to 508 MiB of garbage, as each was decoded first; hence a stranger's whole connection is closed.
+
 ## Window counts
 
 They had 32 bits. Refusing at the limit can't work, as the log acknowledges before any window sees the event, and two regions in a cut could each stay under it. Counts of 64 bits would take a cell's state from 128 to 256 bytes.

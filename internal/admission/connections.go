@@ -47,12 +47,17 @@ func (t *Connections) Add(conn net.Conn) {
 		oldest := t.byClient[loser].Front().Value.(net.Conn)
 		t.remove(oldest)
 		t.mu.Unlock()
-		if secured, ok := oldest.(*tls.Conn); ok {
-			oldest = secured.NetConn() // TLS would wait to say goodbye
-		}
-		oldest.Close()
+		HangUp(oldest)
 		t.evicted(loser)
 	}
+}
+
+// HangUp closes a connection at once. TLS would wait to say goodbye.
+func HangUp(conn net.Conn) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	conn.Close()
 }
 
 // Identify passes a connection to the client that has been seen on it.

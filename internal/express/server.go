@@ -27,6 +27,8 @@ type Server struct {
 	Life context.Context
 	// Handle must end each call with Answer or Refuse. ctx ends once the caller has gone.
 	Handle func(ctx context.Context, call *Call)
+	// Ended, unless nil, is given the request of each upgrade whose connection has been closed.
+	Ended func(*http.Request)
 	// SlowLimit bounds the time to send a request or take an answer, and IdleLimit that between calls.
 	SlowLimit, IdleLimit time.Duration
 	// MaxDiscard is how much of a refused request is read, to keep its connection.
@@ -53,6 +55,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Upgrade") != protocol || r.ProtoMajor != 1 {
 		http.Error(w, "this path is for the Go client: docs/reference/api.md lists the calls", http.StatusUpgradeRequired)
 		return
+	}
+	if s.Ended != nil {
+		defer s.Ended(r)
 	}
 	conn, err := socket.AcceptUpgrade(w, protocol, s.SlowLimit)
 	if err != nil {

@@ -24,7 +24,7 @@ func (r *router) mountExpress() {
 			call.Refuse(refusal.New(refusal.Invalid, "there is no method %d", call.Method))
 		}
 	}
-	r.mux.Handle(express.Path, r.gateway.guarded(security.AnyScope, &express.Server{Life: r.gateway.life, Handle: handle,
+	r.mux.Handle(express.Path, r.gateway.guarded(security.AnyScope, &express.Server{Life: r.gateway.life, Handle: handle, Ended: r.gateway.holdings.upgradeEnded,
 		SlowLimit: slowClientLimit, IdleLimit: idleClientLimit, MaxDiscard: maxDiscardBytes}))
 }
 

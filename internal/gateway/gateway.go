@@ -55,6 +55,8 @@ type Config struct {
 	MaxBytesInFlight int64
 	// Admission shares the node among its clients. If nil, the gateway makes its own.
 	Admission *admission.Controller
+	// Memory returns what the node may use in all, which its connections follow. It may be nil.
+	Memory func() int64
 }
 
 // The limits of one request.
@@ -79,11 +81,12 @@ type Gateway struct {
 	life  context.Context // ends with Close
 	close context.CancelFunc
 
-	self    *peer
-	routing atomic.Pointer[routing] // nil until the first view
-	viewing sync.Mutex              // orders calls to SetView
-	watches *hub
-	handler http.Handler
+	self     *peer
+	routing  atomic.Pointer[routing] // nil until the first view
+	viewing  sync.Mutex              // orders calls to SetView
+	holdings holdings
+	watches  *hub
+	handler  http.Handler
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.
@@ -103,6 +106,7 @@ func New(c Config) *Gateway {
 	}
 	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}}
 	g.life, g.close = context.WithCancel(context.Background())
+	g.holdings = g.newHoldings()
 	g.watches = newHub(g)
 	g.handler = g.newHandler()
 	return g

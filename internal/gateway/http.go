@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -39,16 +38,17 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           g.Handler(),
+		Handler:           g.accounted(g.Handler()),
 		TLSConfig:         g.clientTLS(),
 		Protocols:         protocols,
-		ConnContext:       g.accepted,
+		ConnContext:       g.holdings.accepted,
+		ConnState:         g.holdings.changed,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       slowClientLimit,
 		WriteTimeout:      2 * slowClientLimit,
 		IdleTimeout:       idleClientLimit,
 		MaxHeaderBytes:    32 << 10,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, WriteByteTimeout: slowClientLimit},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: slowClientLimit},
 		ErrorLog:          slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug),
 	}
 }
@@ -63,13 +63,6 @@ func (g *Gateway) clientTLS() *tls.Config {
 		}
 	}
 	return config
-}
-
-type connKey struct{}
-
-// accepted runs in the server's accept loop, and lets a connection's requests find it.
-func (g *Gateway) accepted(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
 }
 
 // Handler serves the client port.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -32,8 +31,8 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if err := g.placed(); err != nil {
 		return err
 	}
-	if conn, ok := ctx.Value(connKey{}).(net.Conn); ok {
-		socket.LimitUnsent(conn, maxUnsentBytes)
+	if conn, ok := connectionOf(ctx); ok {
+		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
 	}
 	s := g.watches.join(zone, visitOf(ctx).client)
 	defer g.watches.leave(s)

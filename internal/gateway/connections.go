@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/security"
+)
+
+// A visit is charged from the check of its token to the end of its handler. This
+// file bounds what lies outside that: connections, and the streams that HTTP/2
+// keeps for requests that are refused, need no token, or are never read.
+
+const (
+	// bytesPerStream is what one costs beside its headers, and bytesPerHeader each of those beside its text.
+	bytesPerStream, bytesPerHeader = 16 << 10, 64
+	// A connection can be made to hold about 200 KB, and so all of them a fifth of the memory.
+	memoryPerConnection = 1 << 20
+	// maxStrangersBytes is room for a thousand health checks at once, from one address.
+	maxStrangersBytes = 32 << 20
+)
+
+// holdings is what the client port holds.
+type holdings struct {
+	connections        *admission.Connections
+	streams, strangers *admission.Budget
+}
+
+func (g *Gateway) newHoldings() holdings {
+	return holdings{
+		admission.NewConnections(g.maxConnections, func(c admission.Client) { g.Admission.Refusals.Count(c, "connections", time.Now()) }),
+		// Twice that of visits, so that a client which takes its answers meets a refusal first.
+		admission.NewBudget("HTTP/2 streams", 2*g.Admission.Memory.Limit()),
+		admission.NewBudget("HTTP/2 streams", maxStrangersBytes),
+	}
+}
+
+// maxConnections leaves half of the descriptors to the logs, which fail without one.
+func (g *Gateway) maxConnections() int {
+	most := admission.MaxOpenFiles() / 2
+	if g.Memory != nil {
+		most = min(most, int(g.Memory()/memoryPerConnection))
+	}
+	return most
+}
+
+// connection is one connection of the client port, as its requests see it.
+type connection struct {
+	net.Conn
+	identified atomic.Bool
+}
+
+type connectionKey struct{}
+
+func connectionOf(ctx context.Context) (*connection, bool) {
+	conn, ok := ctx.Value(connectionKey{}).(*connection)
+	return conn, ok
+}
+
+// accepted runs in the server's accept loop.
+func (h holdings) accepted(ctx context.Context, conn net.Conn) context.Context {
+	h.connections.Add(conn)
+	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
+}
+
+func (h holdings) changed(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		h.connections.Remove(conn)
+	}
+}
+
+// upgradeEnded stands in for changed, as the server says no more of a connection that it has handed over.
+func (h holdings) upgradeEnded(r *http.Request) {
+	if conn, ok := connectionOf(r.Context()); ok {
+		h.connections.Remove(conn.Conn)
+	}
+}
+
+// accounted charges each request's connection, and its stream if it has one, to its client.
+func (g *Gateway) accounted(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, _ := connectionOf(r.Context())
+		if r.ProtoMajor == 1 && conn.identified.Load() {
+			next.ServeHTTP(w, r)
+			return
+		}
+		grant, stranger := g.Credentials.Authorize(r.Header.Get("Authorization"), security.AnyScope)
+		client, budget := clientOf(grant, r.RemoteAddr), g.holdings.streams
+		if stranger != nil {
+			budget = g.holdings.strangers
+		} else if !conn.identified.Swap(true) {
+			g.holdings.connections.Identify(conn.Conn, client)
+		}
+		if r.ProtoMajor == 1 {
+			next.ServeHTTP(w, r)
+			return
+		}
+		size := streamBytes(r)
+		if refused := budget.Take(client, size); refused != nil {
+			g.Admission.Refusals.Count(client, refused.Resource, time.Now())
+			if !conn.identified.Load() { // so no client's requests share it
+				admission.HangUp(conn.Conn)
+			}
+			panic(http.ErrAbortHandler) // resets the stream: a refusal would be one more answer to keep
+		}
+		defer budget.Give(client, size)
+		if r.Method != http.MethodPost && r.Method != http.MethodPut {
+			r.Body.Close() // or a body that nobody reads would be kept
+		}
+		next.ServeHTTP(w, r)
+		// The server would do this next, and wait uncharged for a client that takes nothing.
+		r.Body.Close()
+		http.NewResponseController(w).Flush()
+	})
+}
+
+// streamBytes counts the headers as decoded. One byte on the wire can repeat a header of 4 KiB.
+func streamBytes(r *http.Request) int {
+	size := bytesPerStream + len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += bytesPerHeader + len(name) + len(value)
+		}
+	}
+	return size
+}
