@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -31,8 +32,8 @@ func TestStrangersCannotUseUpANode(t *testing.T) {
 		text, _ := io.ReadAll(response.Body)
 		return unless(response.StatusCode == http.StatusOK, "%d %s", response.StatusCode, text)
 	}
-	newSender := func(dial func(network, address string) (net.Conn, error)) *http.Client {
-		return &http.Client{Timeout: 5 * time.Second, Transport: bearer{&http.Transport{TLSClientConfig: c.trust.Clone(), Dial: dial}, writer}}
+	newSender := func(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
+		return &http.Client{Timeout: 5 * time.Second, Transport: bearer{&http.Transport{TLSClientConfig: c.trust.Clone(), DialContext: dial}, writer}}
 	}
 	process := func(t *testing.T, node string) procfs.Proc {
 		p, err := procfs.NewProc(c.Node(node).PID)
@@ -43,7 +44,7 @@ func TestStrangersCannotUseUpANode(t *testing.T) {
 	t.Run("idle sockets", func(t *testing.T) {
 		const node, files = "east-1", 1024
 		dials := 0
-		regular := newSender(func(network, address string) (net.Conn, error) {
+		regular := newSender(func(_ context.Context, network, address string) (net.Conn, error) {
 			dials++
 			return net.Dial(network, address)
 		})
