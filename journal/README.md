@@ -22,6 +22,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [control-plane](control-plane.md) | How little etcd can be trusted with |
 | [versions](versions.md) | How a node tells an unknown format from damage, and when a new one may be written |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
+| [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [fan-out](fan-out.md) | How hundreds of nodes read every shard, and what limits one shard |
 | [compare](compare.md) | How to compare the regions without stopping traffic |

@@ -25,6 +25,8 @@
  * C_TWICE starts from: C has restarted, and both of its IDs are on the roster.
  * D_PROPOSED has a fourth node, and starts from: A has proposed it as a voter.
  * D_ADDED starts from: that roster has been committed, and then committed again.
+ * FIVE has five voters. With it, HARD_CASE is: C and E are down, A, B and D commit, and B and D
+ * return on old copies. C_TWICE then leaves six IDs, of which three are a tie.
  */
 
 #ifndef ENTRIES
@@ -37,7 +39,10 @@
 #define BALLOTS 1	/* unanimous elections begun */
 #endif
 
-#if defined(D_PROPOSED) || defined(D_ADDED)
+#if defined(FIVE)
+#define N 5
+#define sum(f, x)  (f(x, 0) + f(x, 1) + f(x, 2) + f(x, 3) + f(x, 4))
+#elif defined(D_PROPOSED) || defined(D_ADDED)
 #define N 4
 #define sum(f, x)  (f(x, 0) + f(x, 1) + f(x, 2) + f(x, 3))
 #else
@@ -45,7 +50,7 @@
 #define sum(f, x)  (f(x, 0) + f(x, 1) + f(x, 2))
 #endif
 #define ALL   ((1 << N) - 1)
-#define FIRST 7		/* the nodes of the first roster */
+#define FIRST (N == 5 -> 31 : 7)	/* the nodes of the first roster */
 #define ERA   8		/* terms in an era; more than ENTRIES */
 #define EMPTY 0		/* the entry before the root: a disk with nothing on it */
 #define ROOT  1
@@ -211,7 +216,8 @@ inline takeOffice(n) {
 #define wouldVote(n, c, r) (has(log[r].live, n) && term[n] <= term[c] && level(last[c], last[n]))
 #define elects(set, c, r) (newest <= ENTRIES && 2 * count(set) > size(r) \
 	&& (!has(set, 0) || wouldVote(0, c, r)) && (!has(set, 1) || wouldVote(1, c, r)) \
-	&& (!has(set, 2) || wouldVote(2, c, r)) && (!has(set, N - 1) || wouldVote(N - 1, c, r)))
+	&& (!has(set, 2) || wouldVote(2, c, r)) && (!has(set, N - 2) || wouldVote(N - 2, c, r)) \
+	&& (!has(set, N - 1) || wouldVote(N - 1, c, r)))
 
 inline elect(set, c, voting) {
 	j = term[c] + 1;
@@ -359,6 +365,18 @@ proctype pair(byte me, peer) provided (!excused) {
 	od
 }
 
+#ifdef FIVE
+/* What node me can do with just the nodes in set, itself among them. */
+proctype faction(byte me, set) provided (!excused) {
+	do
+	:: d_step { settled(last[me]) && elects(set, me, lastRoster) -> elect(set, me, lastRoster) }
+	:: d_step { elects(set, me, priorRoster) -> elect(set, me, priorRoster) }
+	:: d_step { mayBreakSettled(set) -> breakTie(me, set, nodes(lastRoster)) }
+	:: d_step { mayBreakPending(set) -> breakTie(me, set, nodes(lastRoster) | nodes(priorRoster)) }
+	od
+}
+#endif
+
 proctype node(byte me) provided (!excused) {
 	do
 	:: d_step { idle(me) -> append(me); ack(me, me) }
@@ -386,11 +404,14 @@ init {
 	atomic {
 		d_step {
 			log[ROOT].path = bit(ROOT); log[ROOT].term = 1; log[ROOT].roster = ROOT; log[ROOT].live = FIRST; log[ROOT].keepers = FIRST;
-			for (i : 0 .. 2) { log[ROOT].ids[i] = 1; term[i] = 1; last[i] = ROOT }
-			office[0].voters = ROOT; office[0].acked = FIRST; office[0].acks = 3;
+			for (i : 0 .. count(FIRST) - 1) { log[ROOT].ids[i] = 1; term[i] = 1; last[i] = ROOT }
+			office[0].voters = ROOT; office[0].acked = FIRST; office[0].acks = count(FIRST);
 #ifdef HARD_CASE
 			restart(2);
 			append(0); ack(0, 0); replicate(0, 1);
+#ifdef FIVE
+			restart(4); replicate(0, 3); rollBack(3, ROOT);
+#endif
 			restart(0);
 			rollBack(1, ROOT);
 			assert(committed == newest && !excused);
@@ -401,6 +422,9 @@ init {
 #endif
 #ifdef C_TWICE
 			restart(2); replicate(0, 2); changeRoster(0, 2, 1); replicate(0, 1);
+#ifdef FIVE
+			replicate(0, 3);
+#endif
 			restarts = 0
 #endif
 #if N == 4
@@ -413,6 +437,14 @@ init {
 		for (a : 0 .. N - 1) {
 			run node(a);
 			for (b : 1 .. N - 1) { run pair(a, (a + b) % N) }
+#ifdef FIVE
+			for (b : 1 .. ALL - 1) {
+				if
+				:: has(b, a) && count(b) >= 3 -> run faction(a, b)
+				:: else
+				fi
+			}
+#endif
 			for (b : EMPTY .. ENTRIES + 1) { run oldCopy(a, b) }
 		}
 	}

@@ -34,6 +34,7 @@ type cluster struct {
 	*local.Cluster
 	t      *testing.T
 	dir    string
+	nodes  int    // in each region, if not the default
 	binary string // if not the one under test
 	faults bool   // the nodes obey fault files
 }
@@ -58,7 +59,7 @@ func (c *cluster) launch(nodeFlags ...string) {
 
 // begin is launch without the wait.
 func (c *cluster) begin(nodeFlags ...string) {
-	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), NodeFlags: nodeFlags, Faults: c.faults})
+	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), Nodes: c.nodes, NodeFlags: nodeFlags, Faults: c.faults})
 	must(c.t, err)
 	c.Cluster = launched
 	c.t.Cleanup(func() {

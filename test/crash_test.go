@@ -141,3 +141,26 @@ func TestLostRegionIsRebuiltFromItsTwin(t *testing.T) {
 	c.verify(l)
 	history.check()
 }
+
+func TestFiveReplicasOutliveTwoDeaths(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c, l := &cluster{t: t, dir: clusterDir(t), nodes: 5}, new(ledger)
+	c.launch("--log-replicas", "5")
+	load := c.startLoad(l, everyday, east)
+	load.flows()
+	c.waitUntilHealthy()
+	c.kill("east-1", "east-2")
+	load.flows()
+
+	// A third leaves no majority, and then the log needs all five, whatever their disks hold.
+	c.kill("east-3")
+	c.start("east-3")
+	c.waitForStatus(east, "it waits", func(s status) bool { return s.waitsFor("east-1") && s.waitsFor("east-2") })
+	c.wipe("east-2")
+	c.start("east-1", "east-2")
+	load.flows()
+	load.stop()
+	c.waitUntilHealthy()
+	c.verify(l)
+}

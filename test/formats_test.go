@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
@@ -100,9 +101,9 @@ func (c *cluster) fillUntilTrimmed(l *ledger) {
 		}
 		c.send(l, east, batches...)
 	}
-	eventually(c.t, "east's logs are trimmed", func() error {
-		snapshots, _ := filepath.Glob(filepath.Join(c.dir, "data", "east-*", "log", "*", "snapshot"))
-		return unless(len(snapshots) == 2*len(c.names(east)), "there are %d snapshots", len(snapshots))
+	eventually(c.t, "the logs are trimmed", func() error {
+		snapshots, _ := filepath.Glob(filepath.Join(c.dir, "data", "*", "log", "*", "snapshot"))
+		return unless(len(snapshots) == 2*len(c.Nodes()), "there are %d snapshots", len(snapshots))
 	})
 }
 
@@ -176,6 +177,34 @@ func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {
 
 // flipEarly damages a log where nearly all of it lies beyond.
 func flipEarly(segment []byte) { segment[200] ^= 1 }
+
+// Once the logs are trimmed, snapshots and checkpoints are all there is of the older events.
+func TestNothingStartsAfreshOverUnreadableSnapshotsOrCheckpoints(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c, l := startCluster(t, "--shards", "2", "--checkpoint-every", "1s"), new(ledger)
+	c.fillUntilTrimmed(l)
+	events, commit := l.byCell()
+	c.crashAll()
+
+	swapOneAndTwo := func(data []byte) { data[7] ^= 3 }
+	c.edit("log/*/snapshot", swapOneAndTwo)
+	c.refusesToStart(binary, "snapshot: unknown version 2 of the log snapshot")
+	c.edit("log/*/snapshot", swapOneAndTwo)
+
+	c.edit("checkpoints/*", func(data []byte) { clear(data) })
+	c.begin()
+	c.waitForStatus(east, "the logs run", func(s status) bool {
+		return len(s.Shards) > 0 && !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return s.Leader == "" })
+	})
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		var got reading
+		if get(c.any(east)+"/v1/cells/"+cells[0], &got) == nil && got.Watermarks.East >= commit {
+			must(t, got.check(events[cells[0]]))
+		}
+	}
+	contains(t, c.run("status"), "east is unavailable", "no replica is serving")
+}
 
 func TestALogThatIsDamagedEverywhereWaitsAndSaysSo(t *testing.T) {
 	c, l := newCluster(t), new(ledger)

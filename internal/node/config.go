@@ -31,6 +31,7 @@ type Config struct {
 	Join, Twin    []string
 	Expect        int
 	ReplaceAfter  time.Duration
+	LogReplicas   int
 	HoldVersion   uint32 // the cluster version is kept from rising above this; zero for no limit
 	EtcdEndpoints []string
 	EtcdTLS       coordinator.TLSFiles // for EtcdEndpoints
@@ -66,6 +67,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--peer-listen: %w", err)
 	case host == "" || net.ParseIP(host).IsUnspecified():
 		return errors.New("--advertise is needed when listening on every address: the host name under which other nodes reach this one")
+	case c.LogReplicas != 0 && c.LogReplicas != plan.Copies && c.LogReplicas != plan.MaxLogReplicas:
+		return errors.New("--log-replicas must be 3 or 5")
 	case c.CheckpointEvery < 100*time.Millisecond || c.Log.CommitEvery < time.Millisecond:
 		return errors.New("--checkpoint-every must be at least 100ms, and --commit-every 1ms")
 	}

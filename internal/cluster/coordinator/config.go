@@ -44,6 +44,7 @@ type Config struct {
 	// ReplaceAfter is how long a node may be silent before its share is given
 	// to others. Zero means a minute.
 	ReplaceAfter time.Duration
+	LogReplicas  int // see planner.Config
 
 	EtcdListen    string   // HOST:PORT for the embedded etcd's peers
 	EtcdAdvertise string   // where they reach it; EtcdListen if empty

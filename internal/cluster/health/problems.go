@@ -11,6 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
@@ -47,6 +49,7 @@ func (a *assessment) findProblems() {
 		a.checkPolicy()
 		a.checkVersion()
 		a.checkClients()
+		a.checkDomains()
 	}
 	if a.Planner == "" {
 		a.add(degraded, "the region has no planner, so nothing can be moved or replaced: "+cmp.Or(a.NoPlannerBecause, "it did not answer"),
@@ -108,7 +111,7 @@ func (a *assessment) checkLogs() {
 		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/guides/runbook.md")
 	}
 	if short, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.Voters) < len(a.Plan.Shards[s.Shard].Nodes) }); short != nil {
-		a.add(degraded, named+": fewer than three replicas vote", "a replica that has restarted votes again once it has caught up")
+		a.add(degraded, named+": not all the replicas vote", "a replica that has restarted votes again once it has caught up")
 	}
 }
 
@@ -227,6 +230,26 @@ func (a *assessment) checkClashes() {
 	if clashed, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.IdentityClashes > 0 }); clashed != nil {
 		a.add(notice, fmt.Sprintf("%d identities were used for different events in the two regions, and both were counted: %s", a.status.IdentityClashes, clashed[0].LastClash),
 			"fix the sender: a source must never use a seq for two events")
+	}
+}
+
+// checkDomains warns of a large region whose racks the planner can only guess from names. It leaves the verdict alone.
+func (a *assessment) checkDomains() {
+	if len(a.Plan.Members) < planner.LargeRegion {
+		return
+	}
+	var unnamed []string
+	domains := map[string]bool{}
+	for _, m := range a.Plan.Members {
+		if domains[m.Domain] = true; m.Domain == "" {
+			unnamed = append(unnamed, m.Name)
+		}
+	}
+	const nextStep = "give each node the --domain of its rack or zone, with at least three in all: losing a majority of one log makes every read partial"
+	if unnamed != nil {
+		a.add(notice, "no failure domain is named for "+list(unnamed)+", so a log's replicas may share a rack", nextStep)
+	} else if len(domains) < plan.Copies {
+		a.add(notice, "there are fewer than three failure domains, so each log has a majority in one of them", nextStep)
 	}
 }
 

@@ -28,7 +28,7 @@ func (p *Plan) Check(shards, ranges int) error {
 		return true
 	}
 	for i, s := range p.Shards {
-		if len(s.Nodes) != Copies || !distinctMembers(slices.Concat(s.Nodes, s.Leaving)) {
+		if len(s.Nodes) < Copies || len(s.Nodes) > MaxLogReplicas || !distinctMembers(slices.Concat(s.Nodes, s.Leaving)) {
 			return fmt.Errorf("plan misplaces shard %d: %+v", i, s)
 		}
 	}

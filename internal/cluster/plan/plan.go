@@ -11,8 +11,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/format"
 )
 
-// Copies is the number of disks that hold each log, and each range's checkpoint.
+// Copies is the number of disks that hold each range's checkpoint, and the least that hold a log.
 const Copies = 3
+
+// MaxLogReplicas is how many hold a log in a very large region, where any two nodes may well be down together.
+const MaxLogReplicas = 5
 
 // From RolesApartFrom members, a log's leader feeds no ranges, and nor does a follower
 // that the other outpaces. Either would have to unpack the whole log, even for its own node's.

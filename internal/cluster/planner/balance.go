@@ -2,9 +2,8 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
-
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
 // Balancing starts when two nodes differ by the wide share of the mean load,
@@ -26,6 +25,8 @@ type tier struct {
 	budget   budget // nil if the duty moves only by such trades, which copy nothing
 	// spareFirst makes a move of slot 0 the last of equals.
 	spareFirst bool
+	// farApart keeps a group's nodes further apart than neighbours, where that costs no balance.
+	farApart bool
 	// light duties cost too little to be moved for the sake of a machine's speed.
 	light bool
 
@@ -39,11 +40,12 @@ type balancer struct {
 	held     [][]*group // by node index; may list groups that have since moved
 	lightest []*node    // the open nodes, in order of load
 	mean     float64
+	run      int     // see round.run
 	hot      []bool  // by node index: it holds a hot group
 	gap      float64 // the least difference worth a move, as a share of the mean
 }
 
-// balance replaces evicted nodes, then separates failure domains, then levels load.
+// balance replaces evicted nodes, then separates nodes that may fail together, then levels load.
 func (r *round) balance(t tier) {
 	if len(r.open) == 0 || len(t.groups) == 0 {
 		return
@@ -67,14 +69,14 @@ func (r *round) balance(t tier) {
 
 func (r *round) newBalancer(t tier) *balancer {
 	b := &balancer{tier: t, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
-		lightest: slices.Clone(r.open), gap: wideGap}
+		lightest: slices.Clone(r.open), gap: wideGap, run: r.run()}
 	if r.current.Version == 0 || r.rerated || moving(r.current) {
 		b.gap = narrowGap
 	}
-	var total, others, cores float64
+	var total, others, cores, places float64
 	for _, g := range t.groups {
-		for _, n := range g.slots[t.from:t.to] {
-			total += g.weight
+		for _, n := range g.between(t.from, t.to) {
+			total, places = total+g.weight, places+1
 			if n != nil {
 				b.load[n.index] += g.weight / b.cores(n)
 				b.held[n.index] = append(b.held[n.index], g)
@@ -83,7 +85,7 @@ func (r *round) newBalancer(t tier) *balancer {
 	}
 	b.hot = make([]bool, len(r.nodes))
 	for i, groups := range b.held {
-		limit := hotWeight * total / float64(len(t.groups)*(t.to-t.from))
+		limit := hotWeight * total / places
 		b.hot[i] = slices.ContainsFunc(groups, func(g *group) bool { return g.weight > limit })
 	}
 	for _, n := range r.open {
@@ -118,7 +120,7 @@ func (b *balancer) sort() {
 func (b *balancer) repair() {
 	for _, silentOnly := range []bool{true, false} {
 		for _, g := range b.groups {
-			for slot := b.from; slot < b.to; slot++ {
+			for slot := b.from; slot < min(b.to, len(g.slots)); slot++ {
 				old := g.slots[slot]
 				if old != nil && (!old.evicted || g.repairs == 0 || silentOnly && !old.Down) {
 					continue
@@ -132,29 +134,26 @@ func (b *balancer) repair() {
 	}
 }
 
-// replacement looks for a node in a new failure domain, and settles for less
+// replacement looks for a node that adds no risk, and settles for less
 // only if the region has none, not because those that it has are busy.
 func (b *balancer) replacement(g *group, slot int) *node {
-	best := -1
+	best := math.MaxInt
 	for _, n := range b.lightest {
 		if g.slotOf(n) < 0 {
-			best = max(best, b.spread(g.with(slot, n)))
+			best = min(best, b.riskWith(g, slot, n))
 		}
 	}
-	if best < 0 {
+	if best == math.MaxInt {
 		return nil
 	}
 	return b.taker(g, slot, best)
 }
 
-// separate moves copies out of failure domains that they share.
+// separate moves copies away from others that they may fail with.
 func (b *balancer) separate() {
 	for _, g := range b.groups {
-		if domains(g.slots[:]) == plan.Copies {
-			continue
-		}
-		for slot := b.to - 1; slot >= b.from && g.idle; slot-- {
-			if n := b.taker(g, slot, b.spread(g.slots)+1); n != nil {
+		for slot := min(b.to, len(g.slots)) - 1; slot >= b.from && g.idle && b.risk(g.slots) > 0; slot-- {
+			if n := b.taker(g, slot, b.risk(g.slots)-1); n != nil {
 				b.move(g, slot, n)
 			}
 		}
@@ -196,7 +195,7 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 		if !g.idle || slot < b.from || slot >= b.to || slices.Contains(b.fixed, g) {
 			continue
 		}
-		n := b.taker(g, slot, b.spread(g.slots))
+		n := b.taker(g, slot, b.risk(g.slots))
 		if n == nil {
 			continue
 		}
@@ -213,16 +212,17 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 }
 
 // taker returns the lightest node that can take a slot now and leave the group
-// spread at least so well. One that has the data already is preferred.
-func (b *balancer) taker(g *group, slot, spread int) *node {
+// at no more than that risk. One that has the data already is preferred, and of
+// others that are equally light, one that is farApart.
+func (b *balancer) taker(g *group, slot, risk int) *node {
 	suits := func(n *node) bool {
-		return b.budget == nil || (g.unborn() || b.budget.allows(n)) && b.spread(g.with(slot, n)) >= spread
+		return b.budget == nil || (g.unborn() || b.budget.allows(n)) && b.riskWith(g, slot, n) <= risk
 	}
 	if b.budget != nil && !g.changed && !b.budget.allows(g.sources...) {
 		return nil
 	}
 	var insider *node
-	for _, n := range g.slots[b.to:b.swapTo] {
+	for _, n := range g.between(b.to, b.swapTo) {
 		if n != nil && n.open && suits(n) && (insider == nil || b.load[n.index] < b.load[insider.index]) {
 			insider = n
 		}
@@ -230,15 +230,18 @@ func (b *balancer) taker(g *group, slot, spread int) *node {
 	if b.budget == nil {
 		return insider
 	}
+	var best *node
+	farthest := -1
 	for _, n := range b.lightest {
-		if insider != nil && b.load[insider.index] <= b.load[n.index]+narrowGap*b.mean {
+		if insider != nil && b.load[insider.index] <= b.load[n.index]+narrowGap*b.mean ||
+			best != nil && (farthest == b.spacing(g) || b.load[n.index] > b.load[best.index]) {
 			break
 		}
-		if g.slotOf(n) < 0 && suits(n) {
-			return n
+		if apart := b.apart(g, slot, n); apart > farthest && g.slotOf(n) < 0 && suits(n) {
+			best, farthest = n, apart
 		}
 	}
-	return insider
+	return cmp.Or(best, insider)
 }
 
 func (b *balancer) move(g *group, slot int, to *node) {
@@ -251,22 +254,6 @@ func (b *balancer) move(g *group, slot int, to *node) {
 	if b.budget != nil {
 		b.budget.charge(g, to)
 	}
-	g.slots, g.changed, g.idle = g.with(slot, to), true, g.unborn()
-}
-
-// spread scores slots by their failure domains: first over all three, then
-// over those that hold this tier's duty.
-func (b *balancer) spread(slots [plan.Copies]*node) int {
-	return plan.Copies*domains(slots[:]) + domains(slots[b.from:b.to])
-}
-
-// domains counts failure domains. A node that names none is one by itself.
-func domains(nodes []*node) int {
-	count := 0
-	for i, n := range nodes {
-		if n == nil || n.Domain == "" || !slices.ContainsFunc(nodes[:i], func(m *node) bool { return m != nil && m.Domain == n.Domain }) {
-			count++
-		}
-	}
-	return count
+	put(g.slots, slot, to)
+	g.changed, g.idle = true, g.unborn()
 }

@@ -32,12 +32,16 @@ const (
 func logShare(nodes int) float64 { return min(max(float64(nodes-6)/4, 0.5), 2.5) }
 
 // duties returns, by node, what its logs and its coordinating cost, against all range replicas.
-// A log's leader counts for slack more than it costs.
+// A log's leader counts for slack more than it costs. So does a follower on a slow machine, whose rating
+// is rough: it would else be handed ranges until it was nearly as busy as before it was relieved.
 func (r *round) duties(shards []*group, slack float64) []float64 {
 	duties := make([]float64, len(r.nodes))
 	for _, g := range shards {
 		for slot, cost := range r.replicaCosts(g, leaderCost+slack) {
-			duties[g.slots[slot].index] += cost * logShare(len(r.nodes)) / float64(len(shards)*plan.Copies)
+			if slot > 0 && g.slots[slot].Speed() < 1 {
+				cost += slack
+			}
+			duties[g.slots[slot].index] += cost * logShare(len(r.nodes)) / float64(len(shards)*len(g.slots))
 		}
 	}
 	coordinating := 2 / float64(max(len(r.nodes), fullTimeCoordinator))
@@ -51,16 +55,18 @@ func (r *round) duties(shards []*group, slack float64) []float64 {
 	return duties
 }
 
-func (r *round) replicaCosts(shard *group, leader float64) [plan.Copies]float64 {
+func (r *round) replicaCosts(shard *group, leader float64) []float64 {
 	switch a, b := shard.slots[1].Member, shard.slots[2].Member; {
 	case len(r.nodes) < plan.RolesApartFrom:
-		return [...]float64{1, 1, 1}
+		return slices.Repeat([]float64{1}, len(shard.slots))
+	case len(shard.slots) > plan.Copies: // no follower is ever left with all the ranges
+		return append([]float64{leader}, slices.Repeat([]float64{1}, len(shard.slots)-1)...)
 	case a.Outpaces(b):
-		return [...]float64{leader, feedingAllCost, feedingNoneCost}
+		return []float64{leader, feedingAllCost, feedingNoneCost}
 	case b.Outpaces(a):
-		return [...]float64{leader, feedingNoneCost, feedingAllCost}
+		return []float64{leader, feedingNoneCost, feedingAllCost}
 	}
-	return [...]float64{leader, 1, 1}
+	return []float64{leader, 1, 1}
 }
 
 // work returns what each node has to do, against all range replicas.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A region has three coordinators, and five from this size.
-	largeRegion = 50
+	// LargeRegion is the size from which a region has five coordinators, not three, and should name its failure domains.
+	LargeRegion = 50
 	// maxRemoved bounds Plan.Removed.
 	maxRemoved = 1024
 )
@@ -32,6 +32,7 @@ type round struct {
 type node struct {
 	*plan.Member        // in the next plan
 	index        int    // in round.nodes
+	numbered     int    // see rankByNumber
 	report       *heard // nil if it has been silent
 	cores        float64
 	open         bool // it may be given more
@@ -50,6 +51,7 @@ func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
 			r.open = append(r.open, n)
 		}
 	}
+	r.rankByNumber()
 	replace := !r.outage()
 	for _, n := range r.nodes {
 		n.evicted = n.Draining || replace && r.dead(*n.Member, now)
@@ -165,7 +167,7 @@ func holders(p *plan.Plan) map[string]bool {
 // All but the planner gather streams, which no number of subscribers may then starve.
 func (r *round) chooseCoordinators() {
 	want := 3
-	if len(r.nodes) >= largeRegion {
+	if len(r.nodes) >= LargeRegion {
 		want = 5
 	}
 	domains := map[string]bool{}

@@ -27,6 +27,7 @@ type region struct {
 	machines map[string]*machine
 	named    int
 	domains  int
+	label    func(*machine, int) // renames a new machine, given its number
 	rates    []float64
 	noise    float64
 	lease    []string   // by range
@@ -67,6 +68,9 @@ func (w *region) add(count int) {
 		m := &machine{Member: plan.Member{Name: name(w.named)}, cores: 1, copies: map[int]*modelCopy{}}
 		if w.domains > 0 {
 			m.Domain = fmt.Sprint("rack", w.named%w.domains)
+		}
+		if w.label != nil {
+			w.label(m, w.named)
 		}
 		w.machines[m.Name] = m
 	}

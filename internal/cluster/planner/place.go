@@ -19,17 +19,24 @@ const sourceFanOut = 4
 func (r *round) place() {
 	logBudget := make(budget, len(r.nodes))
 	shards := r.shardGroups(logBudget)
-	r.balance(tier{groups: shards, budget: logBudget, to: plan.Copies, swapTo: plan.Copies, spareFirst: true,
+	size := r.logReplicas()
+	for _, g := range shards {
+		g.resize(size)
+	}
+	r.balance(tier{groups: shards, budget: logBudget, to: plan.MaxLogReplicas, swapTo: plan.MaxLogReplicas, spareFirst: true, farApart: true,
 		overhead: func(n *node, _ float64) float64 {
-			if n.Coordinator && len(r.nodes) >= largeRegion {
+			if n.Coordinator && len(r.nodes) >= LargeRegion {
 				return 1
 			}
 			return 0
 		}})
+	for _, g := range shards {
+		g.slots = slices.DeleteFunc(g.slots, func(n *node) bool { return n == nil }) // no node could take a new replica yet
+	}
 
 	// Logs' leaders wait for other moves, since a node that is taking in copies leads
 	// slowly. But one that has just been found slow gives up the lead at once.
-	leaders := tier{groups: shards, to: 1, swapTo: plan.Copies,
+	leaders := tier{groups: shards, to: 1, swapTo: plan.MaxLogReplicas,
 		overhead: func(n *node, _ float64) float64 { return leadsPerReplica * (1 - n.Speed()) }}
 	if r.current.Version == 0 || r.rerated {
 		r.balance(leaders)
@@ -65,15 +72,19 @@ func anyChanged(groups []*group) bool {
 func eachChanged(groups []*group, assign func(i int, names []string)) {
 	for i, g := range groups {
 		if g.changed {
-			assign(i, []string{g.slots[0].Name, g.slots[1].Name, g.slots[2].Name})
+			names := make([]string, len(g.slots))
+			for slot, n := range g.slots {
+				names[slot] = n.Name
+			}
+			assign(i, names)
 		}
 	}
 }
 
-// A group is the three places of one shard or range.
+// A group is the places of one shard or range.
 type group struct {
-	slots   [plan.Copies]*node // as they will be once its move, if any, is done
-	sources []*node            // the nodes that may have its data; none in a first plan
+	slots   []*node // as they will be once its move, if any, is done
+	sources []*node // the nodes that may have its data; none in a first plan
 	weight  float64
 	cost    float64 // the share of a node's budget that copying it takes
 	repairs int     // evicted nodes that may still be replaced in this round
@@ -86,10 +97,31 @@ func (r *round) newGroup(listed, goal []string) *group {
 	if goal == nil {
 		goal = listed
 	}
-	for slot := range min(len(goal), plan.Copies) {
-		g.slots[slot] = r.byName[goal[slot]]
+	if g.slots = r.resolve(goal); g.unborn() {
+		g.slots = make([]*node, plan.Copies)
 	}
 	return g
+}
+
+// resize takes a log one replica closer to that many, if it can spare the effort. A new slot is empty.
+func (g *group) resize(size int) {
+	switch {
+	case g.unborn():
+		g.slots = make([]*node, size)
+	case len(g.slots) < size && g.idle:
+		g.slots, g.idle = append(g.slots, nil), false
+	case len(g.slots) > size && g.repairs > 0:
+		drop := slices.IndexFunc(g.slots, func(n *node) bool { return n.evicted || n.Down })
+		if drop < 0 {
+			drop = len(g.slots) - 1
+		}
+		g.slots, g.changed, g.idle, g.repairs = slices.Delete(g.slots, drop, drop+1), true, false, 0
+	}
+}
+
+// between returns the slots from one up to another, as far as the group has them.
+func (g *group) between(from, to int) []*node {
+	return g.slots[min(from, len(g.slots)):min(to, len(g.slots))]
 }
 
 func (r *round) resolve(names []string) []*node {
@@ -103,25 +135,22 @@ func (r *round) resolve(names []string) []*node {
 // unborn reports whether the group has no data yet, so that placing it is free.
 func (g *group) unborn() bool { return len(g.sources) == 0 }
 
-func (g *group) slotOf(n *node) int { return slices.Index(g.slots[:], n) }
+func (g *group) slotOf(n *node) int { return slices.Index(g.slots, n) }
 
 func (g *group) allOpen() bool {
-	return !slices.ContainsFunc(g.slots[:], func(n *node) bool { return n == nil || !n.open })
+	return !slices.ContainsFunc(g.slots, func(n *node) bool { return n == nil || !n.open })
 }
 
 func (g *group) allHeard() bool {
-	return !slices.ContainsFunc(g.slots[:], func(n *node) bool { return n == nil || n.report == nil })
+	return !slices.ContainsFunc(g.slots, func(n *node) bool { return n == nil || n.report == nil })
 }
 
-// with returns the slots as they would be with n in one of them. If n is in
-// another already, the two trade places.
-func (g *group) with(slot int, n *node) [plan.Copies]*node {
-	slots := g.slots
-	if other := g.slotOf(n); other >= 0 {
+// put gives n a slot. If n is in another already, the two trade places.
+func put(slots []*node, slot int, n *node) {
+	if other := slices.Index(slots, n); other >= 0 {
 		slots[other] = slots[slot]
 	}
 	slots[slot] = n
-	return slots
 }
 
 // A budget is the share of each node's capacity for copying that is in use, by

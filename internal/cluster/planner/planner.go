@@ -23,6 +23,7 @@ type Config struct {
 	Shards, Ranges int
 	Expect         int           // nodes to wait for before the first plan; at least plan.Copies
 	ReplaceAfter   time.Duration // how long a node may be silent and keep its share
+	LogReplicas    int           // of each log, while there are nodes enough; zero to go by the region's size
 	Self           string        // the node that the planner runs on, if any
 }
 

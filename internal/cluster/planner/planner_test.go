@@ -277,7 +277,7 @@ func TestCopiesSpreadOverDomains(t *testing.T) {
 }
 
 func TestGrowth(t *testing.T) {
-	for _, size := range []struct{ nodes, shards, ranges int }{{100, 4, 128}, {500, 32, 1024}} {
+	for _, size := range []struct{ nodes, shards, ranges, logReplicas int }{{100, 4, 128, 3}, {500, 32, 1024, 5}} {
 		t.Run(fmt.Sprint(size.nodes), func(t *testing.T) {
 			w := newRegion(t, 3, size.shards, size.ranges)
 			w.add(size.nodes - 3)
@@ -295,7 +295,7 @@ func TestGrowth(t *testing.T) {
 					t.Errorf("%+v (log: %v) has %d replicas", m, logs[m.Name], shares[m.Name])
 				}
 			}
-			if len(logs) != 3*size.shards || most > 2*size.ranges/len(shares)+2 {
+			if len(logs) != size.logReplicas*size.shards || most > 2*size.ranges/len(shares)+2 {
 				t.Error("load is not spread")
 			}
 		})

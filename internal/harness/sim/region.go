@@ -75,7 +75,7 @@ func (g *region) coordinate() {
 	if g.seat == nil || !g.seat.Running() {
 		g.seat = world.Pick(r.World, g.present()...)
 		g.planner = planner.New(planner.Config{Shards: r.shape.cluster.Shards, Ranges: r.shape.cluster.Ranges,
-			Expect: min(r.shape.nodes, len(g.present())) * 9 / 10, ReplaceAfter: r.shape.replaceAfter, Self: g.seat.Name}, r.Elapsed())
+			Expect: min(r.shape.nodes, len(g.present())) * 9 / 10, ReplaceAfter: r.shape.replaceAfter, LogReplicas: r.shape.logReplicas, Self: g.seat.Name}, r.Elapsed())
 	}
 	if !g.seat.Running() || g.outages > 0 {
 		return
@@ -147,12 +147,16 @@ func (g *region) unhealthy() error {
 		if replicas++; s.Role == "leader" {
 			led++
 		}
-		if s.Role == "joining" || len(s.Voters) != plan.Copies || !slices.Contains(wish.Nodes, s.Node) ||
+		if s.Role == "joining" || len(s.Voters) != len(wish.Nodes) || !slices.Contains(wish.Nodes, s.Node) ||
 			s.Pairing != "paired" || s.Refusing != "" || s.PricingMuted {
 			problems = append(problems, fmt.Errorf("a log replica is unwell: %v", s))
 		}
 	}
-	if shards := len(g.plan.Shards); led != shards || replicas != plan.Copies*shards {
+	planned := 0
+	for _, s := range g.plan.Shards {
+		planned += len(s.Nodes)
+	}
+	if led != len(g.plan.Shards) || replicas != planned {
 		problems = append(problems, fmt.Errorf("%v has %d log replicas and %d leaders", g.id, replicas, led))
 	}
 	return errors.Join(append(problems, g.lackingCopies())...)

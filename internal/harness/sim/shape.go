@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -20,6 +21,7 @@ type shape struct {
 	cluster         settings.Cluster
 	tuning          shard.Tuning
 	nodes           int // in each region, at first
+	logReplicas     int
 	checkpointEvery time.Duration
 	replaceAfter    time.Duration
 
@@ -74,6 +76,9 @@ func drawShape(w *world.World) shape {
 		s.cluster.Shards, s.cluster.MaxAge, s.cluster.MaxAhead = 1, 5*time.Second, time.Second
 	case w.Chance(0.002): // every window slides past
 		s.longCut, s.cluster.Shards, s.sendEvery = 17*time.Minute, 1, 600*ms
+	}
+	if s.nodes > plan.Copies && s.stormFor/ms%2 == 0 { // half of them; their logs also grow and shrink, as nodes come and go
+		s.logReplicas = plan.MaxLogReplicas
 	}
 	return s
 }

@@ -165,6 +165,9 @@ func (g *Group) newRaft(term, vote uint64) {
 // SetWish says where the plan wants the replicas.
 func (g *Group) SetWish(wish plan.Shard) { g.wish = wish }
 
+// size returns how many voters the log should have.
+func (g *Group) size() int { return max(len(g.wish.Nodes), plan.Copies) }
+
 // SetDown names the nodes that are not to lead just because they have room.
 func (g *Group) SetDown(nodes []string) { g.down = nodes }
 
@@ -300,7 +303,7 @@ func (g *Group) DiskLow() bool {
 	if !g.diskLow {
 		roomy++
 	}
-	return roomy <= plan.Copies/2 && (g.diskLow || roomy <= len(g.voterPeers()))
+	return roomy <= g.size()/2 && (g.diskLow || roomy <= len(g.voterPeers()))
 }
 
 // Status describes a replica.

@@ -192,7 +192,7 @@ func (g *Group) nextRoster() roster {
 		}
 	}
 	for _, m := range g.roster {
-		if m.voter && m.id != g.id && !slices.Contains(g.wish.Nodes, m.node) && g.levelVoters(m.id) >= plan.Copies {
+		if m.voter && m.id != g.id && !slices.Contains(g.wish.Nodes, m.node) && g.levelVoters(m.id) >= g.size() {
 			return g.roster.without(m.id)
 		}
 	}

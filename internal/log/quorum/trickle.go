@@ -32,7 +32,7 @@ type heldAppend struct {
 func (g *Group) holdBack(to uint64, node string, data []byte) bool {
 	t := &g.trickle
 	if !slices.ContainsFunc(t.queue, func(h heldAppend) bool { return h.to == to }) {
-		if !g.leading || g.roster.votes(to) || g.levelVoters(to) < plan.Copies {
+		if !g.leading || g.roster.votes(to) || g.needs(to) {
 			return false
 		}
 		if t.allowance > 0 {
@@ -44,11 +44,16 @@ func (g *Group) holdBack(to uint64, node string, data []byte) bool {
 	return true
 }
 
+// needs reports whether a learner would make up for a voter that is missing. One that only adds to their number can wait.
+func (g *Group) needs(learner uint64) bool {
+	return g.levelVoters(learner) < max(min(len(g.roster.nodes(true)), g.size()), plan.Copies)
+}
+
 // drip sends a tick's worth, or everything once the learner is needed.
 func (g *Group) drip() {
 	t := &g.trickle
 	t.allowance += trickleBytes
-	for len(t.queue) > 0 && (t.allowance > 0 || g.levelVoters(t.queue[0].to) < plan.Copies) {
+	for len(t.queue) > 0 && (t.allowance > 0 || g.needs(t.queue[0].to)) {
 		g.sendEncoded(t.queue[0].node, t.queue[0].data)
 		t.allowance, t.queue = t.allowance-len(t.queue[0].data), slices.Delete(t.queue, 0, 1)
 	}
