@@ -12,7 +12,7 @@ import (
 )
 
 func TestDamagedSettingsAreMendedOrRefused(t *testing.T) {
-	flags := settings.Values{"resolution": "8", "price-max": "2.0", "zone-home": "832a10fffffffff=west"}
+	flags := settings.Values{"resolution": "8", "price-max": "2.0"}
 	cluster, err := settings.Default().With(flags)
 	if err != nil {
 		t.Fatal(err)

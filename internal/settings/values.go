@@ -51,7 +51,9 @@ func (c Cluster) With(v Values) (*Cluster, error) {
 	}
 	flags := c.Flags()
 	for name, text := range v {
-		if flags.Lookup(name) == nil {
+		if unknown := flags.Lookup(name) == nil; unknown && text == "" {
+			continue // as in Fingerprint
+		} else if unknown {
 			return nil, fmt.Errorf("this release has no setting %.64q", name)
 		}
 		if err := flags.Set(name, text); err != nil {
