@@ -48,3 +48,10 @@ A cap runs out by the log's time and not by the publisher's clock, since a clock
 
 Finding a cell's rule and cap took 174 ns with a map lookup for each resolution, for a thousand rules and a thousand caps over six resolutions. That is done for each cell that changes, in a job that costs about 1 µs an event.
 A trie over H3's digits takes 33 ns.
+
+## What chaos found
+
+With an operator in each region, seed 2 broke `policy_broken` after an `abandon`: a stream gave 2.2 under a fresh watermark, four seconds after a `max` of 2.0. A rebuild renews every zone's term, and the west's claim
+for the zones at home there also covered one that had been moved to the east. It restated that zone's quotes under the step's watermark, though it had not looked at them. Such quotes are now carried, and not given out.
+
+Seed 11 flipped a bit in the name of a setting that was empty, and so outside the fingerprint. The node took it for a later release's and refused to start. An unknown setting now counts only if it has a value.

@@ -126,5 +126,6 @@ func (g *Gateway) sift(s *board.Step, wanted map[event.Cell]bool, overruled *lea
 		return !wanted[zone] && !wanted[everyZone] || overruled != nil && q.ZoneTerm < terms.Term(zone, g.Cluster.Home(zone))
 	}
 	s.Published, s.Restated = slices.DeleteFunc(s.Published, unwanted), slices.DeleteFunc(s.Restated, unwanted)
+	s.Carried = nil
 	return len(s.Published)+len(s.Restated) > 0
 }

@@ -13,7 +13,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a new holder jumps to the target", "pricing/publisher/step.go",
 		"next.Demand, next.Supply, next.Policy =", "if r.applied == 0 && q.Published != 0 { next.Value = target }; next.Demand, next.Supply, next.Policy =", "price_step"}, "kill"},
 	{Bug{"a zone arrives without its prices", "pricing/publisher/step.go",
-		"p.restate(s, r)", "", "price_reset"}, "zone_move"},
+		"p.restate(s, r, owned)", "_ = owned", "price_reset"}, "zone_move"},
 	{Bug{"a takeover starts from nothing", "pricing/publisher/priced.go",
 		"r.Board.Apply(&r.parsed)", "if r.parsed.Region == r.region { r.Board.Apply(&r.parsed) }", "price_reset"}, "takeover"},
 	{Bug{"a publication names the wrong previous", "pricing/board/quote.go",

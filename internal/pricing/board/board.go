@@ -88,7 +88,7 @@ func (b *Board) Apply(s *Step) {
 	}
 	var z event.Cell
 	var term zone.Term
-	for _, list := range [][]Dated{s.Restated, s.Published} {
+	for _, list := range [][]Dated{s.Carried, s.Restated, s.Published} {
 		for i := range list {
 			q := &list[i]
 			if q.Cell.Zone() != z {

@@ -87,7 +87,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 			r.applied, r.checked = step.Seq, true
 		}
 	}
-	r.parsed.Restated = nil
+	r.parsed.Restated, r.parsed.Carried = nil, nil
 }
 
 // confirm takes the holder's own step from the leader, a round of the feed before it would come from the log.

@@ -40,7 +40,8 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	}
 	p.move(s, r, locked.Windows(), tenure)
 	if s.Claims() {
-		p.restate(s, r)
+		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
+		p.restate(s, r, owned)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
 	if len(s.Published) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
@@ -123,12 +124,18 @@ func (p *Publisher) owns(z event.Cell, tenure lease.Tenure) (zone.Term, bool) {
 }
 
 // restate fills in the quotes that a claim would otherwise wipe.
-func (p *Publisher) restate(s *board.Step, r *priced) {
+func (p *Publisher) restate(s *board.Step, r *priced, owned func(zone event.Cell) bool) {
 	for q := range r.All {
 		restated := board.Dated{Quote: q, ZoneTerm: s.Claim.Term(q.Cell.Zone(), p.Cluster.Home(q.Cell.Zone()))}
-		if _, moved := slices.BinarySearchFunc(s.Published, restated, byCell); !moved && r.Yields(q.Cell.Zone(), s) {
+		if _, moved := slices.BinarySearchFunc(s.Published, restated, byCell); moved || !r.Yields(q.Cell.Zone(), s) {
+			continue
+		}
+		if owned(q.Cell.Zone()) {
 			s.Restated = append(s.Restated, restated)
+		} else {
+			s.Carried = append(s.Carried, restated)
 		}
 	}
 	slices.SortFunc(s.Restated, byCell)
+	slices.SortFunc(s.Carried, byCell)
 }

@@ -34,7 +34,9 @@ type Step struct {
 	// The other quotes of the claimed zones.
 	Restated []*Quotes `protobuf:"bytes,5,rep,name=restated,proto3" json:"restated,omitempty"`
 	// The claim also holds for the region's zones whose terms it doesn't raise.
-	Afresh        bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	Afresh bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// Like restated, for zones that the claim covers and the node doesn't price.
+	Carried       []*Quotes `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *Step) GetAfresh() bool {
 		return x.Afresh
 	}
 	return false
+}
+
+func (x *Step) GetCarried() []*Quotes {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
 }
 
 // Quotes that have these fields in common.
@@ -332,14 +341,15 @@ var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xef\x01\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xa2\x02\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
 	"\tpublished\x18\x03 \x03(\v2\x17.twinsurge.board.QuotesR\tpublished\x12,\n" +
 	"\x05claim\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05claim\x123\n" +
 	"\brestated\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\brestated\x12\x16\n" +
-	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"\xd5\x01\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x121\n" +
+	"\acarried\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\acarried\"\xd5\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
@@ -382,14 +392,15 @@ var file_twinsurge_board_board_proto_depIdxs = []int32{
 	1, // 0: twinsurge.board.Step.published:type_name -> twinsurge.board.Quotes
 	4, // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
 	1, // 2: twinsurge.board.Step.restated:type_name -> twinsurge.board.Quotes
-	4, // 3: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
-	3, // 4: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
-	1, // 5: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 3: twinsurge.board.Step.carried:type_name -> twinsurge.board.Quotes
+	4, // 4: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
+	3, // 5: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
+	1, // 6: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_board_board_proto_init() }
