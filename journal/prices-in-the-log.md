@@ -44,6 +44,8 @@ doesn't take a lease, and gives one up to a replica that wasn't. It measures its
 - **`published_ms` trailed its inputs by seconds**, 13 times in 3 minutes of chaos (seed 1803711160, at e7834df). It was held within a lease of the log's time, against wrong clocks. But after a freeze
   the log's time trails right clocks, until a leap has stood. The bound is now a minute.
 - **Wrong guess: a second is a fine limit for being late.** A node that is starved for up to 1.1 s at a time hovered just under it, took its lease back 6 times in 150 s, and left 207 of 7,500 reads unanswered.
+- **The simulator's own excuse was too narrow.** It let a takeover miss publications only for a few seconds after the order. In seed 2483 the taker's log then had no leader for
+  ten. A change of owner is now also known for a takeover by its term, if that rose by more than all the moves ever ordered.
 - `region takeover` returned before the zones were priced, also at c3c671e. It now waits for the claims.
 
 The simulator now judges values: every publication in the log, and every read, must follow the one before. Ten bugs are planted against it, among them a new holder that starts at 1.0,

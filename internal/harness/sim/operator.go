@@ -92,6 +92,8 @@ func (g *region) order(order *shardpb.Order, done func(error)) {
 		g.run.Note("%s is ordered: %v", n.Name, order)
 		if order.GetTakeOver() || order.GetRebuildTwin() || order.GetAbandon() != nil {
 			g.run.excusePrices(order)
+		} else if _, moves := order.What.(*shardpb.Order_HandOver); moves {
+			g.run.prices.Move()
 		}
 		n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: done})
 	}

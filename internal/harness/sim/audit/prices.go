@@ -23,6 +23,7 @@ type Prices struct {
 
 	step      rule.Tenths
 	overrides []span
+	moves     uint64 // of zones, ever ordered
 	last      map[event.Cell]sighted
 	owners    map[cellEpoch]string
 	values    map[cellVersion]rule.Tenths
@@ -70,6 +71,9 @@ func NewPrices(step rule.Tenths) *Prices {
 // times. A change of epoch across that span may miss publications; no other may.
 func (p *Prices) Override(from, to time.Duration) { p.overrides = append(p.overrides, span{from, to}) }
 
+// Move says that a zone has been ordered to move.
+func (p *Prices) Move() { p.moves++ }
+
 // Saw judges what one life of a node gave out.
 func (p *Prices) Saw(owner string, got board.Publication, at time.Duration) error {
 	epoch, last := cellEpoch{got.Cell, got.Epoch}, p.last[got.Cell]
@@ -110,7 +114,7 @@ func (p *Prices) extend(source string, got sighted, bothRegions bool) error {
 		p.chains[id] = c
 	}
 	last := c.sighted
-	if c.sighted = got; last.Epoch == 0 || last.Epoch != got.Epoch && p.overridden(last.at, got.at) {
+	if c.sighted = got; last.Epoch == 0 || p.overridden(&last, &got) {
 		c.recent = append(c.recent[:0], got.Quote)
 		return nil
 	}
@@ -132,8 +136,11 @@ func (p *Prices) before(id chainID) (found *chain) {
 	return found
 }
 
-func (p *Prices) overridden(from, to time.Duration) bool {
-	return slices.ContainsFunc(p.overrides, func(s span) bool { return s.from <= to && from <= s.to })
+// overridden reports whether an override can be what changed the epoch. A takeover may show long after it was obeyed, if
+// its log then lost its leader, but is known by its term: each move raises a zone's by one.
+func (p *Prices) overridden(last, got *sighted) bool {
+	seized := uint64(got.Epoch>>32-last.Epoch>>32) > p.moves
+	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool { return s.from <= got.at && (seized || last.at <= s.to) })
 }
 
 type breach string
