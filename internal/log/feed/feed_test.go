@@ -217,6 +217,20 @@ func TestANewLeaderDoesNotTakeACopyThatIsCatchingUpForAnOverload(t *testing.T) {
 	}
 }
 
+func TestOneNodeThatCannotCheckpointDoesNotHoldIntakeBack(t *testing.T) {
+	tracker := NewTracker(&settings.Cluster{Ranges: 2})
+	for i, step := range []struct {
+		node           string
+		strained, want bool
+	}{{"a", false, false}, {"b", true, false}, {"a", true, true}, {"b", false, false}} {
+		applied := bookmarks{0: {{Incarnation: incarnation}}}.cursors(0)
+		tracker.Observe(step.node, &feedpb.Progress{Seq: uint64(i), ValidForMs: 1000, Strained: step.strained, Applied: applied}, 0, 0)
+		if tracker.Strained(incarnation) != step.want {
+			t.Errorf("step %d: strained is %v", i, !step.want)
+		}
+	}
+}
+
 func TestAStretchOfAFewBytesCannotClaimMuchMemory(t *testing.T) {
 	block := event.AppendBlock(nil, make([]event.Event, blockEvents))
 	if _, buf, err := unmarshalStretch(&feedpb.Stretch{Blocks: slices.Repeat([][]byte{block}, 5000)}, nil); err == nil {

@@ -36,6 +36,8 @@ type reporter struct {
 	loading bookmarks
 	last    []report     // by shard
 	room    *feedpb.Room // as of the last beat
+
+	strained bool
 }
 
 type report struct {
@@ -59,6 +61,9 @@ func (f *Follower) Saved(r event.Range, at []Position) { f.saved.set(r, at) }
 // a load that outlasts a few checkpoints would be stranded, and so would the next.
 func (f *Follower) Loading(r event.Range, at []Position) { f.loading.set(r, at) }
 
+// Strained tells the logs whether this node's checkpoints are falling behind its ranges.
+func (f *Follower) Strained(strained bool) { f.strained = strained }
+
 // bookmarks has some ranges' positions, one for each shard.
 type bookmarks map[event.Range][]Position
 
@@ -79,6 +84,7 @@ func (b bookmarks) cursors(s event.Shard) (list cursors) {
 // is going fast, and once more when the lag is over.
 func (f *Follower) report(s event.Shard, lagging bool) {
 	last, now := &f.last[s], f.env.Uptime()
+	lagging = lagging || f.strained
 	scale := time.Duration(1 + len(f.plan.Members)/nodesPerReportPeriod)
 	due := reportEvery * scale
 	if lagging || shrunk(last.room, f.room) {
@@ -95,7 +101,7 @@ func (f *Follower) report(s event.Shard, lagging bool) {
 	for _, r := range f.ranges {
 		applied.add(r.id, r.at[s])
 	}
-	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
+	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
 		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s), Room: f.room}
 	nodes := []string{last.leader}
 	if last.leader == "" {
@@ -197,6 +203,15 @@ func (t *Tracker) Room() (cells, windows budget.Room) {
 		}
 	}
 	return cells, windows
+}
+
+// Strained reports whether some range has only replicas whose checkpoints are falling behind.
+func (t *Tracker) Strained(incarnation uint64) bool {
+	read, atEase := make([]bool, t.ranges), make([]bool, t.ranges)
+	for _, h := range t.nodes {
+		t.each(h.Applied, incarnation, func(r uint32, _ event.Millis) { read[r], atEase[r] = true, atEase[r] || !h.Strained })
+	}
+	return !slices.Equal(read, atEase)
 }
 
 func (t *Tracker) each(list []*feedpb.Cursor, incarnation uint64, fn func(r uint32, at event.Millis)) {

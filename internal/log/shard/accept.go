@@ -107,7 +107,7 @@ func (l *leader) regulate() {
 	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.waiting.clients.Next(); next != nil && !l.throttle.allows(false) && !l.waiting.clients.Modest(next.Client) {
-		p.hogging = next.Backlog.bytes
+		p.hogging, p.strained = next.Backlog.bytes, l.readers.Strained(l.tip.pairing.GetIncarnation())
 	}
 	l.throttle.beat(quorum.TickInterval, p)
 	l.waiting.trim(l.throttle.room())

@@ -15,6 +15,7 @@ const (
 	// Against a flood, intake stops once the lag is strictTo above the least that it has been,
 	// which is forgotten at one part in lagDrift of the passing time. A flood is over after strictSpan.
 	strictTo, strictSpan, lagDrift = 500 * time.Millisecond, time.Second, 100
+	strainedGain                   = 0.25
 
 	// The usual rate is that of the last usualSpan, but at least leastUsualRate bytes a second.
 	usualSpan      = 4 * time.Second
@@ -71,6 +72,7 @@ type pressure struct {
 	usualBytes      int64 // accepted in the last usualSpan
 	queued          bool  // requests are being held back
 	hogging         int   // the bytes of those, if they wait for credit and are of the client that takes the most
+	strained        bool  // the ranges are about to stop for their checkpoints
 	shared          bool  // there are other clients
 }
 
@@ -94,6 +96,9 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	}
 	if t.strict > 0 {
 		gain = min(gain, waryGain*max(0, 1-float64(p.lag-t.leastLag)/float64(strictTo)))
+		if p.strained {
+			gain = min(gain, strainedGain)
+		}
 	}
 	t.usual = max(usual, leastUsualRate)
 	t.rate = gain * t.usual

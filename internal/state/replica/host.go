@@ -53,6 +53,7 @@ type follower interface {
 	actor.Actor
 	Follow(event.Range, []feed.Position)
 	Unfollow(event.Range)
+	Strained(bool)
 	Saved(event.Range, []feed.Position)
 	Loading(event.Range, []feed.Position)
 }

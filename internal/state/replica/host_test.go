@@ -133,6 +133,22 @@ func TestUnsavedEventsAreBounded(t *testing.T) {
 	g.checkLevel()
 }
 
+func TestTheLogsAreWarnedBeforeRangesStopForTheirCheckpoints(t *testing.T) {
+	g := newRig(t)
+	g.maxUnsaved, g.perEntry = 4<<20, 200
+	g.start().ready(2 * time.Second)
+	g.full.On()
+	if !g.RunUntil(5*time.Minute, func() bool { return g.strained }) {
+		t.Fatal("no warning came")
+	}
+	g.Run(2 * time.Second)
+	g.checkLevel()
+	g.full.Off()
+	if g.Run(2 * interval); g.strained {
+		t.Error("the warning outlasted a checkpoint")
+	}
+}
+
 func TestReadersRunBesideTheActor(t *testing.T) {
 	g := newRig(t).start().ready(2 * time.Second)
 	host, start, id := g.host, g.TrueTime(), stadium.Range(cluster.Ranges)

@@ -39,6 +39,7 @@ type rig struct {
 	disk       *vfs.MemFS
 	full       errorfs.Toggle
 	maxUnsaved int64
+	strained   bool
 
 	log      [shards][]entry
 	perEntry int
@@ -142,6 +143,7 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 }
 
 func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
+func (g *rig) Strained(strained bool)                     { g.strained = strained }
 func (g *rig) Unfollow(r event.Range)                     { delete(g.at, r) }
 func (g *rig) Saved(event.Range, []feed.Position)         {}
 

@@ -12,10 +12,10 @@ const (
 	// behindBy is how far behind the clock a serving range is when its node is overloaded.
 	behindBy event.Millis = 750
 
-	// Unsaved events may take one part in unsavedShare of the ranges' memory, so that
+	// Unsaved events may take unsavedPercent of the ranges' memory, so that
 	// a small node stays small in an overload. At a steady rate they take a twentieth.
-	unsavedShare = 5
-	smallUnsaved = 192 << 20 // is allowed however little the ranges hold
+	unsavedPercent = 30
+	smallUnsaved   = 288 << 20 // is allowed however little the ranges hold
 )
 
 // warnIfBehind has checkpoints start early enough to end on time.
@@ -28,21 +28,23 @@ func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
 }
 
 // boundUnsaved limits the events that ranges keep in memory until a checkpoint
-// holds them. At half the limit it asks for one early, which is all that a
-// draining backlog needs. At the limit, as with a full disk, the ranges that
-// hold most stop following the log; they still answer, with older watermarks.
+// holds them. At a third of the limit it asks for one early, which is all that a
+// draining backlog needs. At half it has the logs hold a flood back, which takes them a moment.
+// At the limit, as with a full disk, the ranges that hold most stop following
+// the log; they still answer, with older watermarks.
 func (h *Host) boundUnsaved() {
 	var total int64
 	for _, r := range h.running {
 		total += r.unsavedBytes()
 	}
 	limit := min(h.cfg.MaxUnsaved, smallUnsaved)
-	if total > limit/2 {
-		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()/unsavedShare))
+	if total > limit/3 {
+		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()*unsavedPercent/100))
 	}
-	if total > limit/2 {
+	if total > limit/3 {
 		h.tellCustodian(checkpoint.Hurry{})
 	}
+	h.follower.Strained(total > limit/2)
 	over := total > limit
 	var reload []*running
 	for _, r := range h.running {

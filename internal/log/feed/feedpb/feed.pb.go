@@ -343,10 +343,12 @@ func (x *Stretch) GetRegister() *registerpb.Update {
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Orders one process's reports.
-	Session    uint64    `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Seq        uint64    `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	ValidForMs uint32    `protobuf:"varint,3,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
-	Applied    []*Cursor `protobuf:"bytes,4,rep,name=applied,proto3" json:"applied,omitempty"`
+	Session    uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq        uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	ValidForMs uint32 `protobuf:"varint,3,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
+	// Its checkpoints are not keeping up, and its ranges will have to stop for them unless events slow down.
+	Strained bool      `protobuf:"varint,8,opt,name=strained,proto3" json:"strained,omitempty"`
+	Applied  []*Cursor `protobuf:"bytes,4,rep,name=applied,proto3" json:"applied,omitempty"`
 	// Verified checkpoints on this node's disk.
 	Saved []*Cursor `protobuf:"bytes,5,rep,name=saved,proto3" json:"saved,omitempty"`
 	// Ranges that are being loaded, and will then read on from there.
@@ -405,6 +407,13 @@ func (x *Progress) GetValidForMs() uint32 {
 		return x.ValidForMs
 	}
 	return 0
+}
+
+func (x *Progress) GetStrained() bool {
+	if x != nil {
+		return x.Strained
+	}
+	return false
 }
 
 func (x *Progress) GetApplied() []*Cursor {
@@ -666,12 +675,13 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04late\x18\n" +
 	" \x03(\x06R\x04late\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
-	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\"\x94\x02\n" +
+	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\"\xb0\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
 	"\fvalid_for_ms\x18\x03 \x01(\rR\n" +
-	"validForMs\x120\n" +
+	"validForMs\x12\x1a\n" +
+	"\bstrained\x18\b \x01(\bR\bstrained\x120\n" +
 	"\aapplied\x18\x04 \x03(\v2\x16.twinsurge.feed.CursorR\aapplied\x12,\n" +
 	"\x05saved\x18\x05 \x03(\v2\x16.twinsurge.feed.CursorR\x05saved\x120\n" +
 	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloading\x12(\n" +
