@@ -103,6 +103,14 @@ func (f *Fair[B]) CountBeside(c Client) int {
 	return len(f.shares)
 }
 
+// Part returns the fraction of the work done lately that was for c.
+func (f *Fair[B]) Part(c Client) float64 {
+	if s := f.shares[c]; s != nil && s.used > 0 {
+		return float64(s.used) / float64(f.total)
+	}
+	return 0
+}
+
 // Modest reports whether some other client has lately had clearly more than c.
 func (f *Fair[B]) Modest(c Client) bool {
 	var used int64

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -69,28 +68,20 @@ func (l *leader) swamped() error {
 }
 
 func (l *leader) admit(request *Append) {
-	err := l.refusing()
-	if err == nil && !l.allows(request.Client) {
-		err = l.swamped()
-	}
-	if err != nil {
+	if err := l.refusing(); err != nil {
 		request.Done(Ack{}, err)
 		return
 	}
+	now := l.env.Uptime()
+	if !l.allows(request.Client) {
+		if err := l.swamped(); err != nil {
+			l.turnAway(request, err, now)
+			return
+		}
+	}
 	l.waiting.push(request)
-	l.admittedAt = l.env.Uptime()
-	l.waiting.trim(l.throttle.room())
-}
-
-// allows reports whether the throttle would let a client's events in now.
-func (l *leader) allows(c admission.Client) bool {
-	return l.throttle.allows(l.waiting.clients.Modest(c))
-}
-
-// mayAccept reports whether a request is waiting that the throttle lets in.
-func (l *leader) mayAccept() bool {
-	next := l.waiting.clients.Next()
-	return next != nil && l.allows(next.Client)
+	l.admittedAt = now
+	l.shed(now)
 }
 
 // commitWait returns how long the oldest entry has waited for its quorum.
@@ -106,11 +97,12 @@ func (l *leader) regulate() {
 	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked)*time.Millisecond
 	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
-	if next := l.waiting.clients.Next(); next != nil && !l.throttle.allows(false) && !l.waiting.clients.Modest(next.Client) {
+	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		p.hogging, p.strained = next.Backlog.bytes, l.readers.Strained(l.tip.pairing.GetIncarnation())
 	}
 	l.throttle.beat(quorum.TickInterval, p)
-	l.waiting.trim(l.throttle.room())
+	l.waiting.forgive(l.env.Uptime())
+	l.shed(l.env.Uptime())
 }
 
 // accept moves waiting requests into an entry, less the events already stored.
@@ -119,7 +111,7 @@ func (l *leader) accept(p *proposal) {
 		p.Accepted = make([]byte, 0, min(l.waiting.bytes, maxAcceptedPerEntry))
 	}
 	for spans, rest := 0, l.waiting.bytes-maxAcceptedPerEntry; l.mayAccept() && l.waiting.bytes > rest && spans < maxSpansPerEntry; {
-		request := l.waiting.pop()
+		request := l.waiting.pop(l.next())
 		spans += len(request.Spans)
 		if !l.timely(request.Spans, event.Millis(p.Closed)) {
 			request.Done(Ack{}, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))

@@ -312,7 +312,7 @@ func (l *leader) resign() {
 		}
 	}
 	for !l.waiting.empty() {
-		l.waiting.pop().Done(Ack{}, l.notLeading())
+		l.waiting.pop(l.next()).Done(Ack{}, l.notLeading())
 	}
 	l.ledger.dedupe.TakeBack(max(l.ledger.closed, l.ledger.seeded))
 }

@@ -23,6 +23,7 @@ const (
 	burstSpan      = 100 * time.Millisecond // how much of the rate may be saved up
 	// Modest clients may overdraw the bucket by overdraftSpan at the usual rate. Who is modest goes by about shareSpan of intake.
 	overdraftSpan, shareSpan = time.Second, 2 * time.Second
+	peakMemory               = 30 * time.Second
 
 	// In an overload the twin's events are sure of twinShare times our own rate. Beyond
 	// that they are paced like ours, but ease off sooner, so that ours gain on them.
@@ -56,6 +57,7 @@ const (
 type throttle struct {
 	rate, usual float64       // bytes a second, as weigh counts them
 	credit      float64       // bytes; the last request taken may overdraw it
+	peak        float64       // the greatest load, fading over peakMemory
 	standing    time.Duration // for how long there has been both a queue and a delay
 	wary        time.Duration // what is left of warySpan
 	strict      time.Duration // and of strictSpan
@@ -101,7 +103,7 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 		}
 	}
 	t.usual = max(usual, leastUsualRate)
-	t.rate = gain * t.usual
+	t.rate, t.peak = gain*t.usual, max(t.load(), t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}
@@ -113,7 +115,7 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	switch {
 	case !p.queued:
 		t.standing = 0
-	case t.delayed || t.ceiling > 0 || t.strict > 0:
+	case t.delayed || t.ceiling > 0 || t.strict > 0 || p.shared && p.hogging > 0:
 		t.standing += period
 	}
 }
@@ -141,15 +143,15 @@ func (t *throttle) merge(bytes int) bool {
 	return true
 }
 
-// allows reports whether a client's events may go in now.
-func (t *throttle) allows(modest bool) bool {
-	return t.credit > 0 || modest && t.credit > -t.usual*overdraftSpan.Seconds()
-}
+func (t *throttle) earned() bool { return t.credit > 0 }
+
+func (t *throttle) mayOverdraw() bool { return t.credit > -t.usual*overdraftSpan.Seconds() }
+
+// load returns the bytes a second that have lately gone to the ranges, from both regions.
+func (t *throttle) load() float64 { return max(t.usual, leastUsualRate) + t.twinUsual }
 
 // memory returns how many bytes of intake count as lately, when it is shared among clients.
-func (t *throttle) memory() int64 {
-	return int64((max(t.usual, leastUsualRate) + t.twinUsual) * shareSpan.Seconds())
-}
+func (t *throttle) memory() int64 { return int64(t.load() * shareSpan.Seconds()) }
 
 func (t *throttle) spend(bytes int) { t.credit -= float64(bytes) }
 

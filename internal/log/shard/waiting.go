@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"maps"
+	"time"
+
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -12,18 +15,23 @@ const Intake = "log intake"
 // Beside a flood from there, or a backlog, our own are then modest.
 const theTwin admission.Client = "the other region"
 
-// waiting holds the requests that the throttle has yet to let in. The client that has
-// lately stored the least goes first, and the one with the most waiting is refused first.
-// One client's requests keep their order.
+// floodMemory is how long a client counts as flooding after a refusal. It outlasts Retry-After.
+const floodMemory = 5 * time.Second
+
+// waiting holds the requests that the throttle has yet to let in. Modest clients go first, and
+// then whoever has lately stored the least. One client's requests keep their order.
 type waiting struct {
-	clients admission.Fair[requests]
-	bytes   int
+	clients  admission.Fair[requests]
+	bytes    int
+	flooders map[admission.Client]time.Duration // with the uptime of their last refusal
 }
 
 type requests struct {
 	list  []*Append
 	bytes int
 }
+
+type share = admission.Share[requests]
 
 func (w *waiting) empty() bool { return w.clients.Next() == nil }
 
@@ -35,17 +43,16 @@ func (w *waiting) push(request *Append) {
 	own.list, own.bytes, w.bytes = append(own.list, request), own.bytes+size, w.bytes+size
 }
 
-// pop removes the request whose turn it is.
-func (w *waiting) pop() *Append {
-	next := w.clients.Next()
-	own := &next.Backlog
+// pop removes a client's oldest request.
+func (w *waiting) pop(from *share) *Append {
+	own := &from.Backlog
 	request := own.list[0]
 	own.list[0], own.list = nil, own.list[1:]
-	w.removed(next, request)
+	w.removed(from, request)
 	return request
 }
 
-func (w *waiting) removed(from *admission.Share[requests], request *Append) {
+func (w *waiting) removed(from *share, request *Append) {
 	size := request.size()
 	from.Backlog.bytes, w.bytes = from.Backlog.bytes-size, w.bytes-size
 	if len(from.Backlog.list) == 0 {
@@ -53,24 +60,83 @@ func (w *waiting) removed(from *admission.Share[requests], request *Append) {
 	}
 }
 
-// trim refuses the newest requests of the longest backlog, until no more than one is beyond room.
-func (w *waiting) trim(room int) {
-	for w.bytes > room {
-		longest := w.clients.Next()
+// modest reports whether a client takes less than its share, and so needn't pay for an overload.
+//
+// Usually another has had more. But a flooder gets nothing while its damage is being
+// made up, and soon has had less than a steady sender. So once there are flooders,
+// a share is also an equal part of what the shard took before it slowed down.
+func (i *intake) modest(c admission.Client) bool {
+	w := &i.waiting
+	if _, floods := w.flooders[c]; floods {
+		return false
+	}
+	return w.clients.Modest(c) || len(w.flooders) > 0 && w.clients.Part(c)*i.throttle.load() < i.throttle.peak/float64(len(w.flooders)+1)
+}
+
+// allows reports whether the throttle would let a client's events in now.
+func (i *intake) allows(c admission.Client) bool {
+	return i.throttle.earned() || i.throttle.mayOverdraw() && i.modest(c)
+}
+
+// next returns the client whose turn it is, or nil.
+func (i *intake) next() *share {
+	least := i.waiting.clients.Next()
+	if least != nil && !i.modest(least.Client) {
+		for s := range i.waiting.clients.Waiting() {
+			if i.modest(s.Client) {
+				return s
+			}
+		}
+	}
+	return least
+}
+
+// mayAccept reports whether a request is waiting that the throttle lets in.
+func (i *intake) mayAccept() bool {
+	next := i.next()
+	return next != nil && i.allows(next.Client)
+}
+
+// turnAway refuses a request for want of intake.
+func (i *intake) turnAway(request *Append, why error, now time.Duration) {
+	if w := &i.waiting; !i.modest(request.Client) {
+		if w.flooders == nil {
+			w.flooders = map[admission.Client]time.Duration{}
+		}
+		w.flooders[request.Client] = now
+	}
+	request.Done(Ack{}, why)
+}
+
+func (w *waiting) forgive(now time.Duration) {
+	maps.DeleteFunc(w.flooders, func(_ admission.Client, refused time.Duration) bool { return now-refused > floodMemory })
+}
+
+// shed refuses the newest requests of the longest backlog, until no more than one is beyond the
+// throttle's room. Those that are about to go in on the overdraft are spared, short of maxWaitingBytes.
+func (i *intake) shed(now time.Duration) {
+	for w, room := &i.waiting, i.throttle.room(); w.bytes > room; {
+		var longest *share
+		held := w.bytes
 		for s := range w.clients.Waiting() {
-			if s.Backlog.bytes > longest.Backlog.bytes {
+			if w.bytes <= maxWaitingBytes && i.throttle.mayOverdraw() && i.modest(s.Client) {
+				held -= s.Backlog.bytes
+			} else if longest == nil || s.Backlog.bytes > longest.Backlog.bytes {
 				longest = s
 			}
+		}
+		if longest == nil {
+			return
 		}
 		own := &longest.Backlog
 		last := len(own.list) - 1
 		request := own.list[last]
-		if w.bytes-request.size() <= room {
+		if held-request.size() <= room {
 			return
 		}
 		own.list[last], own.list = nil, own.list[:last]
 		w.removed(longest, request)
-		request.Done(Ack{}, refusal.Exhausted(Intake,
-			"events are coming faster than this region can take them, and %v has used up its share of the log's intake; resend later", request.Client))
+		i.turnAway(request, refusal.Exhausted(Intake,
+			"events are coming faster than this region can take them, and %v has used up its share of the log's intake; resend later", request.Client), now)
 	}
 }

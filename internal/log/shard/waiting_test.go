@@ -102,3 +102,27 @@ func TestAFloodIsRefusedAndAnotherSenderIsNot(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeSteadySenderDoesNotPayForAFloodersStall(t *testing.T) {
+	const capacity, step = 1_000_000, 50 * time.Millisecond
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	l := w.leader(east)
+	steady, flooder := newSender("steady", capacity/3/20), newSender("flooder", capacity/20)
+	counting := &slowRange{perSecond: capacity, at: l.ledger.closed}
+	for now := time.Duration(0); now < 30*time.Second; now += step {
+		if now > 5*time.Second {
+			flooder.offer(w, l)
+			flooder.offer(w, l)
+		}
+		if counting.perSecond = capacity; now > 20*time.Second && now < 21*time.Second {
+			counting.perSecond = 0
+		}
+		steady.offer(w, l)
+		w.Run(step)
+		counting.follow(w, l, step)
+	}
+	if len(steady.refused) > 0 || steady.slowest > 300*time.Millisecond || counting.worstLag < 1000 {
+		t.Errorf("with a lag of %d ms, it waited up to %v, and was refused %d times", counting.worstLag, steady.slowest, len(steady.refused))
+	}
+}
