@@ -1148,6 +1148,17 @@ components:
                     items:
                         type: string
                     description: The regions whose own events are counted differently by the two.
+                witness:
+                    type: string
+                    description: |-
+                        Empty without a witness. Else "ready" (a dead region would be taken over), "waiting" (to hear both regions),
+                         "one_sided" (the other region has not been told of it) or "unreachable".
+                unsupported:
+                    type: boolean
+                    description: Nothing is published, as neither the twin nor the witness answers, and the twin may have taken over.
+                borrowed_zones:
+                    type: boolean
+                    description: The log has taken over the other region's zones, and will hand them back by itself.
                 budgets:
                     type: array
                     items:
@@ -1248,6 +1259,9 @@ components:
                 caps_in_force:
                     type: integer
                     format: uint32
+                witness:
+                    type: string
+                    description: As in ShardStatus, for the shard that fares worst.
         TakeOverRequest:
             type: object
             properties: {}

@@ -18,6 +18,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
 | [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
+| [witness](witness.md) | How a region takes over with no operator, by leave of a process with no disk |
 | **The cluster** | |
 | [control-plane](control-plane.md) | How little etcd can be trusted with |
 | [versions](versions.md) | How a node tells an unknown format from damage, and when a new one may be written |

@@ -22,7 +22,7 @@
  *   NO_WITHHOLD    or supports one without having heard how a fence was used
  *   ANY_ANSWER     a leader acts on an answer that a later one has overtaken
  *   BLIND_SUPPORT  a new witness supports a region without having heard its twin
- *   BLIND_FENCE    or fences one on the strength of an old message
+ *   BLIND_FENCE    or fences one without having heard that one
  *   UNCONFIRMED    a region counts itself exempt as soon as it asks to be
  *   OLD_STANCE     an old message ends an exemption
  */
@@ -79,7 +79,7 @@ Region region[2];
 /* What the witness knows of a region. */
 typedef Record {
 	byte term = 1, stance;
-	bit promised = 1, known = 1, settled = 1
+	bit promised = 1, settled = 1
 }
 Record record[2];
 
@@ -164,9 +164,9 @@ inline use(a) {
 #define silent !other.promised
 #endif
 #ifdef BLIND_FENCE
-#define fresh(echo) true
+#define known true
 #else
-#define fresh(echo) (echo != NONE)
+#define known other.settled
 #endif
 
 #define asker record[side]
@@ -178,7 +178,6 @@ inline twinHears(told) {
 
 inline witnessHears(told, echoed) {
 	asker.promised = 1; asker.stance = later(asker.stance, told);
-	asker.known = asker.known || fresh(echoed);
 	asker.settled = asker.settled || echoed == LATEST
 }
 
@@ -189,10 +188,10 @@ inline askWitness(a, fence) {
 	if
 	:: other.settled ->
 		a.supports = 1; a.timer = HELD; a.stance = asker.stance;
-		a.term = other.term - (other.term % 2 == side);	/* a handover must travel behind its last price */
-		a.fences = fence && other.known && silent && bound(other.stance)
+		a.term = other.term - (other.term % 2 == side)	/* a handover must travel behind its last price */
 	:: else
 	fi;
+	a.fences = fence && known && silent && bound(other.stance);
 	if
 	:: a.fences ->
 #ifndef NO_WITHHOLD
@@ -271,7 +270,7 @@ active proctype witness() {
 	:: d_step { restarts < RESTARTS ->
 		restarts++;
 		for (j : 0 .. 1) {
-			record[j].term = 1; record[j].stance = 0; record[j].promised = 0; record[j].known = 0;
+			record[j].term = 1; record[j].stance = 0; record[j].promised = 0;
 #ifdef BLIND_SUPPORT
 			record[j].settled = 1;
 #else

@@ -32,11 +32,12 @@ var cells = func() (cells []string) {
 
 type cluster struct {
 	*local.Cluster
-	t      *testing.T
-	dir    string
-	nodes  int    // in each region, if not the default
-	binary string // if not the one under test
-	faults bool   // the nodes obey fault files
+	t       *testing.T
+	dir     string
+	nodes   int    // in each region, if not the default
+	binary  string // if not the one under test
+	faults  bool   // the nodes obey fault files
+	witness bool
 }
 
 // newCluster runs the test in parallel with others, on a cluster of its own.
@@ -59,7 +60,7 @@ func (c *cluster) launch(nodeFlags ...string) {
 
 // begin is launch without the wait.
 func (c *cluster) begin(nodeFlags ...string) {
-	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), Nodes: c.nodes, NodeFlags: nodeFlags, Faults: c.faults})
+	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), Nodes: c.nodes, NodeFlags: nodeFlags, Faults: c.faults, Witness: c.witness})
 	must(c.t, err)
 	c.Cluster = launched
 	c.t.Cleanup(func() {

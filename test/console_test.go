@@ -149,6 +149,12 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	})
 	p.shows("#cell", `(?is)demand / supply\s+\d.*owner\s+east-\d\s+east-\d.*epoch\s+\d.*15 min\s+\d.*total\s+[1-9]`)
 
+	p.shows("#west .cluster", `(?is)witness\s+ready`)
+	p.press("#kill-east")
+	p.shows("#west .cluster", "pricing for the twin")
+	p.press("#revive")
+	p.shows("#east", `(?is)healthy.*witness\s+ready`)
+
 	p.press("#kill")
 	p.shows("main", `-\d\s+down`)
 	p.press("#revive")

@@ -32,13 +32,19 @@ type securedCluster struct {
 }
 
 func newSecuredCluster(t *testing.T, nodeFlags ...string) *securedCluster {
+	return secure(&cluster{t: t}, nodeFlags...)
+}
+
+func secure(plain *cluster, nodeFlags ...string) *securedCluster {
+	t := plain.t
 	t.Parallel()
-	c := &securedCluster{cluster: &cluster{t: t, dir: clusterDir(t)}, certs: t.TempDir(), trust: &tls.Config{RootCAs: x509.NewCertPool()}}
+	plain.dir = clusterDir(t)
+	c := &securedCluster{cluster: plain, certs: t.TempDir(), trust: &tls.Config{RootCAs: x509.NewCertPool()}}
 	run(t, "certs", "--out", c.certs, "nodes") // all are on loopback, so they can share
 	ca, err := os.ReadFile(filepath.Join(c.certs, "ca.pem"))
 	must(t, err)
 	c.trust.RootCAs.AppendCertsFromPEM(ca)
-	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary,
+	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary, Witness: c.witness,
 		NodeFlags: append(nodeFlags, "--zone-home", zone+"=east", "--certs", filepath.Join(c.certs, "nodes"))})
 	must(t, err)
 	t.Cleanup(func() { c.Down() })

@@ -95,6 +95,8 @@ type Status struct {
 	NeedsRebuild  bool   `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
 	PolicyVersion uint64 `protobuf:"varint,50,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
+	// As in ShardStatus, for the shard that fares worst.
+	Witness       string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *Status) GetCapsInForce() uint32 {
 		return x.CapsInForce
 	}
 	return 0
+}
+
+func (x *Status) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
 }
 
 type Problem struct {
@@ -652,6 +661,13 @@ type ShardStatus struct {
 	Forgetful []string `protobuf:"bytes,41,rep,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// The regions whose own events are counted differently by the two.
 	DifferingOrigins []string `protobuf:"bytes,42,rep,name=differing_origins,json=differingOrigins,proto3" json:"differing_origins,omitempty"`
+	// Empty without a witness. Else "ready" (a dead region would be taken over), "waiting" (to hear both regions),
+	// "one_sided" (the other region has not been told of it) or "unreachable".
+	Witness string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Nothing is published, as neither the twin nor the witness answers, and the twin may have taken over.
+	Unsupported bool `protobuf:"varint,71,opt,name=unsupported,proto3" json:"unsupported,omitempty"`
+	// The log has taken over the other region's zones, and will hand them back by itself.
+	BorrowedZones bool `protobuf:"varint,72,opt,name=borrowed_zones,json=borrowedZones,proto3" json:"borrowed_zones,omitempty"`
 	// From the leader only.
 	Budgets       []*BudgetStatus `protobuf:"bytes,35,rep,name=budgets,proto3" json:"budgets,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -910,6 +926,27 @@ func (x *ShardStatus) GetDifferingOrigins() []string {
 		return x.DifferingOrigins
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetUnsupported() bool {
+	if x != nil {
+		return x.Unsupported
+	}
+	return false
+}
+
+func (x *ShardStatus) GetBorrowedZones() bool {
+	if x != nil {
+		return x.BorrowedZones
+	}
+	return false
 }
 
 func (x *ShardStatus) GetBudgets() []*BudgetStatus {
@@ -1898,7 +1935,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x9e\a\n" +
+	"\x10GetStatusRequest\"\xb8\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1926,7 +1963,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10differing_ranges\x18\x13 \x03(\rR\x0fdifferingRanges\x12#\n" +
 	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12%\n" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
-	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x1a;\n" +
+	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12\x18\n" +
+	"\awitness\x18F \x01(\tR\awitness\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -1961,7 +1999,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf1\b\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xd4\t\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2000,7 +2038,10 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12'\n" +
 	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\x12\x1c\n" +
 	"\tforgetful\x18) \x03(\tR\tforgetful\x12+\n" +
-	"\x11differing_origins\x18* \x03(\tR\x10differingOrigins\x124\n" +
+	"\x11differing_origins\x18* \x03(\tR\x10differingOrigins\x12\x18\n" +
+	"\awitness\x18F \x01(\tR\awitness\x12 \n" +
+	"\vunsupported\x18G \x01(\bR\vunsupported\x12%\n" +
+	"\x0eborrowed_zones\x18H \x01(\bR\rborrowedZones\x124\n" +
 	"\abudgets\x18# \x03(\v2\x1a.twinsurge.v1.BudgetStatusR\abudgets\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +

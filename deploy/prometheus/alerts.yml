@@ -75,6 +75,20 @@ groups:
         annotations:
           summary: "{{ $labels.region }} restarted and can't hear its twin, so it gives no multipliers. See 'twinsurge region --help'."
 
+      - alert: TwinsurgeRegionUnsupported
+        expr: max by (region) (twinsurge_shard_unsupported) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.region }} reaches neither its twin nor the witness, so it gives no multipliers. See 'twinsurge status'."
+
+      - alert: TwinsurgeWitnessNotReady
+        expr: max by (region) (twinsurge_shard_witness_not_ready) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A takeover by or from {{ $labels.region }} would need an operator, as the witness isn't ready. See 'twinsurge status'."
+
       - alert: TwinsurgeCheckpointsLate
         expr: twinsurge_checkpoint_age_seconds > 120
         for: 2m

@@ -39,6 +39,7 @@ The kinds of fault: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	flags.Uint64Var(&config.Seed, "seed", 0, "picks the traffic and the faults (default: a fresh one)")
 	flags.IntVar(&config.EventsPerSecond, "rate", 1000, "events a second")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "the kinds of fault to cause (default: all)")
+	flags.BoolVar(&config.Witness, "witness", false, "give the cluster a witness, and add the faults that need one")
 	flags.DurationVar(&config.MaxAge, "max-age", 0, "the cluster's age limit (default: 1h; 40s in a run with time for a cut that outlasts it)")
 	flags.StringVar(&config.Dir, "dir", "", "keep the cluster, its logs and the record here, even if the run passes")
 	flags.StringSliceVar(&config.Remote[0], "east", nil, "URLs of nodes in the east of a running cluster")
@@ -90,6 +91,9 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	t.row("oldest multiplier in calm", time.Duration(report.OldestPriceMS[record.Calm])*time.Millisecond)
 	t.row("changes of caps and policy", report.Steers)
 	t.row("multipliers under a cap", report.CappedReads)
+	if report.LongestTakeoverMS > 0 {
+		t.row("longest takeover", time.Duration(report.LongestTakeoverMS)*time.Millisecond)
+	}
 	t.row("violations", report.Violations)
 	t.flush()
 	for _, v := range report.Examples {

@@ -60,19 +60,27 @@ func newClusterStatusCommand(dir *local.Remote) *cobra.Command {
 
 func printProcesses(out io.Writer, status local.Status) {
 	t := newTable(out, "NODE", "URL", "PROCESS")
-	for _, n := range status.Nodes {
+	for _, n := range status.Processes() {
 		t.row(n.Name, n.URL, either(n.Running, fmt.Sprint(n.PID), "not running"))
 	}
 	t.flush()
 	if len(status.CutFrom) > 0 {
 		fmt.Fprintf(out, "\nThe link is cut: nothing from %s gets through.\n", strings.Join(status.CutFrom, " or "))
 	}
+	for _, region := range status.CutFromWitness {
+		fmt.Fprintf(out, "Nothing passes between %s and the witness.\n", region)
+	}
 }
 
 func newClusterCutCommand(dir *local.Remote) *cobra.Command {
 	cmd := &cobra.Command{Use: "cut", Short: "Drop all traffic between the regions; clients still reach both", Args: cobra.NoArgs}
 	from := regionFlag(cmd, "from", "drop only what this region sends")
+	isolated := regionFlag(cmd, "isolate", "also cut this region from the witness")
+	cmd.MarkFlagsMutuallyExclusive("from", "isolate")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *isolated != "" {
+			return confirmed(cmd, dir.Isolate(isolated.String()), "Only clients reach %s.", *isolated)
+		}
 		if *from != "" {
 			return confirmed(cmd, dir.CutFrom(from.String()), "Nothing from %s reaches the other region.", *from)
 		}
@@ -150,7 +158,7 @@ func newClusterDownCommand(dir *local.Remote) *cobra.Command {
 func completeNode(dir *local.Remote) cobra.CompletionFunc {
 	return func(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
 		status, _ := dir.Status() // no cluster, no names
-		for _, n := range status.Nodes {
+		for _, n := range status.Processes() {
 			names = append(names, n.Name)
 		}
 		return names, cobra.ShellCompDirectiveNoFileComp

@@ -34,6 +34,7 @@ Flags after -- go to every node.`,
 	flags := cmd.Flags()
 	flags.IntVar(&up.config.Nodes, "nodes", local.DefaultNodes, "nodes in each region of a new cluster")
 	flags.DurationVar(&up.config.RTT, "rtt", local.DefaultRTT, "the round trip between the regions")
+	flags.BoolVar(&up.config.Witness, "witness", false, "also run a witness, so that a dead region is taken over by itself")
 	flags.BoolVar(&up.detach, "detach", false, "return when every node is ready, and leave the cluster running")
 	flags.DurationVar(&up.timeout, "timeout", 5*time.Minute, "give up if the nodes aren't ready by then")
 	flags.BoolVar(&up.supervise, "supervise", false, "be the background process of --detach")
@@ -86,7 +87,7 @@ func (up *clusterUp) runDetached(ctx context.Context, cmd *cobra.Command) error 
 	if err != nil {
 		return err
 	}
-	args := []string{"cluster", "up", "--supervise", "--dir", up.config.Dir, "--nodes", fmt.Sprint(up.config.Nodes)}
+	args := []string{"cluster", "up", "--supervise", "--dir", up.config.Dir, "--nodes", fmt.Sprint(up.config.Nodes), fmt.Sprint("--witness=", up.config.Witness)}
 	if up.config.RTT != 0 {
 		args = append(args, "--rtt", up.config.RTT.String())
 	}

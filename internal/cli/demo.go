@@ -40,8 +40,8 @@ commands or with the buttons of the console whose address it prints.`,
 
 func runDemo(cmd *cobra.Command, dir string, duration time.Duration) error {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
-	fmt.Fprintf(out, "Starting east and west, %d nodes each and %s apart, in %s\n", local.DefaultNodes, local.DefaultRTT, dir)
-	d, err := demo.Open(ctx, local.Config{Dir: dir})
+	fmt.Fprintf(out, "Starting east and west, %d nodes each and %s apart, and a witness, in %s\n", local.DefaultNodes, local.DefaultRTT, dir)
+	d, err := demo.Open(ctx, local.Config{Dir: dir, Witness: true})
 	if err != nil {
 		return err
 	}

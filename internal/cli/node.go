@@ -82,6 +82,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.StringVar(&cfg.AdvertiseWAN, "advertise-wan", "", "`address` at which the other region reaches the peer port, if it differs")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` in this region")
 	f.StringSliceVar(&cfg.Twin, "twin", nil, "peer `addresses` in the other region")
+	f.StringVar(&cfg.Witness, "witness", "", "peer `address` of the witness, if there is one: see 'twinsurge witness'")
 	f.IntVar(&cfg.Expect, "expect", cfg.Expect, "nodes to wait for before a new region starts")
 	f.StringSliceVar(&cfg.EtcdEndpoints, "etcd", nil, "`endpoints` of your own etcd, in place of the embedded one")
 	f.StringVar(&cfg.EtcdTLS.CA, "etcd-ca", "", "`file` with the certificate that signed your etcd's")
@@ -100,8 +101,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent before others take its share")
 	f.IntVar(&cfg.LogReplicas, "log-replicas", 0, "3 or 5 replicas of each log (default: 5 in a region of 400 nodes and over 9 shards, else 3)")
 	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this, so that an upgrade can be rolled back")
-	f.StringVar(&opts.logLevel, "log-level", "info", "debug, info, warn or error")
-	f.StringVar(&opts.logFormat, "log-format", "text", "text or json")
+	opts.logFlags(f)
 	f.StringVar(&cfg.Faults, "faults", "", "file through which a test harness breaks this node")
 	f.MarkHidden("faults")
 }
@@ -117,6 +117,11 @@ func (o *nodeOptions) applyTo(cfg *node.Config, flags *pflag.FlagSet) (err error
 	maps.DeleteFunc(cfg.Insisted, func(name, _ string) bool { return !flags.Changed(name) })
 	cfg.Log.TrimSlack = cfg.CheckpointEvery * 4 / 3
 	return nil
+}
+
+func (o *nodeOptions) logFlags(f *pflag.FlagSet) {
+	f.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&o.logFormat, "log-format", "text", "text or json")
 }
 
 func (o *nodeOptions) logger() (*slog.Logger, error) {

@@ -105,6 +105,9 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 	fmt.Fprintf(out, "\n%s, as %s sees it, at cluster version %d\n", strings.ToUpper(s.Region), s.Node, s.ClusterVersion)
 	fmt.Fprintf(out, "watermark %s, backlog %s, %d of %d ranges served, oldest checkpoint %s, %d identity clashes\n",
 		watermark, size(s.BacklogBytes), operator.Served(s), len(s.Ranges), oldestCheckpoint(s), s.IdentityClashes)
+	if s.Witness != "" {
+		fmt.Fprintln(out, "witness:", s.Witness)
+	}
 	printSettings(out, s.Settings)
 	fmt.Fprintf(out, "policy version %d, %d caps in force\n", s.PolicyVersion, s.CapsInForce)
 	for _, move := range s.Moves[:min(len(s.Moves), movesShown)] {
@@ -154,7 +157,7 @@ func printShards(out io.Writer, s *apiv1.Status) {
 	fmt.Fprintln(out)
 	t := newTable(out, "SHARD", "LEADER", "VOTERS", "CLOSED", "TWIN CLOSED", "LOG", "BACKLOG", "STATE")
 	for _, shard := range s.Shards {
-		state := shard.Pairing + either(shard.PricingMuted, ", not pricing", "")
+		state := shard.Pairing + either(shard.PricingMuted || shard.Unsupported, ", not pricing", "") + either(shard.BorrowedZones, ", pricing for the twin", "")
 		if len(shard.WaitingFor) > 0 {
 			state = "waiting for " + strings.Join(shard.WaitingFor, ", ")
 		}

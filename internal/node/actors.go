@@ -27,6 +27,7 @@ type Core struct {
 	Cluster         *settings.Cluster
 	FS              vfs.FS
 	Dir             string
+	Witness         string // its peer address; empty for none
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
 	Loaders         int // ranges loaded at once
@@ -55,7 +56,8 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	for s := range event.Shard(c.Cluster.Shards) {
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
-			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Tuning: c.Log})
+			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Tuning: c.Log,
+				HasWitness: c.Witness != "", Wall: c.Wall})
 			return a.Shards[s]
 		})
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History()) })

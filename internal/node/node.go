@@ -25,6 +25,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/metrics"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
@@ -60,6 +61,7 @@ type node struct {
 	runtime     *actor.Runtime
 	actors      *Actors
 	mesh        *mesh.Mesh
+	witness     *witnessClient
 	coordinator *coordinator.Coordinator
 	gateway     *gateway.Gateway
 }
@@ -112,7 +114,8 @@ func (n *node) build() (err error) {
 	start := betweenSends(time.Now())
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.FS = n.faults.FS(vfs.Default)
-	n.runtime = actor.NewRuntime(n.clock, n.logger, func(from, to actor.Addr, msg proto.Message) { n.mesh.Send(from, to, msg) })
+	n.runtime = actor.NewRuntime(n.clock, n.logger, n.send)
+	n.witness = n.newWitnessClient()
 	n.Courtesy, n.Wall = cores.Courtesy, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
 	n.memory.told, n.Memory = n.MaxMemory, n.memory.read
 	n.memory.measure()
@@ -256,6 +259,15 @@ func (n *node) setView(view *plan.View) {
 	n.mesh.SetView(view)
 	n.runtime.Broadcast(view)
 	n.gateway.SetView(view)
+}
+
+// send takes an actor's message out of the node.
+func (n *node) send(from, to actor.Addr, msg proto.Message) {
+	if to == actor.TheWitness {
+		go n.witness.ask(from, to, msg.(*witnesspb.Ask))
+	} else {
+		n.mesh.Send(from, to, msg)
+	}
 }
 
 func (n *node) dial(ctx context.Context, network, addr string) (net.Conn, error) {

@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -23,7 +25,7 @@ func metricsPage(families []*dto.MetricFamily) string {
 	page.WriteString(`# Metrics
 
 Each node serves these at ` + "`/metrics`, beside the usual `go_` and `process_` ones. All have the labels `region` and `node`." + `
-A node leaves out those of a role that it doesn't have. [Monitoring](../guides/monitoring.md) says which to watch.
+The witness serves its own, which have no label for the node. A node leaves out those of a role that it doesn't have. [Monitoring](../guides/monitoring.md) says which to watch.
 
 | metric | type | more labels | |
 |---|---|---|---|
@@ -64,7 +66,15 @@ func gatherMetrics() ([]*dto.MetricFamily, error) {
 	cluster := settings.Default()
 	g := gateway.New(gateway.Config{Node: "east-1", Cluster: &cluster, Clock: stillClock{}, Credentials: credentials, Metrics: registry})
 	defer g.Close()
-	return registry.Gather()
+	return prometheus.Gatherers{registry, ownOnly(metrics.NewWitnessRegistry(func() (seen [2]metrics.Witnessed) { return seen }))}.Gather()
+}
+
+// ownOnly leaves out the metrics that every Go process has.
+func ownOnly(g prometheus.Gatherer) prometheus.GathererFunc {
+	return func() ([]*dto.MetricFamily, error) {
+		families, err := g.Gather()
+		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool { return !strings.HasPrefix(f.GetName(), "twinsurge_") }), err
+	}
 }
 
 func newCredentials(dir string) (*security.Credentials, error) {

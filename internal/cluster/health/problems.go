@@ -41,6 +41,7 @@ func (a *assessment) findProblems() {
 		a.checkLogs()
 		a.checkPairing()
 		a.checkAgreement()
+		a.checkWitness()
 		a.checkRanges()
 		a.checkNodes()
 		a.checkLag()

@@ -49,7 +49,7 @@ export function titleBar(name, status) {
 
 export function clusterPanel(status, trend) {
   return [
-    el("div.figures", lagFigure(status), backlogFigure(status, trend), checkpointFigure(status), movesFigure(status)),
+    el("div.figures", lagFigure(status), backlogFigure(status, trend), checkpointFigure(status), movesFigure(status), witnessFigure(status)),
     el("h3", "Holding the watermark back"), el("p", laggard(status)),
     ...status.problems.map((p) => el("div.problem", el("p", p.what), el("p.dim", p.next_step))),
     ...(status.moves.length ? [el("h3", "Moves in progress"), ...status.moves.slice(0, 5).map((move) => el("p", move))] : []),
@@ -76,6 +76,9 @@ function checkpointFigure(status) {
 }
 
 const movesFigure = (status) => figure("Moves", status.moves.length, status.settled ? "settled" : "rebalancing");
+
+const witnessFigure = ({ witness, shards }) => !witness ? "" : figure("Witness", witness.replace("_", "-"),
+  shards.some((s) => s.borrowed_zones) ? "pricing for the twin" : witness === "ready" ? "takeover is automatic" : "takeover is by hand", witness === "unreachable");
 
 // laggard names the earliest stage that is about as far behind as the watermark, since later ones only inherit its lag.
 function laggard(status) {

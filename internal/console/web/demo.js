@@ -19,6 +19,7 @@ export function showDemo() {
       action("cut", "Cut the link", state.cut),
       action("heal", "Heal", !state.cut),
       state.dead ? action("revive", `Restart ${state.dead}`) : action("kill", "Kill a node"),
+      action("kill-east", "Kill the east", !!state.dead),
       action("add", state.adding ? "Adding…" : "Add a node", state.adding || state.full));
   }, () => $("#demo").replaceChildren((shown = "The demo has ended.")));
 }

@@ -25,10 +25,11 @@ import (
 
 // Rules that the harness enforces itself, since no client would see them broken.
 const (
-	Crashed     check.Rule = "crashed"
-	Stuck       check.Rule = "stuck"
-	Unnoticed   check.Rule = "unnoticed"
-	FaultMissed check.Rule = "fault_missed"
+	Crashed      check.Rule = "crashed"
+	Stuck        check.Rule = "stuck"
+	Unnoticed    check.Rule = "unnoticed"
+	SlowTakeover check.Rule = "slow_takeover"
+	FaultMissed  check.Rule = "fault_missed"
 )
 
 const (
@@ -51,6 +52,8 @@ type Config struct {
 	MaxAge time.Duration
 	// Faults names the kinds to draw from; all of Kinds if empty.
 	Faults []string
+	// Witness gives the cluster one, and adds the faults that need it. Naming one of those does too.
+	Witness bool
 	// Dir takes the cluster, its logs and the record, and is kept. If it is empty,
 	// a temporary directory does, and is kept only if the run fails.
 	Dir    string
@@ -67,6 +70,8 @@ type Report struct {
 	check.Verdict
 	// UnsyncedBytesLost is what power losses took.
 	UnsyncedBytesLost int64 `json:"unsynced_bytes_lost"`
+	// LongestTakeoverMS is the longest from the silencing of a region until its twin priced every cell.
+	LongestTakeoverMS int64 `json:"longest_takeover_ms,omitempty"`
 	// LongestStallMS is the longest that this machine took over a sleep and an fsync.
 	// It excuses nothing, but it tells a slow cluster from a starved one.
 	LongestStallMS int64 `json:"longest_machine_stall_ms"`
@@ -91,6 +96,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		if !slices.Contains(Kinds(), name) {
 			return r.report, fmt.Errorf("no fault is called %q; there are %v", name, Kinds())
 		}
+		r.Witness = r.Witness || kinds[name].witness
 	}
 	err := r.makeDir()
 	if err == nil {
@@ -147,7 +153,7 @@ func (r *run) attack(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	cluster, err := local.Up(starting, local.Config{
-		Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Faults: true,
+		Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Faults: true, Witness: r.Witness,
 		NodeFlags: []string{"--max-age", r.MaxAge.String()},
 	})
 	if err != nil {

@@ -85,6 +85,9 @@ func (n *nemesis) regionPowerLoss() (func() error, error) {
 	if err != nil || !n.now.Cut {
 		return start, err
 	}
+	if n.Witness { // It comes back while the cut lasts, and resumes on the witness's word.
+		return nothing, errors.Join(start(), n.awaitResumed())
+	}
 	// It comes back while the cut lasts, and must not publish.
 	n.declare(func(c *record.Conditions) { c.Muted = n.region })
 	n.hold += 10 * time.Second

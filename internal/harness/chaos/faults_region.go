@@ -27,7 +27,6 @@ func (n *nemesis) takeover() (func() error, error) {
 			break
 		}
 	}
-	n.declare(func(c *record.Conditions) { c.Lost = "" })
 	return func() error { return errors.Join(start(), n.handOver(survivor, n.region)()) }, err
 }
 
@@ -53,11 +52,7 @@ func (n *nemesis) awaitTwin() error {
 	now := record.Now().MS()
 	return eventually(confirmWithin, func(ctx context.Context) error {
 		var got struct{ Cells []record.Cell }
-		var cells []string
-		for _, zone := range n.load.Zones() {
-			cells = append(cells, zone.Cells...)
-		}
-		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", map[string]any{"cells": cells}, &got)
+		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", map[string]any{"cells": n.cells()}, &got)
 		if slices.ContainsFunc(got.Cells, func(c record.Cell) bool { return c.WatermarkMS <= now }) {
 			err = errors.New("the twin is behind")
 		}

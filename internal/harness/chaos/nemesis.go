@@ -29,6 +29,7 @@ const (
 	goodCopies
 	theNetwork
 	theClocks
+	theWitness
 )
 
 type kind struct {
@@ -41,20 +42,24 @@ type kind struct {
 	solo bool
 	// An operation can finish only once the round's other faults are over.
 	operation bool
+	// A fault that sparesLogs is no excuse for a takeover.
+	sparesLogs bool
+	// witness faults need one. Only those of them that are solo excuse a takeover, and say so themselves.
+	witness bool
 }
 
 var kinds = map[string]kind{
-	"zone_move":         {start: (*nemesis).moveZone, stage: 1, operation: true},
-	"cut":               {start: (*nemesis).cut, stage: 2, claims: theLink},
-	"long_cut":          {start: (*nemesis).longCut, stage: 2, claims: theLink},
-	"one_way_cut":       {start: (*nemesis).oneWayCut, stage: 2, claims: theLink},
-	"flapping_cut":      {start: (*nemesis).flappingCut, stage: 2, claims: theLink},
+	"zone_move":         {start: (*nemesis).moveZone, stage: 1, operation: true, sparesLogs: true},
+	"cut":               {start: (*nemesis).cut, stage: 2, claims: theLink, sparesLogs: true},
+	"long_cut":          {start: (*nemesis).longCut, stage: 2, claims: theLink, sparesLogs: true},
+	"one_way_cut":       {start: (*nemesis).oneWayCut, stage: 2, claims: theLink, sparesLogs: true},
+	"flapping_cut":      {start: (*nemesis).flappingCut, stage: 2, claims: theLink, sparesLogs: true},
 	"slow_disk":         {start: (*nemesis).slowDisk, stage: 3},
 	"clock_jump":        {start: (*nemesis).clockJump, stage: 3, claims: theClocks},
 	"full_disk":         {start: (*nemesis).fullDisk, stage: 4},
 	"failed_fsync":      {start: (*nemesis).failedFsync, stage: 4},
 	"partition":         {start: (*nemesis).partition, stage: 5, claims: theNetwork},
-	"add_node":          {start: (*nemesis).addNode, stage: 0, claims: goodCopies, operation: true},
+	"add_node":          {start: (*nemesis).addNode, stage: 0, claims: goodCopies, operation: true, sparesLogs: true},
 	"remove_node":       {start: (*nemesis).removeNode, stage: 0, claims: goodCopies, operation: true},
 	"old_disk":          {start: (*nemesis).oldDisk, stage: 6, claims: goodCopies},
 	"empty_disk":        {start: (*nemesis).emptyDisk, stage: 6, claims: goodCopies},
@@ -72,6 +77,14 @@ var kinds = map[string]kind{
 	"region_loss":       {start: (*nemesis).regionLoss, stage: 8, claims: goodCopies | theLink, solo: true},
 	"abandon":           {start: (*nemesis).abandon, stage: 8, claims: goodCopies | theLink, solo: true},
 	"stale_majority":    {start: (*nemesis).staleMajority, stage: 8, claims: goodCopies | theLink, solo: true},
+
+	"kill_witness":      {start: (*nemesis).killWitness, stage: 1, claims: theWitness, witness: true},
+	"freeze_witness":    {start: (*nemesis).freezeWitness, stage: 1, claims: theWitness, witness: true},
+	"cut_from_witness":  {start: (*nemesis).cutFromWitness, stage: 1, claims: theWitness, witness: true},
+	"kill_witness_late": {start: (*nemesis).killWitnessLate, stage: 3, claims: theWitness, witness: true},
+	"region_death":      {start: (*nemesis).regionDeath, stage: 8, claims: theLink | theNetwork, solo: true, witness: true},
+	"region_freeze":     {start: (*nemesis).regionFreeze, stage: 8, claims: theLink | theNetwork, solo: true, witness: true},
+	"region_isolation":  {start: (*nemesis).regionIsolation, stage: 8, claims: theLink | theNetwork, solo: true, witness: true},
 }
 
 // A nemesis breaks a cluster in rounds. A round starts up to three faults, lets
@@ -84,11 +97,13 @@ type nemesis struct {
 	deck    []string
 	// repaired is when each region last recovered from losing a disk or a node.
 	repaired map[string]record.Time
+	homes    map[string]string // by cell, in a run with a witness
 
 	// These last for one round.
 	now    record.Conditions
+	drawn  []string
 	region string // where most of its faults fall
-	alone  bool   // it has one fault only
+	alone  bool   // it has one fault only, beside any of the witness
 	// Victims are nodes that were there when it began, and that no other fault has.
 	veterans map[string]int // their process IDs then
 	busy     map[string]bool
@@ -109,6 +124,9 @@ func (n *nemesis) targets() (nodes []load.Node) {
 
 // rounds stops early if the cluster doesn't recover, and leaves it as it is.
 func (n *nemesis) rounds(ctx context.Context) {
+	if n.Witness {
+		n.learnHomes()
+	}
 	for n.recover() && load.Sleep(ctx, n.between(2*time.Second, 7*time.Second)) {
 		n.round(n.draw())
 	}
@@ -124,7 +142,7 @@ func (n *nemesis) draw() []string {
 			n.shuffle()
 		}
 		i := slices.IndexFunc(n.deck, func(name string) bool {
-			return kinds[name].claims&claimed == 0 && !slices.ContainsFunc(drawn, func(other string) bool { return clash(name, other) })
+			return kinds[name].claims&claimed == 0 && !slices.ContainsFunc(drawn, func(other string) bool { return n.clash(name, other) })
 		})
 		if i < 0 {
 			break
@@ -136,7 +154,11 @@ func (n *nemesis) draw() []string {
 	return drawn
 }
 
-func clash(a, b string) bool {
+func (n *nemesis) clash(a, b string) bool {
+	// A takeover would send the zone home again, or never let it leave.
+	if n.Witness && (a == "zone_move" && !kinds[b].sparesLogs || b == "zone_move" && !kinds[a].sparesLogs) {
+		return true
+	}
 	return kinds[a].solo && kinds[b].claims != theLink || kinds[b].solo && kinds[a].claims != theLink
 }
 
@@ -145,14 +167,15 @@ func (n *nemesis) shuffle() {
 		// The commonest faults come up twice as often.
 		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut", "partition", "old_disk", "add_node", "remove_node")
 		n.deck = slices.DeleteFunc(n.deck, func(name string) bool {
-			return name == "long_cut" && n.Duration < 4*n.MaxAge || name == "long_outage" && n.Duration < 10*time.Minute
+			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || name == "long_outage" && n.Duration < 10*time.Minute
 		})
 	}
 	n.random.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })
 }
 
 func (n *nemesis) round(names []string) {
-	n.region, n.alone, n.busy = record.Regions[n.random.IntN(2)], len(names) == 1, map[string]bool{}
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return kinds[name].claims == theWitness })
+	n.drawn, n.region, n.alone, n.busy = names, record.Regions[n.random.IntN(2)], len(others) == 1, map[string]bool{}
 	n.hold, n.veterans, n.filled = n.between(time.Second, 9*time.Second), map[string]int{}, ""
 	for _, node := range n.cluster.Nodes() {
 		n.veterans[node.Name] = node.PID
@@ -163,6 +186,9 @@ func (n *nemesis) round(names []string) {
 	}
 	n.declare(func(c *record.Conditions) {
 		*c = record.Conditions{Mode: record.Faulty, Note: strings.Join(names, "+")}
+		if n.mayStopALog() {
+			c.Lost = record.Either
+		}
 	})
 	n.say("round: %s", n.now.Note)
 	var undos []func() error

@@ -12,6 +12,7 @@ import (
 // going on to the next node.
 type status struct {
 	Node         string
+	Witness      string
 	Verdict      string
 	Problems     []struct{ What string }
 	Partial      bool

@@ -30,7 +30,7 @@ func (d *Demo) ServeConsole(ctx context.Context, pressed func()) (url string, _ 
 		return "", err
 	}
 	b := &buttons{Demo: d, ctx: ctx}
-	config := console.Config{Nodes: d.URLs(event.East.String()), Cell: d.Stadium().String(), Demo: true}
+	config := console.Config{Nodes: append(d.URLs(event.East.String()), d.URLs(event.West.String())...), Cell: d.Stadium().String(), Demo: true}
 	server := &http.Server{Handler: ownPageOnly(console.Handler(config, b.handler(pressed))), ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener)
 	context.AfterFunc(ctx, func() { server.Close() })
@@ -60,15 +60,16 @@ func (b *buttons) handler(pressed func()) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /demo/state", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(map[string]any{"cut": len(b.Status().CutFrom) > 0, "concert": b.traffic.concertIsOn(),
-			"dead": b.dead(), "adding": b.adding.Load(), "full": len(b.Nodes()) >= maxNodes})
+			"dead": b.deadName(), "adding": b.adding.Load(), "full": len(b.Nodes()) >= maxNodes})
 	})
 	for name, act := range map[string]func() error{
-		"concert": func() error { b.Concert(concertLength); return nil },
-		"cut":     func() error { b.Cut(); return nil },
-		"heal":    func() error { b.Heal(); return nil },
-		"kill":    b.killOne,
-		"revive":  func() error { return b.Start(b.dead()) },
-		"add":     b.addOne,
+		"concert":   func() error { b.Concert(concertLength); return nil },
+		"cut":       func() error { b.Cut(); return nil },
+		"heal":      func() error { b.Heal(); return nil },
+		"kill":      b.killOne,
+		"revive":    b.revive,
+		"kill-east": b.killEast,
+		"add":       b.addOne,
 	} {
 		mux.HandleFunc("POST /demo/"+name, func(w http.ResponseWriter, _ *http.Request) {
 			pressed()
@@ -80,21 +81,50 @@ func (b *buttons) handler(pressed func()) http.Handler {
 	return mux
 }
 
-// dead returns the name of a node that has been killed, or "".
-func (b *buttons) dead() string {
+// dead returns the nodes that have been killed.
+func (b *buttons) dead() []local.Node {
+	return slices.DeleteFunc(b.Nodes(), func(n local.Node) bool { return n.Running || n.Retired })
+}
+
+// deadName names a dead node, or the region of several.
+func (b *buttons) deadName() string {
+	switch dead := b.dead(); len(dead) {
+	case 0:
+		return ""
+	case 1:
+		return dead[0].Name
+	default:
+		return dead[0].Region
+	}
+}
+
+func (b *buttons) revive() (err error) {
+	for _, n := range b.dead() {
+		err = errors.Join(err, b.Start(n.Name))
+	}
+	return err
+}
+
+// killEast kills the region that prices the stadium.
+func (b *buttons) killEast() (err error) {
+	b.killing.Lock()
+	defer b.killing.Unlock()
+	if b.deadName() != "" {
+		return errors.New("restart what is dead first")
+	}
 	for _, n := range b.Nodes() {
-		if !n.Running && !n.Retired {
-			return n.Name
+		if n.Region == event.East.String() {
+			err = errors.Join(err, b.Kill(n.Name))
 		}
 	}
-	return ""
+	return err
 }
 
 func (b *buttons) killOne() error {
 	b.killing.Lock()
 	defer b.killing.Unlock()
 	running := slices.DeleteFunc(b.Nodes(), func(n local.Node) bool { return !n.Running })
-	if b.dead() != "" || len(running) == 0 {
+	if b.deadName() != "" || len(running) == 0 {
 		return errors.New("one node is dead already")
 	}
 	return b.Kill(running[rand.IntN(len(running))].Name)

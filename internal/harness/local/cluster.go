@@ -34,6 +34,7 @@ type Config struct {
 	RTT       time.Duration     // between the regions; DefaultRTT if zero, none if negative
 	NodeFlags []string          // added to every node's command line
 	NodeEnv   []string          // added to every node's environment, as KEY=value
+	Witness   bool              // also run a witness, at a third site
 	Faults    bool              // give each node a FaultsFile to obey
 	Progress  operator.Progress // told how Add and Remove are going; may be nil
 }
@@ -63,6 +64,17 @@ type Node struct {
 type Status struct {
 	Nodes   []Node   `json:"nodes"`
 	CutFrom []string `json:"cut_from,omitempty"` // the regions whose traffic isn't getting through
+	Witness *Node    `json:"witness,omitempty"`
+	// CutFromWitness are the regions that can't reach it.
+	CutFromWitness []string `json:"cut_from_witness,omitempty"`
+}
+
+// Processes returns the nodes, and the witness if there is one.
+func (s Status) Processes() []Node {
+	if s.Witness == nil {
+		return s.Nodes
+	}
+	return append(slices.Clip(s.Nodes), *s.Witness)
 }
 
 // URLs returns the addresses of a region's nodes, running or not.
@@ -83,12 +95,13 @@ func (s Status) Operator() operator.Cluster {
 
 // Cluster is a running cluster. Its methods may be called concurrently.
 type Cluster struct {
-	config  Config
-	link    *link.Link
-	lock    io.Closer
-	control *http.Server
-	down    func()
-	ended   chan struct{}
+	config    Config
+	link      *link.Link
+	toWitness [2]*link.Link // from each region
+	lock      io.Closer
+	control   *http.Server
+	down      func()
+	ended     chan struct{}
 
 	mu       sync.Mutex
 	layout   *layout
@@ -123,6 +136,7 @@ func Launch(config Config) (c *Cluster, err error) {
 		return nil, err
 	}
 	c = &Cluster{config: config, layout: l, lock: lock, link: link.New(max(l.RTT, 0)), ended: make(chan struct{})}
+	c.toWitness = [2]*link.Link{link.New(max(l.RTT, 0)), link.New(max(l.RTT, 0))}
 	c.down = sync.OnceFunc(c.shutDown)
 	if err := c.launch(); err != nil {
 		c.Down()
@@ -182,7 +196,10 @@ func (c *Cluster) launch() error {
 			}
 		}
 	}
-	if err := c.start(c.layout.Members...); err != nil {
+	if err := c.placeWitness(); err != nil {
+		return err
+	}
+	if err := c.start(c.layout.everyone()...); err != nil {
 		return err
 	}
 	return c.serveControl()
@@ -215,7 +232,7 @@ func (c *Cluster) start(members ...*member) error {
 		if node.Running {
 			return fmt.Errorf("%s is running already, as process %d", m.Name, m.PID)
 		}
-		if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
+		if err := os.MkdirAll(node.DataDir, 0o700); err != nil && m != c.layout.Witness {
 			return err
 		}
 		cmd := exec.Command(c.config.Binary, c.layout.arguments(m)...)
@@ -239,12 +256,14 @@ func (c *Cluster) shutDown() {
 	var nodes sync.WaitGroup
 	c.mu.Lock()
 	c.stopping = true
-	for _, m := range c.layout.Members {
+	for _, m := range c.layout.everyone() {
 		nodes.Go(m.process.terminate)
 	}
 	c.mu.Unlock()
 	nodes.Wait()
-	c.link.Close()
+	for _, l := range c.links() {
+		l.Close()
+	}
 	c.stopControl()
 	c.lock.Close()
 	close(c.ended)
@@ -254,10 +273,13 @@ func (c *Cluster) shutDown() {
 func (c *Cluster) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := Status{Nodes: c.layout.nodes()}
+	s := c.layout.status()
 	for _, region := range []event.Region{event.East, event.West} {
 		if c.link.IsCut(region) {
 			s.CutFrom = append(s.CutFrom, region.String())
+		}
+		if s.Witness != nil && c.toWitness[region].IsCut(region) {
+			s.CutFromWitness = append(s.CutFromWitness, region.String())
 		}
 	}
 	return s
@@ -273,6 +295,9 @@ func (c *Cluster) Node(name string) Node {
 }
 
 func (s Status) node(name string) (Node, error) {
+	if name == WitnessName && s.Witness != nil {
+		return *s.Witness, nil
+	}
 	if i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
 		return s.Nodes[i], nil
 	}

@@ -83,6 +83,7 @@ type growth = struct {
 func (s service) Status(_ bool, status *Status) error  { *status = s.c.Status(); return nil }
 func (s service) Cut(_ bool, _ *bool) error            { s.c.Cut(); return nil }
 func (s service) CutFrom(region string, _ *bool) error { return s.c.CutFrom(region) }
+func (s service) Isolate(region string, _ *bool) error { return s.c.Isolate(region) }
 func (s service) Heal(_ bool, _ *bool) error           { s.c.Heal(); return nil }
 func (s service) Start(name string, _ *bool) error     { return s.c.Start(name) }
 func (s service) Kill(name string, _ *bool) error      { return s.c.Kill(name) }
@@ -137,11 +138,12 @@ func (r Remote) Status() (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return Status{Nodes: l.nodes()}, nil
+	return l.status(), nil
 }
 
 func (r Remote) Cut() error                  { return r.call("Cut", true, nil) }
 func (r Remote) CutFrom(region string) error { return r.call("CutFrom", region, nil) }
+func (r Remote) Isolate(region string) error { return r.call("Isolate", region, nil) }
 func (r Remote) Heal() error                 { return r.call("Heal", true, nil) }
 func (r Remote) Start(name string) error     { return r.call("Start", name, nil) }
 func (r Remote) Kill(name string) error      { return r.call("Kill", name, nil) }

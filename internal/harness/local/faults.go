@@ -24,7 +24,11 @@ func (c *Cluster) CutFrom(region string) error {
 }
 
 // Heal ends any cut.
-func (c *Cluster) Heal() { c.link.Heal() }
+func (c *Cluster) Heal() {
+	for _, l := range c.links() {
+		l.Heal()
+	}
+}
 
 // Start runs a dead node on whatever its DataDir holds, and doesn't wait for it.
 func (c *Cluster) Start(name string) error { return c.restart(name, nil) }

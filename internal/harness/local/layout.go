@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ type layout struct {
 	Faults    bool          `json:"faults"`
 	Named     [2]int        `json:"named"` // names given out in each region; none is used twice
 	Members   []*member     `json:"members"`
+	Witness   *member       `json:"witness,omitempty"`
 
 	dir string
 }
@@ -69,9 +71,17 @@ func writeJSON(path string, v any) error {
 	return os.Rename(f.Name(), path)
 }
 
+// everyone returns the nodes, and the witness if there is one.
+func (l *layout) everyone() []*member {
+	if l.Witness == nil {
+		return l.Members
+	}
+	return append(slices.Clip(l.Members), l.Witness)
+}
+
 func (l *layout) find(name string) (*member, error) {
 	var names []string
-	for _, m := range l.Members {
+	for _, m := range l.everyone() {
 		if m.Name == name {
 			return m, nil
 		}
@@ -87,23 +97,30 @@ func (l *layout) describe(m *member) Node {
 		DataDir: filepath.Join(l.dir, "data", m.Name),
 		Log:     filepath.Join(l.dir, "logs", m.Name+".log"),
 	}
-	if l.Faults {
+	if m == l.Witness {
+		n.Region, n.WAN, n.DataDir = "", "", ""
+	} else if l.Faults {
 		n.FaultsFile = filepath.Join(l.dir, "faults", m.Name+".json")
 	}
 	return n
 }
 
-func (l *layout) nodes() []Node {
-	nodes := make([]Node, len(l.Members))
-	for i, m := range l.Members {
-		nodes[i] = l.describe(m)
+func (l *layout) status() (s Status) {
+	for _, m := range l.Members {
+		s.Nodes = append(s.Nodes, l.describe(m))
 	}
-	return nodes
+	if l.Witness != nil {
+		s.Witness = new(l.describe(l.Witness))
+	}
+	return s
 }
 
 // arguments returns the command line of a node. It learns of the other region
 // only by the ports of the link.
 func (l *layout) arguments(m *member) []string {
+	if m == l.Witness {
+		return l.witnessArguments()
+	}
 	var join, twin []string
 	for _, other := range l.Members {
 		if other.Region == m.Region {
@@ -117,6 +134,9 @@ func (l *layout) arguments(m *member) []string {
 		"--listen", m.Ports.client(), "--peer-listen", n.Peer, "--etcd-listen", m.Ports.etcd(),
 		"--advertise-wan", n.WAN, "--join", strings.Join(join, ","), "--twin", strings.Join(twin, ","),
 		"--expect", fmt.Sprint(min(l.Founders, len(join)))}
+	if l.Witness != nil {
+		args = append(args, "--witness", l.Witness.Ports.witnessFrom(m.Region))
+	}
 	if l.Faults {
 		args = append(args, "--faults", n.FaultsFile)
 	}

@@ -54,6 +54,9 @@ func waitReady(ctx context.Context, s supervisor, names []string) error {
 				return fmt.Sprintf("%s isn't ready: %v", n.Name, err), nil
 			}
 		}
+		if status.Witness != nil && names == nil {
+			return status.witnessAwaited(ctx)
+		}
 		return "", nil
 	})
 }
@@ -103,6 +106,9 @@ func remove(ctx context.Context, s supervisor, name string, progress operator.Pr
 	node, err := status.node(name)
 	if err != nil {
 		return err
+	}
+	if name == WitnessName {
+		return errors.New("the witness holds nothing to drain; 'twinsurge cluster kill' stops it")
 	}
 	if err := (operator.Region{URLs: status.URLs(node.Region)}).RemoveNode(ctx, name, progress); err != nil {
 		return err

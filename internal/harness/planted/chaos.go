@@ -3,10 +3,10 @@ package planted
 // A ChaosBug is for `twinsurge chaos` to catch on real processes. Its Symptom is the rule that must be broken.
 type ChaosBug struct {
 	Bug
-	Fault string // the kind that the run causes
+	Faults string // the kinds that the run causes
 }
 
-// ChaosBugs has one or more for each of the rules on prices, caps and the policy.
+// ChaosBugs has one or more for each of the rules on prices, takeovers, caps and the policy.
 var ChaosBugs = []ChaosBug{
 	{Bug{"a new holder starts every price at 1.0", "pricing/publisher/publisher.go",
 		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price_reset"}, "kill"},
@@ -26,6 +26,15 @@ var ChaosBugs = []ChaosBug{
 		"return next, next.Value != q.Value", "if next.Version%8 == 0 { next.Published = q.Published }; return next, next.Value != q.Value", "price_rate"}, "cut"},
 	{Bug{"a standby answers too", "pricing/publisher/reads.go",
 		" || tenure.Term == 0 || ", " || ", "not_linearizable"}, "kill"},
+
+	{Bug{"an isolated region goes on publishing", "log/shard/leader.go",
+		"l.shorten(grant)", "", "went_back"}, "region_isolation"},
+	{Bug{"a cut is taken for a death", "ownership/witness/support.go",
+		"s.fenced && s.wouldTakeOver(table, now)", "now-s.twinHeardAt > s.Period && table.TwinOwnsAny()", "taken_over"}, "cut cut_from_witness"},
+	{Bug{"the witness is slow to fence", "ownership/witness/witness.go",
+		"time.Duration(ask.PeriodMs)*", "4*time.Duration(ask.PeriodMs)*", "slow_takeover"}, "region_death"},
+	{Bug{"a cut after a dead witness stops the prices", "ownership/witness/support.go",
+		"s.lacks(s.twin, now) || s.lacks(s.witness, now)", "false", "paused"}, "cut kill_witness"},
 
 	{Bug{"a node keeps the first rules that it heard", "settings/register/copy.go",
 		"r.digest != u.Digest || at >= r.expires", "at >= r.expires", "policy_broken"}, "cut"},

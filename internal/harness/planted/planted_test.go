@@ -26,6 +26,17 @@ var scenarios = map[string]string{
 	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",
 	"a lease trusts the monotonic clock alone":                    "ALeaseEndsWhileItsMachineIsSuspended",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
+
+	"a lease outlasts the region's support":         "ASilentRegionIsTakenOverAndGetsItsZonesBack",
+	"support trusts the monotonic clock alone":      "ASilentRegionIsTakenOverAndGetsItsZonesBack",
+	"the witness's support comes without its zones": "TheWitnessTellsARegionThatItWasTakenOver",
+	"a new witness supports a region at once":       "ANewWitnessSupportsNobodyUnheard",
+	"a fenced region is supported again":            "AFencedRegionGetsNoSupportUntilTheOutcomeIsKnown",
+	"the witness fences an exempt region":           "EitherSupporterAloneHoldsOffATakeover",
+	"a region takes over an exempt twin":            "EitherSupporterAloneHoldsOffATakeover",
+	"a region never asks to be exempt":              "TheWitnessAndTheLinkMayFailInTurn",
+	"a rebuild leaves the survivor without support": "TheSurvivorGoesOnPricingThroughARebuild",
+	"zones go home with no hold-down":               "ZonesStayWithTheSurvivorWhileTheirHomeFlaps",
 }
 
 func TestSimulatorCatches(t *testing.T) {

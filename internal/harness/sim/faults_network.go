@@ -7,16 +7,16 @@ import (
 )
 
 func cutRegions(g *region, _ time.Duration) func() {
-	return g.run.Network.Sever(func(from, to *world.Machine) bool { return from.Region != to.Region })
+	return g.run.Network.Sever(acrossLink)
 }
 
 func cutOneWay(g *region, _ time.Duration) func() {
-	return g.run.Network.Sever(func(from, to *world.Machine) bool { return from.Region == g.id && to.Region != g.id })
+	return g.run.Network.Sever(func(from, to *world.Machine) bool { return from.Region == g.id && acrossLink(from, to) })
 }
 
 func flap(g *region, _ time.Duration) func() {
 	r, period := g.run, g.run.Between(50*ms, time.Second)
-	return r.Network.Sever(func(from, to *world.Machine) bool { return from.Region != to.Region && r.Elapsed()/period%2 == 0 })
+	return r.Network.Sever(func(from, to *world.Machine) bool { return acrossLink(from, to) && r.Elapsed()/period%2 == 0 })
 }
 
 // partition parts one or two nodes, often a leader, from the rest of their

@@ -247,6 +247,7 @@ func takeOver(g *region, d time.Duration) func() {
 		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {
 			r.storm.takingOver = false
 			g.outages--
+			r.thirdSite.restart() // as the runbook says, since it may not have heard of the takeover
 			release()
 		})
 	})

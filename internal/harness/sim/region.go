@@ -52,8 +52,9 @@ func newRegion(r *run, id event.Region) *region {
 
 func (g *region) twin() *region { return g.run.regions[g.id.Twin()] }
 
+const maxDrift = 20 // parts in a thousand; leases allow for 50 between two clocks
+
 func (g *region) addNode() {
-	const maxDrift = 20 // parts in a thousand; leases allow for 50 between two clocks
 	r := g.run
 	n := &server{region: g, Machine: r.AddMachine(fmt.Sprintf("%v-%d", g.id, len(g.nodes)+1), g.id, world.Pick(r.World, -maxDrift, 0, 0, maxDrift))}
 	n.ClockError, n.Disk.Latency = r.Between(-r.shape.skew, r.shape.skew), r.shape.disk

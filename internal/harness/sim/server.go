@@ -56,8 +56,12 @@ func (n *server) boot() {
 	n.lives++
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
 	n.life = l
-	l.Actors = node.Assemble(&node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
-		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}, l.Spawn)
+	core := &node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
+		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}
+	if r.shape.witness {
+		core.Witness = actor.TheWitness.Node
+	}
+	l.Actors = node.Assemble(core, l.Spawn)
 	l.OnExit = l.Close
 	n.tell(n.view)
 }

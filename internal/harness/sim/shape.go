@@ -22,6 +22,7 @@ type shape struct {
 	tuning          shard.Tuning
 	nodes           int // in each region, at first
 	logReplicas     int
+	witness         bool
 	checkpointEvery time.Duration
 	replaceAfter    time.Duration
 
@@ -81,6 +82,14 @@ func drawShape(w *world.World) shape {
 		s.logReplicas = plan.MaxLogReplicas
 	}
 	return s
+}
+
+// addWitness gives the faults of the witness about as much weight as the seed's others.
+func (s *shape) addWitness() {
+	s.witness = true
+	for range (len(s.faults) + len(witnessFaults) - 1) / len(witnessFaults) {
+		s.faults = append(s.faults, witnessFaults...)
+	}
 }
 
 func (s *shape) String() string {

@@ -37,20 +37,25 @@ type Result struct {
 // run is one seed's cluster, clients and faults.
 type run struct {
 	*world.World
-	shape   shape
-	regions [2]*region
-	ledger  *audit.Ledger
-	prices  *audit.Prices
-	clients clients
-	storm   storm
-	err     error
+	shape     shape
+	regions   [2]*region
+	thirdSite *thirdSite // nil without a witness
+	ledger    *audit.Ledger
+	prices    *audit.Prices
+	clients   clients
+	storm     storm
+	err       error
 }
 
 // Run plays one seed, and describes it to transcript unless that is nil.
 // Raft draws its timeouts from crypto/rand, so the seed replays only if the
 // caller has pinned that too.
 func Run(seed uint64, transcript io.Writer) Result {
-	return play(seed, transcript, func(*shape) {}, (*run).rage)
+	return play(seed, transcript, func(s *shape) {
+		if seed%3 == 0 {
+			s.addWitness()
+		}
+	}, (*run).rage)
 }
 
 // play lets a test bend the seed's shape, and put its own script in place of the storm.
@@ -94,6 +99,9 @@ func (r *run) build() {
 	for id := range r.regions {
 		r.regions[id] = newRegion(r, event.Region(id))
 		r.every(200*ms, r.regions[id].readSteps)
+	}
+	if r.shape.witness {
+		r.addWitness()
 	}
 	r.startClients()
 	r.every(time.Second, r.attend)
@@ -169,7 +177,7 @@ func (r *run) converge() {
 		through[g.id] = max(through[g.id], g.closed())
 	}
 	r.await(func() error {
-		return errors.Join(r.unhealthy(), r.uncompared(through), r.behind(through), r.unpriced())
+		return errors.Join(r.unhealthy(), r.uncompared(through), r.behind(through), r.unwitnessed(), r.unpriced())
 	})
 }
 

@@ -44,8 +44,8 @@ type election struct {
 	word                                // an operator's
 	callers    map[string]time.Duration // when each node last wrote to this one about the log, under any ID
 
-	era       uint64 // the term of the election that this ID won; rosters from before it are void
-	witnessed bool
+	era      uint64 // the term of the election that this ID won; rosters from before it are void
+	unbroken bool
 }
 
 type campaign struct {
@@ -160,7 +160,7 @@ func (g *Group) canvass(c *campaign) {
 
 func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	state, theirs := g.log.State(), wal.ID{Term: c.GetLastTerm(), Index: c.GetLastIndex()}
-	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Witness: g.machine.Witness()}
+	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Unbroken: g.machine.Unbroken()}
 	level, misses := !theirs.Before(g.log.Last()), theirs.Before(state.Floor) && !c.GetGivesUp()
 	answer.Granted = level && !misses
 	reply := func() {
@@ -249,10 +249,10 @@ func (g *Group) tallyAfterSync(c *campaign) {
 func (g *Group) win(c *campaign) {
 	voters := roster{{g.id, g.env.Self().Node, true}}
 	g.stopWaiting()
-	g.campaign, g.era, g.witnessed = nil, c.term, g.machine.Witness()
+	g.campaign, g.era, g.unbroken = nil, c.term, g.machine.Unbroken()
 	for _, node := range c.electors {
 		voters = append(voters, member{c.answers[node].GetId(), node, true})
-		g.witnessed = g.witnessed || c.answers[node].GetWitness()
+		g.unbroken = g.unbroken || c.answers[node].GetUnbroken()
 	}
 	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
 	g.newRaft(c.term-1, 0)

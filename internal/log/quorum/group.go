@@ -61,12 +61,12 @@ type State interface {
 type Machine interface {
 	State
 	// Lead says that this replica leads, and has applied every earlier entry.
-	// witnessed is true if it won a unanimous election that a Witness joined.
-	Lead(witnessed bool)
+	// unbroken is true if it won a unanimous election that an Unbroken replica joined.
+	Lead(unbroken bool)
 	// Follow ends Lead. What was proposed and not applied may yet be, or never.
 	Follow()
-	// Witness reports something that only a running replica can know.
-	Witness() bool
+	// Unbroken reports something that only a running replica can know.
+	Unbroken() bool
 	// Failed says that the Group has stopped and closed its log.
 	Failed(error)
 }
@@ -281,7 +281,7 @@ func (g *Group) noteRole() {
 	}
 	g.trickle = trickle{}
 	if g.leading = leads; leads {
-		g.machine.Lead(g.witnessed && status.GetTerm() == g.era)
+		g.machine.Lead(g.unbroken && status.GetTerm() == g.era)
 	} else {
 		g.machine.Follow()
 	}

@@ -28,10 +28,10 @@ type diary struct {
 func (d *diary) Receive(from actor.Addr, msg any) {
 	d.Group.Receive(from.Node, msg.(*quorumpb.Envelope))
 }
-func (d *diary) Lead(bool)     {}
-func (d *diary) Follow()       {}
-func (d *diary) Witness() bool { return false }
-func (d *diary) Failed(error)  {}
+func (d *diary) Lead(bool)      {}
+func (d *diary) Follow()        {}
+func (d *diary) Unbroken() bool { return false }
+func (d *diary) Failed(error)   {}
 
 func (d *diary) Restore([]byte) error {
 	d.entries = nil

@@ -17,6 +17,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -61,6 +63,7 @@ type leader struct {
 	registrar
 
 	judge     *digest.Judge
+	support   *witness.Support
 	ownership *leasepb.Change // gathered for the next entry
 	orders    orders
 
@@ -79,6 +82,9 @@ type proposal struct {
 	acks  []pendingAck
 	echo  uint64 // the twin's nonce, as heard before this was proposed
 	after []func()
+
+	byOperator bool   // it carries an order that lets the region publish without support
+	decided    func() // called at the commit, before any grant
 }
 
 func newLeader(s *Shard) *leader {
@@ -88,6 +94,7 @@ func newLeader(s *Shard) *leader {
 	l.draft = l.tip.register
 	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
 	l.budgets = newBudgets()
+	l.renewSupport()
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
 	return l
@@ -99,6 +106,10 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	if request, ok := msg.(*Append); ok {
 		l.admit(request)
 		l.commitSoon()
+		return
+	}
+	if answer, ok := msg.(*witnesspb.Answer); ok && from == actor.TheWitness {
+		l.hearWitness(answer)
 		return
 	}
 	if from.Region != l.env.Self().Region {
@@ -149,6 +160,7 @@ func (l *leader) tick() {
 	}
 	l.regulate()
 	l.tendLink()
+	l.askWitness()
 	if next := l.nextPairing(); next != nil && l.canPropose() {
 		p := l.begin()
 		p.Pairing = next
@@ -209,7 +221,7 @@ func (l *leader) canPropose() bool {
 // begin returns an entry that changes nothing.
 func (l *leader) begin() *proposal {
 	return &proposal{Entry: &shardpb.Entry{TwinClosed: int64(l.tip.twinClosed), TwinSaw: int64(l.tip.twinSaw),
-		Checkpointed: int64(max(l.tip.checkpointed, l.trimmable)), Pricing: l.witness}}
+		Checkpointed: int64(max(l.tip.checkpointed, l.trimmable)), Pricing: l.unmuted}}
 }
 
 // commit proposes an ordinary entry, if the log has room for one.
@@ -230,6 +242,7 @@ func (l *leader) commit() {
 	l.writeCharges(p)
 	l.learnZones(p)
 	l.carryOut(p)
+	l.decideSupport(p, now)
 	l.recordFindings(p)
 	l.acceptSteps(p)
 	l.amend(p)
@@ -264,7 +277,9 @@ func (l *leader) propose(p *proposal) {
 		panic(err)
 	}
 	p.size, p.at = len(data), l.env.Uptime()
-	l.tip.advance(p.Entry)
+	if l.tip.advance(p.Entry); p.Pairing != nil {
+		l.renewSupport()
+	}
 	l.proposed, l.bytes, l.lastAt = append(l.proposed, p), l.bytes+p.size, p.at
 	l.paidAt = min(max(l.paidAt+l.CommitEvery, p.at), p.at+l.CommitEvery)
 	if !l.group.Propose(data) {
@@ -284,13 +299,17 @@ func (l *leader) committed(c quorum.Committed) error {
 	if err != nil {
 		return err
 	}
-	l.witness = l.witness || p.Pricing
+	l.unmuted = l.unmuted || p.Pricing
+	if p.decided != nil {
+		p.decided()
+	}
 	for _, a := range p.acks {
 		a.done(a.Ack, a.err)
 	}
 	for _, session := range notify {
 		node, grant := l.ledger.ownership.Grant(session)
 		grant.Stamp, grant.Muted = p.Closed, !p.Pricing
+		l.shorten(grant)
 		l.env.Send(l.env.Self().Sibling(actor.Lease, 0).At(node), grant)
 	}
 	for _, fn := range p.after {
@@ -320,6 +339,7 @@ func (l *leader) resign() {
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
 	status.Budgets = l.describeBudgets()
+	l.describeSupport(status)
 	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {
 		status.Refusing = err.Error()
 	}

@@ -67,11 +67,15 @@ func (l *leader) objection(msg *shardpb.Order) string {
 func (l *leader) ripe(msg *shardpb.Order) bool {
 	switch msg.What.(type) {
 	case *shardpb.Order_HandOver:
-		return l.settled(msg) || l.theirsHeld && l.linked() && l.ledger.closed-l.acked < hiccup
+		return l.settled(msg) || l.twinCanPrice()
 	case *shardpb.Order_TakeOver:
 		return !l.group.TimeHeldBack()
 	}
 	return true
+}
+
+func (l *leader) twinCanPrice() bool {
+	return l.theirsHeld && l.linked() && l.ledger.closed-l.acked < hiccup
 }
 
 // settled reports whether a committed order has had its whole effect.
@@ -95,9 +99,9 @@ func (l *leader) carryOut(p *proposal) {
 		case *shardpb.Order_HandOver:
 			l.ownership.HandOver = append(l.ownership.HandOver, what.HandOver)
 		case *shardpb.Order_TakeOver:
-			l.ownership.TakeOver, p.Pricing = true, true
+			l.ownership.TakeOver, p.Pricing, p.byOperator = true, true, true
 		case *shardpb.Order_ResumePricing:
-			p.Pricing = true
+			p.Pricing, p.byOperator = true, true
 		case *shardpb.Order_RebuildTwin:
 			if l.theirs.Incarnation != l.tip.pairing.TwinIncarnation && l.theirs.Phase == shardpb.Phase_PHASE_PAIRING {
 				l.adopt(p)

@@ -45,7 +45,7 @@ type twin struct {
 	theirZones       uint64
 	theirsHeld       bool
 	learned          *leasepb.Zones // not yet in an entry
-	answered         bool           // they have sent their zones since hearing from this leader
+	answered         bool           // they or the witness have sent their zones since hearing from this leader
 
 	seed     *shardpb.Seed
 	seededAt time.Duration
@@ -55,6 +55,7 @@ type twin struct {
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt), Held: l.held, Draining: l.draining()}
+	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
 	}
@@ -85,8 +86,9 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	}
 	l.twinRegister = g.RegisterDigest
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
-	if g.Echo == l.nonce && (same || g.Zones != nil) {
-		l.answered = true
+	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {
+		l.answered = l.answered || g.Echo == l.nonce
+		l.support.TwinAnswered(g.Answer)
 	}
 	if !same && g.Zones != nil {
 		zones := g.Zones
@@ -141,6 +143,7 @@ func (l *leader) adopt(p *proposal) {
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, false, false, false
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
+	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}
 }
 

@@ -5,6 +5,7 @@
 // and writes the outcome in an entry. Every replica applies entries to its
 // ledger, and shows them to the feed through its History.
 //
+// support.go deals with the witness.
 // ship.go carries entries to the twin, over connections that warm.go keeps ready.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and leash.go to what the twin can.
@@ -51,10 +52,12 @@ func DefaultTuning() Tuning {
 
 // Config places a Shard.
 type Config struct {
-	Cluster *settings.Cluster
-	FS      vfs.FS
-	Dir     string
-	Memory  func() budget.Memory // nil sets no limits
+	Cluster    *settings.Cluster
+	FS         vfs.FS
+	Dir        string
+	Memory     func() budget.Memory // nil sets no limits
+	HasWitness bool
+	Wall       func() event.Millis // the machine's time of day, uncorrected
 	Tuning
 }
 
@@ -110,11 +113,11 @@ type replica struct {
 
 	ballasts ballasts
 
-	// witness is true if this process knows that the region has not been wholly
-	// down since it last heard from its twin. If it has, the twin may have taken
+	// unmuted is true if this process knows that the region has not been wholly
+	// down since it last heard from its twin or the witness. If it has, the twin may have taken
 	// over its zones. No disk can say this, so it passes only from a running
 	// leader to running replicas.
-	witness bool
+	unmuted bool
 }
 
 // New returns a shard that wakes when its first view comes.
@@ -307,17 +310,17 @@ func (s *Shard) Apply(c quorum.Committed) error {
 	}
 	err := s.ledger.Apply(c)
 	if c.Current {
-		s.witness = s.ledger.pricing
+		s.unmuted = s.ledger.pricing
 	}
 	return err
 }
 
-// Witness implements quorum.Machine.
-func (s *Shard) Witness() bool { return s.witness }
+// Unbroken implements quorum.Machine.
+func (s *Shard) Unbroken() bool { return s.unmuted }
 
 // Lead implements quorum.Machine.
-func (s *Shard) Lead(witnessed bool) {
-	s.witness = s.witness || witnessed
+func (s *Shard) Lead(unbroken bool) {
+	s.unmuted = s.unmuted || unbroken
 	s.leader = newLeader(s)
 }
 

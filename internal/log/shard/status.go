@@ -30,7 +30,7 @@ func (s *Shard) publishStatus() {
 	status.CapsInForce = uint32(l.register.InForce(l.closed))
 	l.describeFindings(status)
 	status.Pairing = phaseNames[l.pairing.GetPhase()]
-	status.PricingMuted = !s.witness && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
+	status.PricingMuted = !s.unmuted && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
 	if group.Voter {
 		status.Role = "follower"
 	}

@@ -215,7 +215,11 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		}
 		next.Zones, next.leaving, next.Digest, next.ZonesSince = DecodeZones(g.Zones), DecodeZones(g.Leaving), g.ZonesDigest, stamp
 	}
-	next.until = t.asked[g.Seq%checksPerLease].add(h.cluster.Lease - h.cluster.Lease/checksPerLease)
+	// A new leader has no support at first, and what its predecessor granted still stands.
+	length := h.cluster.Lease - h.cluster.Lease/checksPerLease - time.Duration(g.ShortMs)*time.Millisecond
+	if until := t.asked[g.Seq%checksPerLease].add(length); until.uptime > last.until.uptime {
+		next.until = until
+	}
 	next.Leader, next.Stamp, next.StampedAt = from.Node, stamp, h.env.Uptime()
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	for _, given := range g.Holdings {

@@ -51,6 +51,9 @@ type Table struct {
 	zones, leaving zone.Table
 	zonesDigest    uint64 // of zones, as the twin sees them
 	digest         uint64 // of both, as holders see them
+
+	stance, twinStance *leasepb.Stance
+	borrowed           bool // the zones at home in the twin are here until it is back
 }
 
 type session struct {
@@ -70,13 +73,15 @@ func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.
 			t.holdings[event.Range(h.Range)] = h
 		}
 	}
+	t.stance, t.twinStance, t.borrowed = snapshot.GetStance(), snapshot.GetTwinStance(), snapshot.GetBorrowed()
 	t.setZones(DecodeZones(snapshot.GetZones()), DecodeZones(snapshot.GetLeaving()))
 	return t
 }
 
 // Snapshot captures the table. The result shares nothing that will change.
 func (t *Table) Snapshot() *leasepb.Table {
-	snapshot := &leasepb.Table{LastTerm: t.lastTerm, Zones: t.Zones(), Leaving: EncodeZones(t.leaving)}
+	snapshot := &leasepb.Table{LastTerm: t.lastTerm, Zones: t.Zones(), Leaving: EncodeZones(t.leaving),
+		Stance: t.stance, TwinStance: t.twinStance, Borrowed: t.borrowed}
 	for _, s := range t.sortedSessions() {
 		snapshot.Sessions = append(snapshot.Sessions, s.Renewal)
 	}
@@ -142,6 +147,7 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	if floor := termFloor(c); floor > t.lastTerm { // any range may have moved on in the entries that were lost
 		notify = append(notify, t.renumber(floor)...)
 	}
+	t.applyStances(c)
 	if t.applyZones(c); t.digest != digest {
 		return slices.Sorted(maps.Keys(t.sessions))
 	}
@@ -236,7 +242,7 @@ func (t *Table) applyZones(c *leasepb.Change) {
 	for _, z := range c.HandOver {
 		t.setZones(t.zones, t.leaving.Merge(t.zones.Give(event.Cell(z), t.home(event.Cell(z)), t.region.Twin())))
 	}
-	if c.TakeOver {
+	if c.TakeOver || c.Borrow {
 		t.setZones(t.zones.Merge(t.leaving).Seize(t.region, event.Millis(c.NowMs)), nil)
 	}
 	if c.TwinRebuilt {

@@ -27,6 +27,8 @@ const (
 	Lease
 	Orders
 	Prices
+	// Witness is no actor of a node. It is the third site.
+	Witness
 )
 
 // Addr names an actor anywhere in the two regions.
@@ -36,6 +38,9 @@ type Addr struct {
 	Service Service
 	Shard   event.Shard
 }
+
+// TheWitness is its address, which is in neither region.
+var TheWitness = Addr{Region: event.West + 1, Node: "witness", Service: Witness}
 
 // At returns the address of the same actor on another node of the region.
 func (a Addr) At(node string) Addr {

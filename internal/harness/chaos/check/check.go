@@ -41,6 +41,7 @@ const (
 	PriceRate        Rule = "price_rate"
 	PriceInputs      Rule = "price_inputs"
 	PriceStale       Rule = "price_stale"
+	TakenOver        Rule = "taken_over"
 	PriceReset       Rule = "price_reset"
 	CapBroken        Rule = "cap_broken"
 	PolicyBroken     Rule = "policy_broken"

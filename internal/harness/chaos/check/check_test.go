@@ -63,6 +63,11 @@ var doctorings = []struct {
 	}},
 	{"a new owner repeats the last publication", kept, func(s *story) { s.readPrice(east, 15_000, 4, 8, 50, 8000) }},
 	{"four owners share one second's step", kept, func(s *story) { s.climb(250, 2, 1, 1, 1, 2) }},
+	{"a region that wakes streams its last publication late", kept, func(s *story) {
+		s.takeOver("east", 4)
+		s.conditions = append(s.conditions, record.Conditions{At: at(4600), Mode: record.Faulty})
+		s.readPrice(east, 5100, 2, 5, 35, 5000).Price.Stream = 2
+	}},
 	{"a takeover misses what never crossed", kept, func(s *story) { s.takeOver("east", 3) }},
 	{"a cell that has never published has the inputs of the present", kept, func(s *story) { s.unpublished(50); s.unpublished(500).Demand = 120 }},
 	{"a clash is reported", kept, func(s *story) { s.clash(); s.clashes = 1 }},
@@ -157,6 +162,7 @@ var doctorings = []struct {
 		*priceOf(s.handedOver) = *priceOf(s.readPrice(east, 6200, 3, 5, 50, 6000))
 	}},
 	{"a new owner gives the last version another value", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 8, 49, 8000) }},
+	{"a living region is taken over", TakenOver, func(s *story) { s.takeOver("", 4) }},
 	{"a takeover misses what had crossed", PriceReset, func(s *story) { s.takeOver("east", 2) }},
 	{"a takeover costs the survivor a price of its own", PriceReset, func(s *story) { s.takeOver("west", 3) }},
 	{"a zone is handed back at an old price", PriceReset, func(s *story) {

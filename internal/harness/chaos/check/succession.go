@@ -22,6 +22,8 @@ func (c *Checker) checkSuccessions(call *record.Call, seen []sighting, i int) {
 	for j := max(i, 1); j <= min(i+1, len(seen)-1); j++ {
 		if seen[j-1].Epoch == seen[j].Epoch {
 			c.checkOwner(call, seen[j-1].Multiplier, seen[j].Multiplier)
+		} else {
+			c.checkTakeover(call, seen, j)
 		}
 		if k := c.ancestor(seen, j); k >= 0 {
 			c.checkSuccession(call, seen[k].Multiplier, seen[j].Multiplier)
@@ -32,6 +34,16 @@ func (c *Checker) checkSuccessions(call *record.Call, seen []sighting, i int) {
 	}
 }
 
+// checkTakeover fails a leap of the zone's term while both regions' logs were running.
+func (c *Checker) checkTakeover(call *record.Call, seen []sighting, i int) {
+	earlier, later := seen[i-1], seen[i]
+	from, to := changedBetween(seen, i)
+	running := func(c record.Conditions) bool { return c.Lost == "" && c.Overridden == "" }
+	if zoneTerm(later.Multiplier)-zoneTerm(earlier.Multiplier) > 1 && c.timeline.throughout(from, to, running) {
+		c.blame(call, TakenOver, "%+v follows %+v, and no region was lost", later.Multiplier, earlier.Multiplier)
+	}
+}
+
 // ancestor returns the last sighting that seen[i] must have gone on from, or -1. That is the one before it,
 // unless that one's region was lost. Then it is the last that is known to have crossed the link.
 func (c *Checker) ancestor(seen []sighting, i int) int {
@@ -39,7 +51,7 @@ func (c *Checker) ancestor(seen []sighting, i int) int {
 		return i - 1
 	}
 	earlier, later := seen[i-1], seen[i]
-	from, to := min(earlier.at, later.at), max(earlier.at, later.at)
+	from, to := changedBetween(seen, i)
 	switch {
 	case !c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Overridden != earlier.OwnerRegion }):
 		return -1
@@ -48,6 +60,17 @@ func (c *Checker) ancestor(seen []sighting, i int) int {
 		return i - 1
 	}
 	return c.lastCrossed(seen[:i])
+}
+
+// changedBetween bounds when the epoch of seen[i] began: after the last read that gave an earlier one was made,
+// and before it was seen. When a stream showed the earlier one says nothing, since a stream may trail by any amount.
+func changedBetween(seen []sighting, i int) (from, to record.Time) {
+	for j := i - 1; j >= 0 && from == 0; j-- {
+		if last := seen[j].lastAsked; last != nil {
+			from = last.start
+		}
+	}
+	return min(from, seen[i].at), max(from, seen[i].at)
 }
 
 // zoneTerm rises by one when a zone is moved, and leaps in a takeover or a rebuild.

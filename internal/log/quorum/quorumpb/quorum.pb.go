@@ -470,8 +470,8 @@ type Pledge struct {
 	Granted bool                   `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"`
 	Term    uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Id      uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
-	// See Machine.Witness.
-	Witness bool `protobuf:"varint,5,opt,name=witness,proto3" json:"witness,omitempty"`
+	// See Machine.Unbroken.
+	Unbroken bool `protobuf:"varint,5,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	// It refuses only for the sake of a committed entry that it knew of, and does not hold.
 	Misses        bool `protobuf:"varint,6,opt,name=misses,proto3" json:"misses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -536,9 +536,9 @@ func (x *Pledge) GetId() uint64 {
 	return 0
 }
 
-func (x *Pledge) GetWitness() bool {
+func (x *Pledge) GetUnbroken() bool {
 	if x != nil {
-		return x.Witness
+		return x.Unbroken
 	}
 	return false
 }
@@ -692,13 +692,13 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\x8e\x01\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
-	"\awitness\x18\x05 \x01(\bR\awitness\x12\x16\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bunbroken\x18\x05 \x01(\bR\bunbroken\x12\x16\n" +
 	"\x06misses\x18\x06 \x01(\bR\x06misses\"<\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\"B\n" +

@@ -9,6 +9,7 @@ package shardpb
 import (
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -97,7 +98,7 @@ type Entry struct {
 	// Set when it changes.
 	Pairing   *Pairing        `protobuf:"bytes,7,opt,name=pairing,proto3" json:"pairing,omitempty"`
 	Ownership *leasepb.Change `protobuf:"bytes,8,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	// The region may publish: see Shard.witness.
+	// The region may publish: see Shard.unmuted.
 	Pricing   bool   `protobuf:"varint,9,opt,name=pricing,proto3" json:"pricing,omitempty"`
 	Clashes   uint64 `protobuf:"varint,10,opt,name=clashes,proto3" json:"clashes,omitempty"`
 	LastClash string `protobuf:"bytes,11,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
@@ -604,8 +605,11 @@ type Greeting struct {
 	// No price under an earlier zone table was committed after this time.
 	ZonesAt        int64  `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
 	RegisterDigest uint64 `protobuf:"fixed64,20,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Timed support, each way. Left out by regions that have never had a witness.
+	Ask           *witnesspb.Ask    `protobuf:"bytes,17,opt,name=ask,proto3" json:"ask,omitempty"`
+	Answer        *witnesspb.Answer `protobuf:"bytes,18,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -706,6 +710,20 @@ func (x *Greeting) GetRegisterDigest() uint64 {
 		return x.RegisterDigest
 	}
 	return 0
+}
+
+func (x *Greeting) GetAsk() *witnesspb.Ask {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
+func (x *Greeting) GetAnswer() *witnesspb.Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
 }
 
 // Shipment holds every event that the sender accepted in (after, through].
@@ -1626,7 +1644,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\x83\x05\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x83\x05\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -1675,7 +1693,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06forgot\x18\n" +
 	" \x01(\bR\x06forgot\x12\x1f\n" +
 	"\vtwin_forgot\x18\v \x01(\bR\n" +
-	"twinForgot\"\xc9\x02\n" +
+	"twinForgot\"\xa6\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -1686,7 +1704,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04held\x18\a \x01(\bR\x04held\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x19\n" +
 	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\x12'\n" +
-	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\"\xcb\x02\n" +
+	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x12(\n" +
+	"\x03ask\x18\x11 \x01(\v2\x16.twinsurge.witness.AskR\x03ask\x121\n" +
+	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\"\xcb\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -1806,10 +1826,12 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*leasepb.Step)(nil),       // 19: twinsurge.lease.Step
 	(*registerpb.Records)(nil), // 20: twinsurge.register.Records
 	(*leasepb.Zones)(nil),      // 21: twinsurge.lease.Zones
-	(*digestpb.Samples)(nil),   // 22: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 23: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 24: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 25: twinsurge.register.Reply
+	(*witnesspb.Ask)(nil),      // 22: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 23: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 24: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 25: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 26: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 27: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	4,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -1824,27 +1846,29 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	5,  // 10: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
 	21, // 11: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	6,  // 12: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	8,  // 13: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	9,  // 14: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	20, // 15: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	19, // 16: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	6,  // 17: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 18: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	22, // 19: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	5,  // 20: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	23, // 21: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	18, // 22: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	20, // 23: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	3,  // 24: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	15, // 25: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	24, // 26: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	25, // 27: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	22, // 12: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	23, // 13: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	6,  // 14: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	8,  // 15: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	9,  // 16: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	20, // 17: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	19, // 18: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	6,  // 19: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	6,  // 20: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	24, // 21: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	5,  // 22: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	25, // 23: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	18, // 24: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	20, // 25: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	3,  // 26: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	15, // 27: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	26, // 28: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	27, // 29: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

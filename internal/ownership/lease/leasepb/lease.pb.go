@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Mode int32
+
+const (
+	// Publishes without support, and only an operator can take it over.
+	Mode_MODE_EXEMPT Mode = 0
+	// Publishes only with timed support, and may be taken over once that has lapsed.
+	Mode_MODE_BOUND Mode = 1
+	// Has asked to be exempt, and needs timed support until a supporter agrees.
+	Mode_MODE_ASKING Mode = 2
+)
+
+// Enum value maps for Mode.
+var (
+	Mode_name = map[int32]string{
+		0: "MODE_EXEMPT",
+		1: "MODE_BOUND",
+		2: "MODE_ASKING",
+	}
+	Mode_value = map[string]int32{
+		"MODE_EXEMPT": 0,
+		"MODE_BOUND":  1,
+		"MODE_ASKING": 2,
+	}
+)
+
+func (x Mode) Enum() *Mode {
+	p := new(Mode)
+	*p = x
+	return p
+}
+
+func (x Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_lease_lease_proto_enumTypes[0].Descriptor()
+}
+
+func (Mode) Type() protoreflect.EnumType {
+	return &file_twinsurge_lease_lease_proto_enumTypes[0]
+}
+
+func (x Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Mode.Descriptor instead.
+func (Mode) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{0}
+}
+
 // Renewal extends one process's lease in one shard, and lists every range that
 // it is ready to publish. A range left out is thereby released.
 type Renewal struct {
@@ -176,7 +228,9 @@ type Grant struct {
 	Zones   *Zones `protobuf:"bytes,7,opt,name=zones,proto3" json:"zones,omitempty"`
 	Leaving *Zones `protobuf:"bytes,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Publish nothing: the twin may have taken over.
-	Muted         bool `protobuf:"varint,9,opt,name=muted,proto3" json:"muted,omitempty"`
+	Muted bool `protobuf:"varint,9,opt,name=muted,proto3" json:"muted,omitempty"`
+	// How much less than a whole lease this is good for, since the region's support ends sooner.
+	ShortMs       uint32 `protobuf:"varint,10,opt,name=short_ms,json=shortMs,proto3" json:"short_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +326,13 @@ func (x *Grant) GetMuted() bool {
 		return x.Muted
 	}
 	return false
+}
+
+func (x *Grant) GetShortMs() uint32 {
+	if x != nil {
+		return x.ShortMs
+	}
+	return 0
 }
 
 type Holding struct {
@@ -418,7 +479,12 @@ type Change struct {
 	Overrides   uint64 `protobuf:"varint,7,opt,name=overrides,proto3" json:"overrides,omitempty"`
 	OverrideEra uint64 `protobuf:"varint,9,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
 	// The leader's time of day.
-	NowMs         int64 `protobuf:"varint,8,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	NowMs int64 `protobuf:"varint,8,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	// Set when they change.
+	Stance     *Stance `protobuf:"bytes,10,opt,name=stance,proto3" json:"stance,omitempty"`
+	TwinStance *Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
+	// A takeover by the witness's leave, which lasts only until the twin is back.
+	Borrow        bool `protobuf:"varint,12,opt,name=borrow,proto3" json:"borrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +582,81 @@ func (x *Change) GetNowMs() int64 {
 	return 0
 }
 
+func (x *Change) GetStance() *Stance {
+	if x != nil {
+		return x.Stance
+	}
+	return nil
+}
+
+func (x *Change) GetTwinStance() *Stance {
+	if x != nil {
+		return x.TwinStance
+	}
+	return nil
+}
+
+func (x *Change) GetBorrow() bool {
+	if x != nil {
+		return x.Borrow
+	}
+	return false
+}
+
+// Stance is how a log stands toward its twin and the witness. See internal/ownership/witness.
+type Stance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mode  Mode                   `protobuf:"varint,1,opt,name=mode,proto3,enum=twinsurge.lease.Mode" json:"mode,omitempty"`
+	// Rises with each change but that from asking to exempt. It is about the commit time.
+	SinceMs       int64 `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stance) Reset() {
+	*x = Stance{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stance) ProtoMessage() {}
+
+func (x *Stance) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stance.ProtoReflect.Descriptor instead.
+func (*Stance) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Stance) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_EXEMPT
+}
+
+func (x *Stance) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 type Expiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -526,7 +667,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +679,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +692,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Expiry) GetSession() uint64 {
@@ -575,13 +716,16 @@ type Table struct {
 	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Zones         *Zones                 `protobuf:"bytes,4,opt,name=zones,proto3" json:"zones,omitempty"`
 	Leaving       *Zones                 `protobuf:"bytes,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Stance        *Stance                `protobuf:"bytes,7,opt,name=stance,proto3" json:"stance,omitempty"`
+	TwinStance    *Stance                `protobuf:"bytes,8,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
+	Borrowed      bool                   `protobuf:"varint,9,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +737,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +750,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Table) GetSessions() []*Renewal {
@@ -644,6 +788,27 @@ func (x *Table) GetLeaving() *Zones {
 	return nil
 }
 
+func (x *Table) GetStance() *Stance {
+	if x != nil {
+		return x.Stance
+	}
+	return nil
+}
+
+func (x *Table) GetTwinStance() *Stance {
+	if x != nil {
+		return x.TwinStance
+	}
+	return nil
+}
+
+func (x *Table) GetBorrowed() bool {
+	if x != nil {
+		return x.Borrowed
+	}
+	return false
+}
+
 // Step is what a range's holder publishes at one time. The log fences it, and knows nothing of its body.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +829,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +841,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +854,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -755,7 +920,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +932,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +945,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -814,7 +979,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +991,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1004,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -864,7 +1029,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
-	"\x04rank\x18\x03 \x01(\rR\x04rankJ\x04\b\x04\x10\a\"\xae\x02\n" +
+	"\x04rank\x18\x03 \x01(\rR\x04rankJ\x04\b\x04\x10\a\"\xc9\x02\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -874,7 +1039,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\fzones_digest\x18\x06 \x01(\x04R\vzonesDigest\x12,\n" +
 	"\x05zones\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
 	"\aleaving\x18\b \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12\x14\n" +
-	"\x05muted\x18\t \x01(\bR\x05muted\"}\n" +
+	"\x05muted\x18\t \x01(\bR\x05muted\x12\x19\n" +
+	"\bshort_ms\x18\n" +
+	" \x01(\rR\ashortMs\"}\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
@@ -883,7 +1050,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xda\x02\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xdd\x03\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -893,16 +1060,28 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\ftwin_rebuilt\x18\x06 \x01(\bR\vtwinRebuilt\x12\x1c\n" +
 	"\toverrides\x18\a \x01(\x04R\toverrides\x12!\n" +
 	"\foverride_era\x18\t \x01(\x04R\voverrideEra\x12\x15\n" +
-	"\x06now_ms\x18\b \x01(\x03R\x05nowMs\"4\n" +
+	"\x06now_ms\x18\b \x01(\x03R\x05nowMs\x12/\n" +
+	"\x06stance\x18\n" +
+	" \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x128\n" +
+	"\vtwin_stance\x18\v \x01(\v2\x17.twinsurge.lease.StanceR\n" +
+	"twinStance\x12\x16\n" +
+	"\x06borrow\x18\f \x01(\bR\x06borrow\"N\n" +
+	"\x06Stance\x12)\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xf6\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xfd\x02\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12,\n" +
 	"\x05zones\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
-	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleavingJ\x04\b\x06\x10\a\"\xc1\x01\n" +
+	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12/\n" +
+	"\x06stance\x18\a \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x128\n" +
+	"\vtwin_stance\x18\b \x01(\v2\x17.twinsurge.lease.StanceR\n" +
+	"twinStance\x12\x1a\n" +
+	"\bborrowed\x18\t \x01(\bR\bborrowedJ\x04\b\x06\x10\a\"\xc1\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -917,7 +1096,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x02 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x120\n" +
 	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\"8\n" +
 	"\tCommitted\x12+\n" +
-	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05stepsBAZ?github.com/twinsurge/twinsurge/internal/ownership/lease/leasepbb\x06proto3"
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps*8\n" +
+	"\x04Mode\x12\x0f\n" +
+	"\vMODE_EXEMPT\x10\x00\x12\x0e\n" +
+	"\n" +
+	"MODE_BOUND\x10\x01\x12\x0f\n" +
+	"\vMODE_ASKING\x10\x02BAZ?github.com/twinsurge/twinsurge/internal/ownership/lease/leasepbb\x06proto3"
 
 var (
 	file_twinsurge_lease_lease_proto_rawDescOnce sync.Once
@@ -931,41 +1115,49 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 	return file_twinsurge_lease_lease_proto_rawDescData
 }
 
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
-	(*Renewal)(nil),   // 0: twinsurge.lease.Renewal
-	(*Bid)(nil),       // 1: twinsurge.lease.Bid
-	(*Grant)(nil),     // 2: twinsurge.lease.Grant
-	(*Holding)(nil),   // 3: twinsurge.lease.Holding
-	(*Zones)(nil),     // 4: twinsurge.lease.Zones
-	(*Change)(nil),    // 5: twinsurge.lease.Change
-	(*Expiry)(nil),    // 6: twinsurge.lease.Expiry
-	(*Table)(nil),     // 7: twinsurge.lease.Table
-	(*Step)(nil),      // 8: twinsurge.lease.Step
-	(*Proposal)(nil),  // 9: twinsurge.lease.Proposal
-	(*Committed)(nil), // 10: twinsurge.lease.Committed
+	(Mode)(0),         // 0: twinsurge.lease.Mode
+	(*Renewal)(nil),   // 1: twinsurge.lease.Renewal
+	(*Bid)(nil),       // 2: twinsurge.lease.Bid
+	(*Grant)(nil),     // 3: twinsurge.lease.Grant
+	(*Holding)(nil),   // 4: twinsurge.lease.Holding
+	(*Zones)(nil),     // 5: twinsurge.lease.Zones
+	(*Change)(nil),    // 6: twinsurge.lease.Change
+	(*Stance)(nil),    // 7: twinsurge.lease.Stance
+	(*Expiry)(nil),    // 8: twinsurge.lease.Expiry
+	(*Table)(nil),     // 9: twinsurge.lease.Table
+	(*Step)(nil),      // 10: twinsurge.lease.Step
+	(*Proposal)(nil),  // 11: twinsurge.lease.Proposal
+	(*Committed)(nil), // 12: twinsurge.lease.Committed
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
-	1,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
-	3,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
-	4,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
-	4,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
-	6,  // 4: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
-	0,  // 5: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
-	4,  // 6: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
-	0,  // 7: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
-	3,  // 8: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
-	4,  // 9: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
-	4,  // 10: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	4,  // 11: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	8,  // 12: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	4,  // 13: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	8,  // 14: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
+	4,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
+	5,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
+	5,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
+	8,  // 4: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
+	1,  // 5: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
+	5,  // 6: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
+	7,  // 7: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
+	7,  // 8: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
+	0,  // 9: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
+	1,  // 10: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
+	4,  // 11: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
+	5,  // 12: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
+	5,  // 13: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
+	7,  // 14: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
+	7,  // 15: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
+	5,  // 16: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	10, // 17: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	5,  // 18: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	10, // 19: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -978,13 +1170,14 @@ func file_twinsurge_lease_lease_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   11,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_twinsurge_lease_lease_proto_goTypes,
 		DependencyIndexes: file_twinsurge_lease_lease_proto_depIdxs,
+		EnumInfos:         file_twinsurge_lease_lease_proto_enumTypes,
 		MessageInfos:      file_twinsurge_lease_lease_proto_msgTypes,
 	}.Build()
 	File_twinsurge_lease_lease_proto = out.File

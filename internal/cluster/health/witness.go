@@ -1,0 +1,43 @@
+package health
+
+import (
+	"fmt"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness"
+)
+
+// checkWitness leaves a region healthy only if a dead one would be taken over, unless the witness is still being brought in.
+func (a *assessment) checkWitness() {
+	twin := a.Region.Twin()
+	if silent, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Unsupported && !s.PricingMuted }); silent != nil {
+		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as neither %s nor the witness answers, and %[2]s may have taken over", named, twin),
+			fmt.Sprintf("restore the link to either; or, only if %s is dead, `twinsurge region takeover`", twin))
+	}
+	if borrowed, named := a.shardsWhere((*apiv1.ShardStatus).GetBorrowedZones); borrowed != nil {
+		a.add(degraded, fmt.Sprintf("%s: the zones of %s are priced here, as it was silent", named, twin),
+			fmt.Sprintf("they go home by themselves once %s has been back for some seconds, and has caught up", twin))
+	}
+	for _, state := range []struct {
+		name           string
+		severity       severity
+		what, nextStep string
+	}{
+		{witness.Unreachable, degraded, "the witness doesn't answer, so a takeover needs an operator", "start it, and check --witness and its certificate"},
+		{witness.Waiting, degraded, "the witness has yet to hear both regions, so a takeover may need an operator", fmt.Sprintf("that takes a second once %s reaches both this region and the witness", twin)},
+		{witness.OneSided, notice, fmt.Sprintf("%s has not been told of the witness, so a takeover needs an operator", twin), "give --witness to every node"},
+		{witness.Ready, notice, "", ""},
+	} {
+		shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Witness == state.name })
+		if shards != nil && a.status.Witness == "" {
+			a.status.Witness = state.name
+		}
+		if shards != nil && state.what != "" {
+			a.add(state.severity, named+": "+state.what, state.nextStep)
+		}
+	}
+	if without, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Pairing == "paired" && s.Witness == "" }); without != nil && a.status.Witness != "" {
+		a.status.Witness = witness.OneSided
+		a.add(notice, named+": the leader has not been told of the witness, so a takeover needs an operator", "give --witness to every node")
+	}
+}
