@@ -39,12 +39,18 @@ It passed the review's scenarios, which have one sender that waits for each answ
 
 | | first version | now |
 |---|---|---|
-| New cells taken, against a limit of 1.06M | 3.3M, and a bystander refused from then on | 0.97M, and every send answered |
+| New cells taken, against a limit of 1.06M | 3.3M, and a bystander refused from then on | 0.93M to 1.01M, and every send answered |
 | New actors in known cells: a bystander's sends answered | 15 to 100% | 100% |
-| The largest node | 1,527 MiB | 953 MiB |
+| The largest node | 1,527 MiB | 972 MiB |
 
 The ranges report a second or two late, and eight leaders each spent the same free room in that time. Now each takes an eighth, and counts unreported events at their worst.
 And it charged 6 bytes an event where a new actor costs 40, so the store was all but full before the sender looked large. Now the measured size is divided in proportion to the charges.
+
+## What it costs
+
+At a quarter of the standard load, three alternating runs gave 246k to 291k events per CPU-second before and 265k to 278k after, on a busy machine.
+At 0.15 of it with full windows and `--memory 2900MiB` (16 GiB, scaled), `bench` met every target, and its one client stood at three quarters of its share of the windows. The full load was not run.
+The review's sender of identities is refused at 8.2M sources and 680 MiB, which is 87 bytes each; narrower links between blocks brought that down from 114.
 
 ## What falls short
 

@@ -82,7 +82,7 @@ func (l *leader) holding(store budget.Store, client admission.Client) int64 {
 	h, shards := &l.ledger.holdings[store], int64(l.Cluster.Shards)
 	switch charged := h.Held(client); {
 	case store == budget.Cells:
-		return charged * shards
+		return min(charged*shards, l.cells.Used)
 	case store == budget.Windows && charged > 0:
 		// What an event costs depends on the others, so the windows are divided as the charges
 		// are. The bound spares a client that has this shard to itself while another fills the rest.
