@@ -75,6 +75,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.DurationVar(&f.Fill, "fill", 15*time.Minute, "how far back to fill the windows first")
 	flags.DurationVar(&f.Settle, "settle", 15*time.Second, "how long the cluster must be level after the fill")
 	flags.Float64SliceVar(&f.Steps, "steps", nil, "multiples of the rate to go through, such as 1,2,4, each for an equal share of the duration")
+	flags.IntVar(&f.Streams, "streams", 0, "streams of one zone's multipliers to keep open, each for up to a minute at any node")
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
 	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
 	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node stays dead or frozen, or the overload lasts")

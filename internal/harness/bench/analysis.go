@@ -117,7 +117,8 @@ func (a *analysis) figures(from, to int) Figures {
 		FreshP99: p99(freshFar), PriceP99: p99(priceTime), SenderLagP99: p99(senderLag),
 		MaxPause:     a.worst(from, to, 100, ackPause, readPause, pricePause, watermarkPause),
 		MaxWatermark: a.worst(from, to, 100, watermarkAge),
-		MaxNoPrice:   a.worst(from, to, 100, pricePause),
+		MaxPriceAge:  a.worst(from, to, 100, multiplierAge), StreamP99: p99(streamTime),
+		MaxNoPrice: a.worst(from, to, 100, pricePause),
 	}
 	var acked float64
 	for i := from; i < to; i++ {

@@ -43,9 +43,10 @@ type Load struct {
 	Clients  int           `json:"clients"` // that one machine's sources share, in each region that it sends to
 	Parts    int           `json:"parts"`
 	Fill     time.Duration `json:"fill_ns"`
-	Duration time.Duration `json:"duration_ns"`     // a scenario that needs longer takes it
-	Steps    []float64     `json:"steps,omitempty"` // multiples of the rate, each for an equal share of Duration
-	Crowd    bool          `json:"crowd,omitempty"` // the concert's crowd comes, whatever the scenario
+	Duration time.Duration `json:"duration_ns"`       // a scenario that needs longer takes it
+	Steps    []float64     `json:"steps,omitempty"`   // multiples of the rate, each for an equal share of Duration
+	Streams  int           `json:"streams,omitempty"` // of multipliers, over all parts
+	Crowd    bool          `json:"crowd,omitempty"`   // the concert's crowd comes, whatever the scenario
 
 	// FaultAt is when, after the start, the fault or the crowd comes; FaultFor is how long a fault lasts.
 	FaultAt  time.Duration `json:"fault_at_ns"`

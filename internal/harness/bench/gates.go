@@ -43,7 +43,7 @@ func serviceGates(f Figures) []Gate {
 }
 
 func steadyGates(f Figures) []Gate {
-	return append(serviceGates(f), under("price_p99_ms", f.PriceP99, 2000), under("max_watermark_age_ms", f.MaxWatermark, partialAfterMs))
+	return append(serviceGates(f), under("price_p99_ms", f.PriceP99, 2000), under("max_watermark_age_ms", max(f.MaxWatermark, f.MaxPriceAge), partialAfterMs))
 }
 
 func gatesOf(r *Report) []Gate {

@@ -24,15 +24,17 @@ type metric string
 
 const (
 	ackTime        metric = "ack"
-	readTime       metric = "read"       // of one cell, in the owning region
-	strayReadTime  metric = "stray_read" // of one cell, in the other
-	manyReadTime   metric = "many_read"  // of 300 cells
-	freshFar       metric = "fresh"      // until the other region shows an event
-	freshNear      metric = "fresh_near" // until the same region does
-	priceTime      metric = "price"      // until the other region's multiplier moves
-	senderLag      metric = "sender_lag" // how late this process wakes: the machine's share of every other time
-	watermarkAge   metric = "watermark"  // at each read of a watched cell
-	ackPause       metric = "ack_pause"  // the pauses of watched cells
+	readTime       metric = "read"                 // of one cell, in the owning region
+	strayReadTime  metric = "stray_read"           // of one cell, in the other
+	manyReadTime   metric = "many_read"            // of 300 cells
+	freshFar       metric = "fresh"                // until the other region shows an event
+	freshNear      metric = "fresh_near"           // until the same region does
+	priceTime      metric = "price"                // until the other region's multiplier moves
+	senderLag      metric = "sender_lag"           // how late this process wakes: the machine's share of every other time
+	watermarkAge   metric = "watermark"            // at each read of a watched cell
+	multiplierAge  metric = "multiplier_watermark" // at each single read of one
+	streamTime     metric = "stream"               // from a publication until a stream has it
+	ackPause       metric = "ack_pause"            // the pauses of watched cells
 	readPause      metric = "read_pause"
 	pricePause     metric = "price_pause"
 	watermarkPause metric = "watermark_pause"

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -62,7 +63,10 @@ func (r *run) readOne(ctx context.Context, c *client.Client, owner event.Region)
 	if cell := r.traffic.Popular(owner, rand.Uint64()); rand.N(2) == 0 {
 		_, err = c.Cell(ctx, cell, client.ReadOptions{})
 	} else {
-		_, err = c.Multiplier(ctx, cell)
+		var m *apiv1.Multiplier
+		if m, err = c.Multiplier(ctx, cell); err == nil {
+			r.meter.record(multiplierAge, time.Now(), time.Since(time.UnixMilli(m.WatermarkMs)))
+		}
 	}
 	return err
 }

@@ -27,6 +27,8 @@ type Figures struct {
 	SenderLagP99   float64 `json:"sender_lag_p99_ms"`
 	MaxPause       float64 `json:"max_pause_ms"`
 	MaxWatermark   float64 `json:"max_watermark_age_ms"`
+	MaxPriceAge    float64 `json:"max_multiplier_age_ms"`
+	StreamP99      float64 `json:"stream_p99_ms,omitempty"`
 	MaxNoPrice     float64 `json:"max_missing_multiplier_ms"`
 	MaxCheckpointS float64 `json:"max_checkpoint_age_s"`
 

@@ -156,6 +156,7 @@ func (r *run) measure(ctx context.Context) {
 		r.scheduleFrom(time.Now().Add(2 * notice).Truncate(time.Second))
 	}
 	r.startProbes(ctx)
+	r.startStreams(ctx)
 
 	sleepUntil(ctx, r.start())
 	r.phase.Store("measuring")

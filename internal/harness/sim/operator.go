@@ -109,13 +109,14 @@ func (r *run) excusePrices(order *shardpb.Order) {
 	r.prices.Override(r.Elapsed(), r.Elapsed()+lasts)
 }
 
-// insist repeats a command until it succeeds.
+// insist repeats a command until it succeeds, or until the region has begun to be rebuilt. That
+// takes its twin, which an operator must then start, whatever the command was waiting for.
 func (g *region) insist(order *shardpb.Order, then func()) {
 	r, succeeded := g.run, false
 	r.storm.unfinished++
 	var try func()
 	try = func() {
-		if succeeded {
+		if succeeded || g.startedOver && !g.established {
 			r.storm.unfinished--
 			then()
 			return

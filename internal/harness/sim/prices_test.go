@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
@@ -181,7 +182,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 			}
 			if r.Elapsed() >= fedAt {
 				starved := r.Between(300*ms, 1100*ms)
-				preferred.StarveState(starved)
+				preferred.Stall(actor.State, starved)
 				fedAt = r.Elapsed() + starved
 			}
 			for _, n := range g.nodes {
@@ -319,6 +320,65 @@ func TestAZoneMoveMovesNoPrice(t *testing.T) {
 		}
 		if r.prices.CarriedOn < 3 {
 			r.fail(fmt.Errorf("only %d moves were in a surge", r.prices.CarriedOn))
+		}
+	})
+}
+
+// oldestPrice reads a cell at its owner for a while, and returns the greatest age of a watermark.
+func (g *region) oldestPrice(cell event.Cell, d time.Duration) (age event.Millis) {
+	r := g.run
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(10 * ms) {
+		for _, n := range g.nodes {
+			if got, err := n.Prices.Multiplier(cell); err == nil {
+				age = max(age, r.Now()-got.Watermark)
+			}
+		}
+	}
+	return age
+}
+
+func TestAMovingPriceIsUnderASecondOldAndOneAtRestAsFreshAsTheWindows(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
+		r.pass(15 * time.Second)
+		r.crowd(g, cell, event.RideRequest)
+		rising, _, resting := g.oldestPrice(cell, 6*time.Second), g.oldestPrice(cell, 4*time.Second), g.oldestPrice(cell, 6*time.Second)
+		if rising >= 1000 || rising < resting+100 {
+			r.fail(fmt.Errorf("watermarks were up to %d ms old while it rose, and %d at rest", rising, resting))
+		}
+	})
+}
+
+func TestNoWatermarkVouchesForParOnceACrowdIsIn(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
+		holder := g.find(g.plan.Ranges[id].Replicas[0])
+		r.pass(15 * time.Second)
+		r.crowd(g, cell, event.RideRequest)
+		calm := event.Millis(0) // the windows' last watermark without the crowd
+		for range 1000 {
+			r.pass(2 * ms)
+			if read, ok := r.readCell(holder, cell, r.Now().Second()+1); ok && read.Windows[0].Riders == 0 {
+				calm = read.Watermarks.Least()
+			}
+			if got, err := holder.Prices.Multiplier(cell); err == nil && got.Version == 0 && got.Watermark > calm {
+				r.fail(fmt.Errorf("%+v vouches for 1.0, though the crowd came after %d", got, calm))
+			}
+		}
+	})
+}
+
+// Wherever in a tick it falls, a pause as long as a rescale may make leaves no multiplier partial.
+func TestAMovingPriceOutlastsAPauseOfTheLog(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
+		r.pass(15 * time.Second)
+		r.crowd(g, cell, event.RideRequest)
+		for range 3 {
+			r.pass(r.Between(500*ms, time.Second))
+			for _, n := range g.nodes {
+				n.Stall(actor.Log, time.Second)
+			}
+			if oldest := g.oldestPrice(cell, 2*time.Second); oldest >= 2000 {
+				r.fail(fmt.Errorf("a watermark was %d ms old", oldest))
+			}
 		}
 	})
 }

@@ -89,9 +89,9 @@ func (m *Machine) Starve(d time.Duration) {
 	}
 }
 
-// StarveState is Starve for the actor that reads the logs and counts.
-func (m *Machine) StarveState(d time.Duration) {
-	m.process.find(actor.Addr{Service: actor.State}).stall(d)
+// Stall is Starve for one service's actor, or that of its first shard.
+func (m *Machine) Stall(service actor.Service, d time.Duration) {
+	m.process.find(actor.Addr{Service: service}).stall(d)
 }
 
 // Process is one life of a node.
