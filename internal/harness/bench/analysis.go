@@ -40,6 +40,7 @@ func newAnalysis(r *Record) *analysis {
 func (a *analysis) report() *Report {
 	r := &Report{Load: a.Load, Figures: a.figures(0, len(a.Slots)), EpochChanges: a.EpochChanges, FillPerS: math.Round(a.FillRate), Failures: a.Failures}
 	r.Cells = a.Load.spec(time.Time{}).Cells
+	r.AddS, r.RemoveS, r.RestartS = a.Add.Seconds(), a.Remove.Seconds(), a.Restart.Seconds()
 	r.SenderCores = ratio(a.SenderCPU, r.Seconds)
 	for from := 0; from < len(a.Slots); from += 2 {
 		r.Series = append(r.Series, a.figures(from, min(from+2, len(a.Slots))))

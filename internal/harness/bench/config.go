@@ -26,10 +26,11 @@ const (
 	PausedOwner = "paused-owner"
 	KillNode    = "kill-node"
 	FreezeNode  = "freeze-node"
+	KillRegion  = "kill-region"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode}
+var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode, KillRegion}
 
 // Load is what every machine of a run must agree on.
 type Load struct {

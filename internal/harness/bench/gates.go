@@ -53,9 +53,12 @@ func gatesOf(r *Report) []Gate {
 	case Steady:
 		return slices.Concat(gates, steadyGates(r.Figures), growthGates(r))
 	case Concert:
-		return append(append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, 1000)), steadyGates(r.Figures)...)
+		return append(append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, 1000),
+			under("add_s", r.AddS, 60), under("remove_s", r.RemoveS, 60)), steadyGates(r.Figures)...)
 	case LongCut:
 		return append(append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("drain_s", r.DrainS, 300)), serviceGates(r.Figures)...)
+	case KillRegion:
+		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 20))
 	case PausedOwner:
 		return append(gates, ownerMoved, happened("not_overloaded", r.OverloadFactor >= 3),
 			under("max_checkpoint_age_s", r.MaxCheckpointS, 16), // 15, in whole seconds

@@ -47,6 +47,9 @@ type Report struct {
 	Load
 	Figures
 	DrainS         float64 `json:"drain_s"`
+	AddS           float64 `json:"add_s"`
+	RemoveS        float64 `json:"remove_s"`
+	RestartS       float64 `json:"restart_s"`
 	RecoveryS      float64 `json:"recovery_s"`
 	EpochChanges   int     `json:"epoch_changes"`
 	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over the most that was taken in any 10 s

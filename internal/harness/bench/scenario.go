@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/operator"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -26,6 +29,8 @@ const (
 	recoveryWatch = recoveryAllowed + worstOf
 	// patience bounds a wait for the cluster to drain, or to move a node's share.
 	patience = 20 * time.Minute
+	// servedSample cells miss one of 128 ranges about once in twenty runs.
+	servedSample = 1000
 )
 
 func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert }
@@ -65,7 +70,7 @@ func (r *run) play(ctx context.Context) {
 		return
 	}
 	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut,
-		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze}[r.Scenario]
+		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {
 			r.fail("the scenario stopped: %v", err)
@@ -107,11 +112,13 @@ func (r *run) playConcert(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	r.say("the crowd arrives; adding a node to each region")
-	added := make(chan error)
-	for _, region := range []string{"east", "west"} {
-		go func() { _, err := r.cluster.Add(ctx, region, 1); added <- err }()
-	}
-	if err := errors.Join(<-added, <-added); err != nil {
+	if err := r.timed("adding", &r.record.Add, func() error {
+		added := make(chan error)
+		for _, region := range []string{"east", "west"} {
+			go func() { _, err := r.cluster.Add(ctx, region, 1); added <- err }()
+		}
+		return errors.Join(<-added, <-added)
+	}); err != nil {
 		return err
 	}
 	node, err := r.publisher(ctx, r.traffic.ConcertCell())
@@ -119,7 +126,17 @@ func (r *run) playConcert(ctx context.Context) error {
 		return err
 	}
 	r.say("removing %s, which prices the concert", node)
-	return r.cluster.Remove(ctx, node)
+	return r.timed("removing", &r.record.Remove, func() error { return r.cluster.Remove(ctx, node) })
+}
+
+// timed records how long something takes.
+func (r *run) timed(what string, into *time.Duration, do func() error) error {
+	began := time.Now()
+	err := do()
+	took := time.Since(began).Round(100 * time.Millisecond)
+	r.note(func(*Record) { *into = took })
+	r.say("%s took %v", what, took)
+	return err
 }
 
 func (r *run) playCut(ctx context.Context) error {
@@ -139,7 +156,52 @@ func (r *run) playKill(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	err = r.timed("its return", &r.record.Restart, func() error { return r.cluster.WaitReady(ctx) })
+	sleepUntil(ctx, time.Now().Add(2*worstOf)) // while leases and leaders go back to it
+	return err
+}
+
+func (r *run) playKillRegion(ctx context.Context) error {
+	each := func(do func(node string) error) (err error) {
+		for _, n := range r.cluster.Nodes() {
+			if n.Region == event.East.String() {
+				err = errors.Join(err, do(n.Name))
+			}
+		}
+		return err
+	}
+	kill := func() error { r.processes.sample(r.cluster); return each(r.cluster.Kill) }
+	if err := r.fault(ctx, "keeping the east dead", r.FaultFor, kill, func() error { return each(r.cluster.Start) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := r.timed("serving every cell", &r.record.Restart, func() error { return r.awaitServed(ctx, event.East) }); err != nil {
+		return err
+	}
 	return r.cluster.WaitReady(ctx)
+}
+
+// awaitServed returns once a region has answered a read of cells from all over, and then one of their multipliers.
+func (r *run) awaitServed(ctx context.Context, region event.Region) error {
+	var cells []event.Cell
+	for seen := map[event.Cell]bool{}; len(seen) < servedSample && len(seen) < r.traffic.Cells/4; {
+		if cell := r.traffic.Popular(region, rand.Uint64()); !seen[cell] {
+			seen[cell], cells = true, append(cells, cell)
+		}
+	}
+	return operator.Poll(ctx, nil, func() (string, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second) // the client would otherwise back off for longer
+		defer cancel()
+		if _, err := r.pinned[region].Cells(ctx, cells, client.ReadOptions{}); err != nil {
+			return err.Error(), nil
+		}
+		prices, err := r.pinned[region].Multipliers(ctx, cells)
+		if err != nil || slices.ContainsFunc(prices, func(p client.Price) bool { return p.Err != nil }) {
+			return "some multipliers are missing", nil
+		}
+		return "", nil
+	})
 }
 
 func (r *run) playFreeze(ctx context.Context) error {
