@@ -51,7 +51,7 @@ var Bugs = []Bug{
 	{"a region that was down publishes at once", "log/shard/leader.go",
 		"p.Closed, !p.Pricing", "p.Closed, false", "went back:"},
 	{"a lease has no margin for drift", "ownership/lease/holder.go",
-		"add(h.cluster.Lease - h.cluster.Lease/checksPerLease)", "add(h.cluster.Lease)", "two holders:"},
+		"h.cluster.Lease - h.cluster.Lease/checksPerLease - ", "h.cluster.Lease - ", "two holders:"},
 	{"a lease trusts the monotonic clock alone", "ownership/lease/holder.go",
 		" && m.wall < end.wall", "", "went back:"},
 
