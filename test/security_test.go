@@ -272,6 +272,21 @@ func TestSecuredCluster(t *testing.T) {
 		})
 	})
 
+	t.Run("a writer that leaves bodies unfinished is named, and stops no other", func(t *testing.T) {
+		const size = 16 << 20
+		slow := c.token("--scope", "write")
+		for range 6 { // together they would take all of the node's memory for requests
+			conn, err := tls.Dial("tcp", strings.TrimPrefix(c.url("east-1"), "https://"), c.trust)
+			must(t, err)
+			defer conn.Close()
+			fmt.Fprintf(conn, "POST /v1/events HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", slow, size, strings.Repeat(" ", size-1))
+		}
+		eventually(t, "it is named", func() error {
+			return unless(strings.Contains(expect(t, 200, "east-1", reader, "/metrics", ""), `resource="request memory"`), "it isn't")
+		})
+		expect(t, 200, "east-1", writer, "/v1/events", oneEventFrom("app/beside-a-slow-one"))
+	})
+
 	t.Run("the dashboard and alerts use metrics that exist", func(t *testing.T) {
 		var exported string
 		eventually(t, "there is a checkpoint", func() error {

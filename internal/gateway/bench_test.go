@@ -49,7 +49,7 @@ func BenchmarkRequests(b *testing.B) {
 		}
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportAllocs()
-			template := httptest.NewRequest(http.MethodPost, c.path, nil)
+			template := httptest.NewRequest(http.MethodPost, "http://localhost"+c.path, nil)
 			template.Header.Set("Content-Type", "application/proto")
 			for b.Loop() {
 				req, res := *template, &httptest.ResponseRecorder{}
