@@ -42,7 +42,8 @@ doesn't take a lease, and gives one up to a replica that wasn't. It measures its
 - **After an override the four boards could differ for ever** in cells at rest, and a later planned move would jump. The first holder after one now claims all its zones afresh. Raising the zones' terms
   would have done the same with no new code, but would steal a zone whose handover was among the lost entries. (Reading the model.)
 - **`published_ms` trailed its inputs by seconds**, 13 times in 3 minutes of chaos (seed 1803711160, at e7834df). It was held within a lease of the log's time, against wrong clocks. But after a freeze
-  the log's time trails right clocks, until a leap has stood. The bound is now a minute.
+  the log's time trails right clocks, until a leap has stood. Widening the bound to a minute was the wrong fix: two longer runs at 0b6e0f9 found it trailing by 100 s
+  after an outage of that length. There is no bound now. That showed a second fault: a price that a wrong clock had dated ahead, and that had used up its step, would wait for that time to come.
 - **Wrong guess: a second is a fine limit for being late.** A node that is starved for up to 1.1 s at a time hovered just under it, took its lease back 6 times in 150 s, and left 207 of 7,500 reads unanswered.
 - **The simulator's own excuse was too narrow.** It let a takeover miss publications only for a few seconds after the order. In seed 2483 the taker's log then had no leader for
   ten. A change of owner is now also known for a takeover by its term, if that rose by more than all the moves ever ordered.

@@ -153,9 +153,9 @@ type portBlock int
 
 const (
 	blockSize = 4
-	// Below the ephemeral ranges of Linux and macOS, so that no outgoing
-	// connection can take a dead node's port.
-	lowestPort, highestPort = 10_000, 32_000
+	// Below the ephemeral ports of Linux and macOS, also where those are set to begin
+	// at 16384, so that no outgoing connection can take a dead node's port.
+	lowestPort, highestPort = 10_000, 16_384
 )
 
 func (b portBlock) address(i int) string { return fmt.Sprintf("127.0.0.1:%d", int(b)+i) }

@@ -70,6 +70,13 @@ func TestNoSecondHoldsMoreThanAStep(t *testing.T) {
 	}
 }
 
+func TestAPriceThatWasDatedByAClockFarAheadStillMoves(t *testing.T) {
+	q := Quote{numbers: numbers{Value: 11, Previous: 10, Published: noon + 3_600_000}}
+	if next, moved := q.Toward(50, termsOf(1, 50), noon); !moved || next.Published-q.Published < 1000 {
+		t.Errorf("got %+v", next)
+	}
+}
+
 func TestACeilingActsAtOnce(t *testing.T) {
 	q := Quote{numbers: numbers{Value: 50, Previous: 45, Published: noon}}
 	if next, _ := q.Toward(15, termsOf(5, 15), noon); next.Value != 15 {

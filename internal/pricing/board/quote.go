@@ -8,7 +8,8 @@ import (
 
 const (
 	// Tick is the least time between two publications of a cell. Each is dated at a whole multiple of it.
-	Tick           event.Millis = 1000 / ticksPerSecond
+	Tick           event.Millis = second / ticksPerSecond
+	second                      = 1000
 	ticksPerSecond              = 4
 )
 
@@ -62,6 +63,9 @@ func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (
 	stride := min((left+ticks-1)/ticks, distance(q.Value, target))
 	if next.Value = q.Value + stride; target < q.Value {
 		next.Value = min(q.Value-stride, terms.Ceiling)
+	}
+	if next.Value == q.Value && target != q.Value && q.Published > now+second {
+		return q.Toward(target, terms, q.Published+second) // a clock was far ahead, and to wait for its time would freeze the price
 	}
 	return next, next.Value != q.Value
 }

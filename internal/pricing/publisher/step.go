@@ -14,10 +14,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
-// maxLead is how far past the log's time a price may be dated, which bounds the harm of a wrong
-// clock. It is generous because after a freeze the log's time can trail right clocks by seconds.
-const maxLead event.Millis = 60_000
-
 // draft adds a range's next step to a proposal, if it has one.
 //
 // A step is never sent again. If the last is still in flight, a new one is made from the
@@ -76,7 +72,8 @@ func (r *priced) unsettleAll(windows *window.Range) {
 
 // move fills in the publications of the cells that are off their targets.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure) {
-	now := min(max(p.env.Now(), tenure.Stamp), tenure.Stamp+maxLead)
+	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
+	now := max(p.env.Now(), tenure.Stamp)
 	windows.Changed(func(changes []window.Change) {
 		for len(r.settled) <= int(changes[len(changes)-1].Slot) {
 			r.settled = append(r.settled, unsettled)
