@@ -1084,6 +1084,9 @@ components:
                     type: string
                 backlog_bytes:
                     type: string
+                drain_left_ms:
+                    type: string
+                    description: As in Status, from the leader only.
                 dedupe_bytes:
                     type: string
                 identity_clashes:
@@ -1221,6 +1224,9 @@ components:
                 backlog_bytes:
                     type: string
                     description: What the other region has yet to take from this one.
+                drain_left_ms:
+                    type: string
+                    description: About how long this region needs to catch up with the other; zero unless a backlog is draining.
                 identity_clashes:
                     type: string
                 moves:

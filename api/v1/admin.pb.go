@@ -76,7 +76,9 @@ type Status struct {
 	LagMs   int64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	Partial bool  `protobuf:"varint,11,opt,name=partial,proto3" json:"partial,omitempty"`
 	// What the other region has yet to take from this one.
-	BacklogBytes    uint64 `protobuf:"varint,12,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	BacklogBytes uint64 `protobuf:"varint,12,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// About how long this region needs to catch up with the other; zero unless a backlog is draining.
+	DrainLeftMs     int64  `protobuf:"varint,45,opt,name=drain_left_ms,json=drainLeftMs,proto3" json:"drain_left_ms,omitempty"`
 	IdentityClashes uint64 `protobuf:"varint,13,opt,name=identity_clashes,json=identityClashes,proto3" json:"identity_clashes,omitempty"`
 	// Moves in progress, in words.
 	Moves []string `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
@@ -211,6 +213,13 @@ func (x *Status) GetPartial() bool {
 func (x *Status) GetBacklogBytes() uint64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *Status) GetDrainLeftMs() int64 {
+	if x != nil {
+		return x.DrainLeftMs
 	}
 	return 0
 }
@@ -621,14 +630,16 @@ type ShardStatus struct {
 	Voters   []string `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners []string `protobuf:"bytes,6,rep,name=learners,proto3" json:"learners,omitempty"`
 	// Nodes that must return before the log can go on.
-	WaitingFor      []string `protobuf:"bytes,7,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	ClosedMs        int64    `protobuf:"varint,8,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
-	TwinClosedMs    int64    `protobuf:"varint,9,opt,name=twin_closed_ms,json=twinClosedMs,proto3" json:"twin_closed_ms,omitempty"`
-	TrimmedMs       int64    `protobuf:"varint,10,opt,name=trimmed_ms,json=trimmedMs,proto3" json:"trimmed_ms,omitempty"`
-	LogBytes        uint64   `protobuf:"varint,11,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	BacklogBytes    uint64   `protobuf:"varint,12,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
-	DedupeBytes     uint64   `protobuf:"varint,13,opt,name=dedupe_bytes,json=dedupeBytes,proto3" json:"dedupe_bytes,omitempty"`
-	IdentityClashes uint64   `protobuf:"varint,14,opt,name=identity_clashes,json=identityClashes,proto3" json:"identity_clashes,omitempty"`
+	WaitingFor   []string `protobuf:"bytes,7,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	ClosedMs     int64    `protobuf:"varint,8,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	TwinClosedMs int64    `protobuf:"varint,9,opt,name=twin_closed_ms,json=twinClosedMs,proto3" json:"twin_closed_ms,omitempty"`
+	TrimmedMs    int64    `protobuf:"varint,10,opt,name=trimmed_ms,json=trimmedMs,proto3" json:"trimmed_ms,omitempty"`
+	LogBytes     uint64   `protobuf:"varint,11,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	BacklogBytes uint64   `protobuf:"varint,12,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// As in Status, from the leader only.
+	DrainLeftMs     int64  `protobuf:"varint,45,opt,name=drain_left_ms,json=drainLeftMs,proto3" json:"drain_left_ms,omitempty"`
+	DedupeBytes     uint64 `protobuf:"varint,13,opt,name=dedupe_bytes,json=dedupeBytes,proto3" json:"dedupe_bytes,omitempty"`
+	IdentityClashes uint64 `protobuf:"varint,14,opt,name=identity_clashes,json=identityClashes,proto3" json:"identity_clashes,omitempty"`
 	// The latest clash, in words.
 	LastClash string `protobuf:"bytes,15,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	// "pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding" or "twin_lost".
@@ -784,6 +795,13 @@ func (x *ShardStatus) GetLogBytes() uint64 {
 func (x *ShardStatus) GetBacklogBytes() uint64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetDrainLeftMs() int64 {
+	if x != nil {
+		return x.DrainLeftMs
 	}
 	return 0
 }
@@ -1935,7 +1953,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb8\a\n" +
+	"\x10GetStatusRequest\"\xdc\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1951,7 +1969,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06lag_ms\x18\n" +
 	" \x01(\x03R\x05lagMs\x12\x18\n" +
 	"\apartial\x18\v \x01(\bR\apartial\x12#\n" +
-	"\rbacklog_bytes\x18\f \x01(\x04R\fbacklogBytes\x12)\n" +
+	"\rbacklog_bytes\x18\f \x01(\x04R\fbacklogBytes\x12\"\n" +
+	"\rdrain_left_ms\x18- \x01(\x03R\vdrainLeftMs\x12)\n" +
 	"\x10identity_clashes\x18\r \x01(\x04R\x0fidentityClashes\x12\x14\n" +
 	"\x05moves\x18\x0e \x03(\tR\x05moves\x12\x18\n" +
 	"\asettled\x18\x0f \x01(\bR\asettled\x12!\n" +
@@ -1999,7 +2018,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xd4\t\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf8\t\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2015,7 +2034,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"trimmed_ms\x18\n" +
 	" \x01(\x03R\ttrimmedMs\x12\x1b\n" +
 	"\tlog_bytes\x18\v \x01(\x04R\blogBytes\x12#\n" +
-	"\rbacklog_bytes\x18\f \x01(\x04R\fbacklogBytes\x12!\n" +
+	"\rbacklog_bytes\x18\f \x01(\x04R\fbacklogBytes\x12\"\n" +
+	"\rdrain_left_ms\x18- \x01(\x03R\vdrainLeftMs\x12!\n" +
 	"\fdedupe_bytes\x18\r \x01(\x04R\vdedupeBytes\x12)\n" +
 	"\x10identity_clashes\x18\x0e \x01(\x04R\x0fidentityClashes\x12\x1d\n" +
 	"\n" +

@@ -146,6 +146,13 @@ func (c *Controller) Observe(delay time.Duration) {
 	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return d.paidAt.Before(now) })
 }
 
+// Starved reports whether the window is being narrowed. Work that can wait should then.
+func (c *Controller) Starved() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.starved >= starvedSamples
+}
+
 // Waste is what a refused request has cost.
 type Waste struct {
 	Arrived   time.Time

@@ -32,6 +32,7 @@ type Core struct {
 	CheckpointEvery time.Duration
 	Loaders         int // ranges loaded at once
 	Courtesy        actor.Courtesy
+	Busy            actor.Busy
 	Memory          func() budget.Memory // nil sets no limits
 	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
 	Wall func() event.Millis
@@ -56,11 +57,11 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	for s := range event.Shard(c.Cluster.Shards) {
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
-			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Tuning: c.Log,
+			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
 				HasWitness: c.Witness != "", Wall: c.Wall})
 			return a.Shards[s]
 		})
-		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History()) })
+		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History(), c.Busy) })
 	}
 	spawn(c.Addr(actor.Orders, 0), func(env actor.Env) actor.Actor { return shard.NewHerald(env) })
 	var leases *lease.Holder
@@ -76,7 +77,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	rules := new(rule.Source)
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, env.Logger()),
-			Rules: rules, Memory: c.Memory, Loaders: c.Loaders, Courtesy: c.Courtesy})
+			Rules: rules, Memory: c.Memory, Busy: c.Busy, Loaders: c.Loaders, Courtesy: c.Courtesy})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

@@ -119,6 +119,7 @@ func (n *node) build() (err error) {
 	n.Courtesy, n.Wall = cores.Courtesy, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
 	n.memory.told, n.Memory = n.MaxMemory, n.memory.read
 	n.memory.measure()
+	n.Busy = n.busy(cores.NewMeter(n.cores.All()))
 	n.actors = Assemble(&n.Core, n.spawn)
 	self := n.member(n.credentials.Scheme())
 	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,

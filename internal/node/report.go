@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/children"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 )
@@ -37,6 +38,16 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 		status.DiskFreeBytes = disk.AvailBytes
 	}
 	return status, n.actors.ShardStatus(), n.actors.RangeStatus()
+}
+
+// busy counts a node as full whenever the admission control finds it starved, whatever its cores say.
+func (n *node) busy(meter *cores.Meter) actor.Busy {
+	return func() float64 {
+		if n.gateway.Admission.Starved() {
+			return 1
+		}
+		return meter.Busy()
+	}
 }
 
 // machineMeter measures all the machine's cores. Time that the kernel, another

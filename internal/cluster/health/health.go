@@ -142,6 +142,7 @@ func (a *assessment) listShards() {
 		}
 		a.status.Shards = append(a.status.Shards, best)
 		a.status.BacklogBytes += best.BacklogBytes
+		a.status.DrainLeftMs = max(a.status.DrainLeftMs, best.DrainLeftMs)
 		a.status.IdentityClashes += best.IdentityClashes
 	}
 }

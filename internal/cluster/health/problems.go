@@ -209,6 +209,11 @@ func (a *assessment) checkLag() {
 		a.add(degraded, named+": commits have stalled, which holds the watermark back", "look at the disk, load and clock of "+stuck[0].Node)
 	case cut != nil:
 		worst := slices.MinFunc(cut, func(s, t *apiv1.ShardStatus) int { return cmp.Compare(s.TwinClosedMs, t.TwinClosedMs) })
+		if worst.DrainLeftMs > 0 {
+			a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the backlog is draining, with about %v to go",
+				twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), seconds(a.status.DrainLeftMs)), "wait; it takes the cores that live traffic leaves")
+			return
+		}
 		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",
 			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)),
 			fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting; if %[1]s is dead, `twinsurge region takeover` prices its zones here", twin))

@@ -2,7 +2,6 @@
 import { age, bytes, count, duration, el, row, table } from "./view.js";
 
 const partialMs = 2000;
-const trendMs = 5000;
 
 const least = (items, value) => items.reduce((a, b) => (value(b) < value(a) ? b : a), items[0]);
 const sum = (items, value) => items.reduce((total, item) => total + +value(item), 0);
@@ -11,22 +10,6 @@ const serving = (range) => range.copies.filter((copy) => copy.state === "serving
 // twinLag is how far behind the other region's events are, at the worst shard.
 const twinLag = (status) => Math.max(0, ...status.shards.filter((s) => +s.twin_closed_ms).map((s) => status.now_ms - s.twin_closed_ms));
 
-// Trend remembers a few seconds of a region's status, to tell a drain from a cut.
-export class Trend {
-  #samples = [];
-
-  add(status) {
-    const at = +status.now_ms;
-    this.#samples = [...this.#samples.filter((s) => at - s.at <= trendMs), { at, backlog: +status.backlog_bytes, lag: twinLag(status) }];
-  }
-
-  // timeToZero extrapolates "backlog" or "lag" from its recent peak. It is null unless that is falling.
-  timeToZero(what) {
-    const [peak, last] = [least(this.#samples, (s) => -s[what]), this.#samples.at(-1)];
-    return last && last[what] < peak[what] ? (last[what] * (last.at - peak.at)) / (peak[what] - last[what]) : null;
-  }
-}
-
 // linkState returns a class, a headline and an explanation.
 export function linkState(regions) {
   const silent = regions.find((region) => !region.status);
@@ -34,8 +17,8 @@ export function linkState(regions) {
   const worst = least(regions, (region) => -twinLag(region.status));
   const lag = twinLag(worst.status);
   if (lag < partialMs) return ["connected", "● The regions are connected", "Each has the other's events, and answers for every cell."];
-  const left = worst.trend.timeToZero("lag");
-  if (left !== null) return ["draining", "The regions are catching up", `${duration(lag)} behind; about ${duration(left)} to go.`];
+  const left = Math.max(...regions.map((region) => +region.status.drain_left_ms));
+  if (left) return ["draining", "The regions are catching up", `${duration(lag)} behind; about ${duration(left)} to go.`];
   return ["cut", "The regions are cut off from each other",
     `${worst.name} has had no events from its twin for ${duration(lag)}. Both go on counting, and each prices only its own zones.`];
 }
@@ -47,9 +30,9 @@ export function titleBar(name, status) {
     el("span.dim", `${count(rate)} events/s`)];
 }
 
-export function clusterPanel(status, trend) {
+export function clusterPanel(status) {
   return [
-    el("div.figures", lagFigure(status), backlogFigure(status, trend), checkpointFigure(status), movesFigure(status), witnessFigure(status)),
+    el("div.figures", lagFigure(status), backlogFigure(status), checkpointFigure(status), movesFigure(status), witnessFigure(status)),
     el("h3", "Holding the watermark back"), el("p", laggard(status)),
     ...status.problems.map((p) => el("div.problem", el("p", p.what), el("p.dim", p.next_step))),
     ...(status.moves.length ? [el("h3", "Moves in progress"), ...status.moves.slice(0, 5).map((move) => el("p", move))] : []),
@@ -63,10 +46,10 @@ const figure = (label, value, note, alarming) => el("div.figure", el("small", la
 
 const lagFigure = (status) => figure("Lag", duration(+status.lag_ms), status.partial ? "reads are partial" : "reads are whole", status.partial);
 
-function backlogFigure(status, trend) {
-  const [behind, left] = [twinLag(status) >= partialMs, trend.timeToZero("backlog")];
-  const note = !behind ? "keeping up" : left === null ? "not draining" : `drains in ${duration(left)}`;
-  return figure("Backlog", bytes(+status.backlog_bytes), note, behind && left === null);
+function backlogFigure(status) {
+  const [behind, left] = [twinLag(status) >= partialMs, +status.drain_left_ms];
+  const note = !behind ? "keeping up" : left ? `level in ${duration(left)}` : "not draining";
+  return figure("Backlog", bytes(+status.backlog_bytes), note, behind && !left);
 }
 
 function checkpointFigure(status) {

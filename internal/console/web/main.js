@@ -2,7 +2,7 @@
 import { gridDisk, latLngToCell } from "h3-js";
 import { ask, eventsIn, learnRoutes, readCells, readPrices, regionNames } from "./api.js";
 import { cellPanel } from "./cell.js";
-import { Trend, clusterPanel, linkState, titleBar } from "./cluster.js";
+import { clusterPanel, linkState, titleBar } from "./cluster.js";
 import { showDemo } from "./demo.js";
 import { HexMap, legend, viewOf } from "./map.js";
 import { busiestPlaces, nameOf, parsePlace } from "./places.js";
@@ -18,7 +18,6 @@ const place = { cells: [], centre: null, selected: null, resolution: 9 };
 // Region polls one region and draws its column. What it can't get it shows as missing, never as it last was.
 class Region {
   status = null;
-  trend = new Trend();
   sight = {}; // of the selected cell
   #active = [];
   #prices = new Map();
@@ -41,7 +40,6 @@ class Region {
 
   async #readStatus() {
     const status = await ask(this.name, "/v1/status");
-    this.trend.add(status);
     this.#showStatus(status);
   }
 
@@ -50,7 +48,7 @@ class Region {
     this.heard = true;
     this.#part("").classList.toggle("partial", !status || status.partial);
     this.#part(".title").replaceChildren(...titleBar(this.name, status));
-    this.#part(".cluster").replaceChildren(...(status ? clusterPanel(status, this.trend) : []));
+    this.#part(".cluster").replaceChildren(...(status ? clusterPanel(status) : []));
     if (regions.every((region) => region.heard)) showLink();
   }
 

@@ -56,7 +56,7 @@ func gatesOf(r *Report) []Gate {
 		return append(append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, 1000),
 			under("add_s", r.AddS, 60), under("remove_s", r.RemoveS, 60)), steadyGates(r.Figures)...)
 	case LongCut:
-		return append(append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("drain_s", r.DrainS, 300)), serviceGates(r.Figures)...)
+		return append(append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("drain_s", r.DrainS, 60)), serviceGates(r.Figures)...)
 	case KillRegion:
 		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 20))
 	case PausedOwner:

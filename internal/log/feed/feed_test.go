@@ -70,6 +70,7 @@ func (s *stage) Apply(f Frame) {
 }
 
 func (s *stage) Room() *feedpb.Room { return nil }
+func (s *stage) Busy() float64      { return 0 }
 
 func (s *stage) Stranded(r event.Range, _ event.Millis) { s.stranded = append(s.stranded, r) }
 
@@ -78,7 +79,7 @@ func newStage(seed uint64) *stage {
 	replicas := []string{"a", "b", "c"}
 	for _, node := range replicas {
 		s.Start(actor.Addr{Node: node, Service: actor.Feed}, func(env actor.Env) actor.Actor {
-			s.server = NewServer(env, cluster, &s.ticker)
+			s.server = NewServer(env, cluster, &s.ticker, nil)
 			return s.server
 		})
 	}

@@ -261,8 +261,13 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))
 	}
 	if moved && laneIndex == 0 {
-		f.last[s].answered = f.env.Uptime()
-		f.report(s, answer.through.Closed < now-LagNoticed)
+		last := &f.last[s]
+		draining := answer.through.behindTwin() && answer.through.TwinClosed > last.twinClosed
+		last.answered, last.twinClosed, last.busy = f.env.Uptime(), answer.through.TwinClosed, 0
+		if answer.through.behindTwin() {
+			last.busy = max(answer.busy, float32(f.sink.Busy()))
+		}
+		f.report(s, draining || answer.through.Closed < now-LagNoticed)
 	}
 }
 

@@ -23,6 +23,11 @@ type Position struct {
 	TwinClosed event.Millis
 }
 
+// Hiccup is how long a change of leader may hold up the twin's events. Any that are older are a backlog.
+const Hiccup event.Millis = 2500
+
+func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= Hiccup }
+
 // Frame is the next stretch of one shard's log, for some of a node's ranges.
 type Frame struct {
 	Shard   event.Shard
@@ -53,4 +58,6 @@ type Sink interface {
 	Stranded(r event.Range, rebuiltFrom event.Millis)
 	// Room says how much the state holds and could still take, or is nil if nothing limits it.
 	Room() *feedpb.Room
+	// Busy is as actor.Busy.
+	Busy() float64
 }

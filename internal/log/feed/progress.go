@@ -41,11 +41,13 @@ type reporter struct {
 }
 
 type report struct {
-	at       time.Duration
-	answered time.Duration // when a pull last moved the foremost ranges
-	lagging  bool
-	room     *feedpb.Room
-	leader   string // as far as is known
+	at         time.Duration
+	answered   time.Duration // when a pull last moved the foremost ranges
+	twinClosed event.Millis  // by that pull
+	busy       float32       // then
+	urgent     bool
+	room       *feedpb.Room
+	leader     string // as far as is known
 }
 
 func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
@@ -80,29 +82,29 @@ func (b bookmarks) cursors(s event.Shard) (list cursors) {
 	return list
 }
 
-// report sends a Progress if one is due: early while the node lags or its memory
-// is going fast, and once more when the lag is over.
-func (f *Follower) report(s event.Shard, lagging bool) {
+// report sends a Progress if one is due: early while the node lags or takes in a backlog,
+// which is urgent, and once more when that is over; also while its memory is going fast.
+func (f *Follower) report(s event.Shard, urgent bool) {
 	last, now := &f.last[s], f.env.Uptime()
-	lagging = lagging || f.strained
+	urgent = urgent || f.strained
 	scale := time.Duration(1 + len(f.plan.Members)/nodesPerReportPeriod)
 	due := reportEvery * scale
-	if lagging || shrunk(last.room, f.room) {
+	if urgent || shrunk(last.room, f.room) {
 		due = urgentEvery * scale
-	} else if last.lagging {
+	} else if last.urgent {
 		due = urgentEvery // intake may be waiting for this
 	}
 	if now-last.at < due || len(f.ranges)+len(f.saved) == 0 {
 		return
 	}
-	last.at, last.lagging, last.room = now, lagging, f.room
+	last.at, last.urgent, last.room = now, urgent, f.room
 	f.seq++
 	var applied cursors
 	for _, r := range f.ranges {
 		applied.add(r.id, r.at[s])
 	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
-		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s), Room: f.room}
+		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s), Room: f.room, Busy: last.busy}
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas
@@ -186,6 +188,16 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 		}
 	}
 	return lag, checkpointed
+}
+
+// Busy returns the share of its cores that the busiest node has in use, while the log is behind its twin.
+func (t *Tracker) Busy() (busy float64) {
+	for _, h := range t.nodes {
+		if share := float64(h.Busy); share > busy { // which a NaN is not
+			busy = min(share, 1)
+		}
+	}
+	return busy
 }
 
 // Room returns the region's room for cells and for windows, each at the node that has least.

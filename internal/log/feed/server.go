@@ -98,6 +98,7 @@ type Server struct {
 	env     actor.Env
 	cluster *settings.Cluster
 	log     Log
+	busy    actor.Busy
 
 	incarnation  uint64
 	cache        []*split // oldest first
@@ -107,8 +108,8 @@ type Server struct {
 }
 
 // NewServer serves log.
-func NewServer(env actor.Env, cluster *settings.Cluster, log Log) *Server {
-	return &Server{env: env, cluster: cluster, log: log, cacheParts: 1}
+func NewServer(env actor.Env, cluster *settings.Cluster, log Log, busy actor.Busy) *Server {
+	return &Server{env: env, cluster: cluster, log: log, busy: busy, cacheParts: 1}
 }
 
 // Receive implements actor.Actor.
@@ -143,6 +144,9 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
+	}
+	if extent.Head.behindTwin() {
+		answer.busy = float32(s.busy.Share())
 	}
 	if answer.head == 0 {
 		return answer

@@ -20,6 +20,7 @@ type stretch struct {
 	stranded    []uint32
 	rebuiltFrom event.Millis
 	leader      string
+	busy        float32
 	register    *registerpb.Update
 	borrowed    []*split // what the parts point into, if nobody else has them
 }
@@ -35,7 +36,7 @@ func (s *stretch) release() {
 
 func (s *stretch) marshal() *feedpb.Stretch {
 	pb := &feedpb.Stretch{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
-		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Register: s.register}
+		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
 	for _, part := range s.parts {
@@ -93,7 +94,7 @@ var errBadStretch = errors.New("malformed stretch of log")
 // unmarshalStretch unpacks the events into buf, and returns that too.
 func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.Event, error) {
 	s := &stretch{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
-		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, register: pb.Register}
+		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, busy: pb.Busy, register: pb.Register}
 	if buf = buf[:0]; len(pb.Blocks) > maxUnpacked/blockEvents {
 		return nil, buf, errBadStretch
 	}

@@ -159,6 +159,7 @@ func (l *leader) tick() {
 		l.assessRoom()
 	}
 	l.regulate()
+	l.paceBacklog()
 	l.tendLink()
 	l.askWitness()
 	if next := l.nextPairing(); next != nil && l.canPropose() {
@@ -338,6 +339,7 @@ func (l *leader) resign() {
 
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
+	status.DrainLeftMs = l.backlog.timeLeft().Milliseconds()
 	status.Budgets = l.describeBudgets()
 	l.describeSupport(status)
 	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {

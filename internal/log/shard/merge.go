@@ -15,24 +15,11 @@ const (
 	maxMergedPerEntry = 4 << 20
 	maxQueuedBytes    = 2 * shipWindow
 
-	// Bounds and steps of the allowance for a backlog, in bytes an entry.
-	minAllowance  = 32 << 10
-	maxAllowance  = 2 << 20
-	allowanceStep = 12 << 10
-	// The allowance shrinks while an entry has waited this long for its quorum.
-	slowCommit = 30 * time.Millisecond
-
-	// An entry takes no more of a backlog once it has drainSpeed times its own span of
-	// time, and its shard's share of lightDrain bytes a second. Reads suffer long before the
-	// ranges lag, so the allowance alone would always find its limit at their cost.
-	drainSpeed = 3.3
-	lightDrain = 2 << 20
-
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
 	maxPaceWait event.Millis = 250
 
 	// What a change of leader holds up is still live traffic, and goes in at once.
-	hiccup event.Millis = 2500
+	hiccup = feed.Hiccup
 
 	// At this lag even the twin's live traffic waits.
 	haltLag event.Millis = 3000
@@ -42,22 +29,18 @@ const (
 //
 // The twin's live traffic has the same standing as our own: short of an overload
 // (see throttle), its log is merged a little faster than time passes. A backlog
-// gets an allowance on top, which grows while the log and the ranges keep up and
-// shrinks when they don't, up to a steady drainSpeed.
+// gets what is left over on top.
 type inbox struct {
 	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
 	lastEvents  event.Millis // of the last that had any
 
-	pace      event.Millis
-	enough    event.Millis // where drainSpeed has got to; entries are whole, and the next makes up for an overshoot
-	allowance int
-	own       copies
-	contests  []contest // of the twin's entry that is being merged
+	pace     event.Millis
+	backlog  backlog
+	own      copies
+	contests []contest // of the twin's entry that is being merged
 }
-
-func (l *leader) backlogged() bool { return l.queuedBytes > 0 && l.allowance > minAllowance }
 
 // noRoomToMerge can last until an operator makes room. Our own entries of a cut
 // are kept to compare with the whole backlog, and the log is trimmed only from its start.
@@ -106,15 +89,12 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = max(l.pace, event.Millis(l.queue[0].Closed)-maxPaceWait)
 	}
 	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
-	if event.Millis(p.Closed)-l.tip.twinClosed < hiccup && l.lag <= feed.LagNoticed {
+	if !l.backlog.draining && event.Millis(p.Closed)-l.tip.twinClosed < hiccup && l.lag <= feed.LagNoticed {
 		l.pace = l.received
 	}
-	stride, atSpeed := event.Millis(drainSpeed*1000*elapsed.Seconds()), false
-	l.enough = min(max(l.enough, l.tip.twinClosed-maxPaceWait), l.tip.twinClosed+stride/2) + stride
-	light := int(lightDrain*elapsed.Seconds()) / l.Cluster.Shards
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
-		atSpeed = event.Millis(p.TwinClosed) >= l.enough && bytes >= light
-		if next := l.queue[0]; event.Millis(next.Closed) > l.pace && (atSpeed || bytes+sizeOf(next)/2 > l.allowance) {
+		live := event.Millis(l.queue[0].Closed) <= l.pace
+		if !live && !l.backlog.allows() {
 			break
 		}
 		weight := weighAll(l.queue[0].Spans)
@@ -122,7 +102,10 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
 		}
-		bytes += weight + weighSteps(l.queue[0].Steps)
+		size := weight + weighSteps(l.queue[0].Steps)
+		if bytes += size; !live {
+			l.backlog.spend(size)
+		}
 		l.waiting.clients.Charge(theTwin, int64(weight), l.throttle.memory())
 		if err := l.mergeEntry(p, l.dequeue()); err != nil {
 			return err
@@ -130,22 +113,9 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	}
 	if len(l.queue) == 0 {
 		l.own = copies{}
+		l.backlog.draining = l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) >= hiccup
 	}
-	l.adjustAllowance(atSpeed)
 	return nil
-}
-
-// adjustAllowance grows the allowance only while it is what holds the backlog
-// back, so that a cut in it is felt at once.
-func (l *leader) adjustAllowance(atSpeed bool) {
-	switch {
-	case l.queuedBytes == 0 || l.lag > 2*feed.LagNoticed:
-		l.allowance -= l.allowance / 16
-	case l.lag > feed.LagNoticed || l.commitWait() > slowCommit:
-		l.allowance -= l.allowance / 32
-	case !atSpeed:
-		l.allowance = min(max(l.allowance, minAllowance)+allowanceStep, maxAllowance)
-	}
 }
 
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {

@@ -9,6 +9,7 @@
 // ship.go carries entries to the twin, over connections that warm.go keeps ready.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and leash.go to what the twin can.
+// backlog.go paces the merging of a backlog to what live traffic leaves.
 package shard
 
 import (
@@ -56,6 +57,7 @@ type Config struct {
 	FS         vfs.FS
 	Dir        string
 	Memory     func() budget.Memory // nil sets no limits
+	Busy       actor.Busy
 	HasWitness bool
 	Wall       func() event.Millis // the machine's time of day, uncorrected
 	Tuning

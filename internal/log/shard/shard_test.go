@@ -262,27 +262,6 @@ func TestIdleLinksCarryBallastOnceAndOnlyUnderLoad(t *testing.T) {
 	}
 }
 
-func TestAHeavyBacklogDrainsAtASteadySpeed(t *testing.T) {
-	w := newTwins(t, 1, func(w *twins) { w.cluster.Shards = 16 }) // so that little is heavy
-	events := make([]event.Event, 2048)
-	for i := range events {
-		events[i] = event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: w.Rand.Uint64()}
-	}
-	w.cut = true
-	for seq, end := 0, w.Uptime()+30*time.Second; w.Uptime() < end; seq += len(events) {
-		w.send(east, []event.Span{event.NewSpan("s", uint64(seq), events)})
-	}
-	w.cut = false
-	w.Run(2 * time.Second)
-	for range 4 {
-		before := w.leader(west).ledger.twinClosed
-		w.Run(time.Second)
-		if took := w.leader(west).ledger.twinClosed - before; took < 3200 || took > 3600 {
-			t.Errorf("a second merged %d ms of the backlog", took)
-		}
-	}
-}
-
 // Such a twin's senders come here, and may well be more than this region's own.
 func TestATwinThatAnswersButMergesNothingHoldsNothingBack(t *testing.T) {
 	for name, stall := range map[string]func(*twins){

@@ -153,7 +153,7 @@ func (l *leader) tendLink() {
 			}
 		}
 	}
-	draining := l.backlogged() && l.ledger.twinClosed > l.replied
+	draining := l.backlog.draining && l.ledger.twinClosed > l.replied
 	if l.shipmentAt > 0 && (now-l.shipmentAt < linkTimeout || l.queuedBytes > 0) && (draining || now-l.repliedAt >= receiptEvery) {
 		l.sendReceipt(l.sender, false)
 	}

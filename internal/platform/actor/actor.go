@@ -123,3 +123,15 @@ func (c Courtesy) While(canWait func() bool) (giveWay func()) {
 		}
 	}
 }
+
+// Busy returns the share of the node's cores that has been in use just now, by any
+// process. It may be called from any goroutine. Nil is a node that always has time.
+type Busy func() float64
+
+// Share calls b, unless it is nil.
+func (b Busy) Share() float64 {
+	if b == nil {
+		return 0
+	}
+	return b()
+}

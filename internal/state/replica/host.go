@@ -42,6 +42,8 @@ type Config struct {
 	MaxUnsaved int64
 	// Memory says what the node has, for its reports to the logs; nil sets no limits.
 	Memory func() budget.Memory
+	// Busy is for those reports too.
+	Busy actor.Busy
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
 	// Courtesy is for loading a range that others serve meanwhile.

@@ -26,6 +26,8 @@ func (s *sink) Room() *feedpb.Room {
 	return room
 }
 
+func (s *sink) Busy() float64 { return s.cfg.Busy.Share() }
+
 // listCells tells a log's leader which cells a range has in memory.
 func (h *Host) listCells(to actor.Addr, ask *feedpb.ListCells) {
 	if int(ask.Range) >= len(h.slots) || to.Region != h.region {

@@ -220,7 +220,9 @@ type Stretch struct {
 	// The prices published for those ranges, range after range.
 	Steps []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Brings that copy up to `head`, and so to `through` at least.
-	Register      *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Register *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	// The share of the replica's cores that is in use; left out unless the log is behind its twin.
+	Busy          float32 `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Stretch) GetRegister() *registerpb.Update {
 	return nil
 }
 
+func (x *Stretch) GetBusy() float32 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
+}
+
 // A node tells a shard's leader how far its ranges have come.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -352,8 +361,10 @@ type Progress struct {
 	// Verified checkpoints on this node's disk.
 	Saved []*Cursor `protobuf:"bytes,5,rep,name=saved,proto3" json:"saved,omitempty"`
 	// Ranges that are being loaded, and will then read on from there.
-	Loading       []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
-	Room          *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
+	Loading []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
+	Room    *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
+	// As in Stretch, for this node or the replica that feeds it, whichever is busier.
+	Busy          float32 `protobuf:"fixed32,9,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +453,13 @@ func (x *Progress) GetRoom() *Room {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *Progress) GetBusy() float32 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
 }
 
 // What one copy of every range would hold, and how much more before this node
@@ -661,7 +679,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xf9\x02\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\x8d\x03\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -675,7 +693,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04late\x18\n" +
 	" \x03(\x06R\x04late\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
-	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\"\xb0\x02\n" +
+	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\x12\x12\n" +
+	"\x04busy\x18\v \x01(\x02R\x04busy\"\xc4\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -685,7 +704,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x03(\v2\x16.twinsurge.feed.CursorR\aapplied\x12,\n" +
 	"\x05saved\x18\x05 \x03(\v2\x16.twinsurge.feed.CursorR\x05saved\x120\n" +
 	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloading\x12(\n" +
-	"\x04room\x18\a \x01(\v2\x14.twinsurge.feed.RoomR\x04room\"p\n" +
+	"\x04room\x18\a \x01(\v2\x14.twinsurge.feed.RoomR\x04room\x12\x12\n" +
+	"\x04busy\x18\t \x01(\x02R\x04busy\"p\n" +
 	"\x04Room\x12\x14\n" +
 	"\x05cells\x18\x01 \x01(\x03R\x05cells\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+)
+
+const (
+	// A backlog may keep the busiest node's cores in use for this share of the time.
+	// Reads queue for a core long before the ranges lag, so lag alone would find the limit at their cost.
+	busyTarget = 0.8
+	// It may have the ranges lag by lagTarget, and an entry wait slowCommit for its quorum.
+	// Those show the limits that aren't the cores': one thread, a disk or the network.
+	lagTarget  = time.Duration(feed.LagNoticed) * time.Millisecond * 3 / 4
+	slowCommit = 30 * time.Millisecond
+	// With nothing in use the rate grows e-fold in growthSpan. That is about the time from
+	// a merge to the report of what it cost; with much less the rate would swing.
+	growthSpan = time.Second
+
+	// Unless the ranges lag, a backlog gets at least leastShare of the log's own rate, and
+	// its shard's share of leastDrain bytes a second. Or a machine that something else
+	// keeps busy would leave the region's answers partial for eight times as long as the cut.
+	leastShare, leastDrain = 0.6, 2 << 20
+
+	speedMemory = 3 * time.Second
+)
+
+// backlog paces the merging of the twin's events beyond their live rate, so that
+// they take the capacity which live traffic leaves. Nobody knows that in advance:
+// the rate grows in proportion to the room that the region reports, and shrinks likewise.
+//
+// It must give way before throttle does, which knows a lag but not its cause, and
+// would hold the senders back. So from feed.LagNoticed on, a backlog gets nothing.
+type backlog struct {
+	draining bool    // from when events older than a hiccup come, until the inbox is empty and none are
+	rate     float64 // bytes a second, as weigh counts them
+	credit   float64 // bytes; the last entry taken may overdraw it
+	short    bool    // an entry has waited for credit since the last beat
+
+	behind       time.Duration
+	gained, over float64 // seconds by which that has shrunk, and in how many; both fade
+}
+
+// strain is what a shard knows of the room for a backlog.
+type strain struct {
+	busy            float64
+	lag, commitWait time.Duration
+	least           float64       // bytes a second
+	behind          time.Duration // the age of what has been merged
+	queued          bool
+}
+
+// room is 1 in an idle region, and 0 when something has reached its target.
+func (s strain) room() float64 {
+	return max(-1, 1-max(s.busy/busyTarget, float64(s.lag)/float64(lagTarget), float64(s.commitWait)/float64(slowCommit)))
+}
+
+func (b *backlog) beat(period time.Duration, s strain) {
+	if !b.draining && s.queued && millis(s.behind) >= hiccup {
+		*b = backlog{draining: true, behind: s.behind}
+	}
+	if room := s.room(); room < 0 || b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
+		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
+	}
+	b.rate, b.short = max(b.rate, s.least), false
+	if b.credit = earn(b.credit, b.rate, period); millis(max(s.lag, s.commitWait)) > feed.LagNoticed {
+		b.credit = min(b.credit, 0)
+	}
+	fade := 1 - period.Seconds()/speedMemory.Seconds()
+	b.gained, b.over, b.behind = b.gained*fade+(b.behind-s.behind).Seconds(), b.over*fade+period.Seconds(), s.behind
+}
+
+// allows reports whether another of the twin's entries may be merged now.
+func (b *backlog) allows() bool {
+	b.short = b.short || b.credit <= 0
+	return b.credit > 0
+}
+
+func (b *backlog) spend(bytes int) { b.credit -= float64(bytes) }
+
+// timeLeft returns how long the rest will take at the recent speed, or zero if the backlog isn't shrinking.
+func (b *backlog) timeLeft() time.Duration {
+	const slowest = 0.01
+	if !b.draining || b.gained <= slowest*b.over {
+		return 0
+	}
+	return time.Duration(float64(b.behind) * b.over / b.gained)
+}
+
+func (l *leader) paceBacklog() {
+	usual := float64(l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight) / usualSpan.Seconds()
+	s := strain{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), least: max(leastShare*usual, leastDrain/float64(l.Cluster.Shards)),
+		behind: time.Duration(l.tip.closed-l.tip.twinClosed) * time.Millisecond, queued: len(l.queue) > 0}
+	if l.backlog.draining {
+		s.busy = max(l.readers.Busy(), l.Busy.Share())
+		if l.readers.Strained(l.tip.pairing.GetIncarnation()) { // any faster, and the ranges would stop for their checkpoints
+			s.busy = max(s.busy, busyTarget)
+		}
+	}
+	l.backlog.beat(quorum.TickInterval, s)
+}

@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+)
+
+// healed returns twins whose link has just come back, after the east took events for the whole of a cut.
+func healed(t *testing.T, cut time.Duration) *twins {
+	w := newTwins(t, 1, func(w *twins) { w.cluster.Shards = 64 }) // so that leastDrain is little
+	events := make([]event.Event, 256)
+	for i := range events {
+		events[i] = event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: w.Rand.Uint64()}
+	}
+	w.cut = true
+	for seq, end := 0, w.Uptime()+cut; w.Uptime() < end; seq += len(events) {
+		w.send(east, []event.Span{event.NewSpan("s", uint64(seq), events)})
+	}
+	w.cut = false
+	return w
+}
+
+// drainBeside has one node report to the west for some time, and returns the speed of the last two seconds'
+// merging, against the time that passed. The node is given the speed of late, and says how busy and how far behind it is.
+func (w *twins) drainBeside(span time.Duration, node func(speed float64) (busy float64, lag event.Millis)) float64 {
+	const step, memory = 200 * time.Millisecond, 10
+	l := w.leader(west)
+	merged := []event.Millis{l.ledger.twinClosed}
+	speed := func() float64 {
+		return float64(merged[len(merged)-1]-merged[max(len(merged)-1-memory, 0)]) / float64(memory*millis(step))
+	}
+	for range span / step {
+		busy, lag := node(speed())
+		at := &feedpb.Position{Incarnation: l.tip.pairing.Incarnation, Closed: int64(l.ledger.closed - lag)}
+		l.Receive(l.env.Self(), &feedpb.Progress{Seq: uint64(w.Uptime()), ValidForMs: 1000, Busy: float32(busy),
+			Applied: []*feedpb.Cursor{{At: at, Ranges: []uint32{0}}}})
+		w.Run(step)
+		merged = append(merged, l.ledger.twinClosed)
+	}
+	return speed()
+}
+
+func TestABacklogTakesWhatLiveTrafficLeaves(t *testing.T) {
+	const own = 0.4 // of the cores, for the region's own events
+	for _, fits := range []float64{2, 4, 8} {
+		w := healed(t, 4*time.Minute)
+		speed := w.drainBeside(25*time.Second, func(speed float64) (float64, event.Millis) { return own + (busyTarget-own)*speed/fits, 0 })
+		if math.Abs(speed/fits-1) > 0.1 {
+			t.Errorf("with room for %v times real time, it drains at %.2f", fits, speed)
+		}
+		l := w.leader(west)
+		if left, want := l.Status().DrainLeftMs, float64(l.ledger.closed-l.ledger.twinClosed)/(fits-1); math.Abs(float64(left)/want-1) > 0.2 {
+			t.Errorf("at that speed %.0f ms are left, and status says %d", want, left)
+		}
+	}
+}
+
+func TestABacklogWaitsForRangesThatLagAndThenGoesOn(t *testing.T) {
+	w := healed(t, 2*time.Minute)
+	idle := func(float64) (float64, event.Millis) { return 0, 0 }
+	w.drainBeside(5*time.Second, idle)
+	if speed := w.drainBeside(2600*time.Millisecond, func(float64) (float64, event.Millis) { return 0, 300 }); speed > 1.3 {
+		t.Errorf("while a range lags, it drains at %.2f", speed)
+	}
+	if w.drainBeside(30*time.Second, idle); w.leader(west).Status().DrainLeftMs != 0 || w.leader(west).backlog.draining {
+		t.Errorf("it is still draining: %v", w.leader(west).Status())
+	}
+}
+
+func TestABacklogDrainsOnMachinesThatOthersKeepBusy(t *testing.T) {
+	if speed := healed(t, time.Minute).drainBeside(10*time.Second, func(float64) (float64, event.Millis) { return 1, 0 }); speed < 1.25 || speed > 2 {
+		t.Errorf("it drains at %.2f", speed)
+	}
+}
