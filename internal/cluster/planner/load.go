@@ -23,11 +23,10 @@ const (
 
 // load is what one range has been measured to cost.
 type load struct {
-	known      bool
-	at         time.Duration
-	rate       float64 // events a second
-	memory     float64
-	checkpoint float64 // bytes
+	known  bool
+	at     time.Duration
+	rate   float64 // events a second
+	memory float64
 }
 
 // observe ignores copies that are catching up: they run faster than the traffic.
@@ -40,7 +39,7 @@ func (l *load) observe(c *apiv1.RangeCopy, now time.Duration) {
 		elapsed := float64(now - l.at)
 		rate = l.rate + (rate-l.rate)*elapsed/(elapsed+float64(smoothing))
 	}
-	*l = load{known: true, at: now, rate: rate, memory: float64(c.GetMemoryBytes()), checkpoint: float64(c.GetCheckpointBytes())}
+	*l = load{known: true, at: now, rate: rate, memory: float64(c.GetMemoryBytes())}
 }
 
 // weigh returns the weight of one replica of each range, in events a second.

@@ -97,7 +97,7 @@ func (r *round) refresh(n *node) {
 	n.URL, n.PeerAddr, n.WANAddr, n.Domain = said.URL, said.PeerAddr, said.WANAddr, said.Domain
 	n.Reads, n.Marked = said.Reads, said.Marked
 	n.Down, n.Warming = n.report.Stopping, r.rebuilding || r.warming(n)
-	n.Cold = n.Warming && r.lacksPreferred(n)
+	n.Cold = r.rebuilding || n.Warming && r.lacksPreferred(n)
 	n.cores = float64(max(n.report.Cores, 1))
 	n.open = !n.Down && !n.Draining
 }

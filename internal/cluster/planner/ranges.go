@@ -18,11 +18,9 @@ const (
 const (
 	replicas = 2 // of a range's three holders; the last is its keeper
 
-	// A node takes in this many ranges at once, or this many bytes if that is less.
-	maxIncomingRanges = 16
-	maxIncomingBytes  = 256 << 20
-	// In a thrifty region it has less to spare for them.
-	thriftyIncomingRanges = 4
+	// A node takes in this many ranges at once. It fetches and loads them only as fast as its cores
+	// allow, and in smaller batches it would wait for each other's steps and replay the log for each.
+	maxIncomingRanges = 128
 
 	// A report is overdue once it is this late.
 	reportSlack = 500 * time.Millisecond
@@ -148,11 +146,7 @@ func (r *round) rangeGroups(b budget) []*group {
 	for i, g := range r.next.Ranges {
 		listed := slices.Concat(g.Replicas, g.Keepers)
 		gr := r.newGroup(listed, g.Goal)
-		gr.weight = weights[i]
-		gr.cost = max(1.0/maxIncomingRanges, r.loads[i].checkpoint/maxIncomingBytes)
-		if r.next.Thrifty {
-			gr.cost = max(gr.cost, 1.0/thriftyIncomingRanges)
-		}
+		gr.weight, gr.cost = weights[i], 1.0/maxIncomingRanges
 		if slices.ContainsFunc(gr.sources, func(n *node) bool { return n.report != nil }) {
 			gr.repairs = plan.Copies
 		}

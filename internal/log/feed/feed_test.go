@@ -61,6 +61,9 @@ type stage struct {
 	got      [ranges][]event.Event
 	at       [ranges]Position
 	stranded []event.Range
+
+	canWait        [ranges]bool
+	busy, logsBusy float64
 }
 
 func (s *stage) Apply(f Frame) {
@@ -70,7 +73,9 @@ func (s *stage) Apply(f Frame) {
 }
 
 func (s *stage) Room() *feedpb.Room { return nil }
-func (s *stage) Busy() float64      { return 0 }
+func (s *stage) Busy() float64      { return s.busy }
+
+func (s *stage) CanWait(r event.Range) bool { return s.canWait[r] }
 
 func (s *stage) Stranded(r event.Range, _ event.Millis) { s.stranded = append(s.stranded, r) }
 
@@ -79,7 +84,7 @@ func newStage(seed uint64) *stage {
 	replicas := []string{"a", "b", "c"}
 	for _, node := range replicas {
 		s.Start(actor.Addr{Node: node, Service: actor.Feed}, func(env actor.Env) actor.Actor {
-			s.server = NewServer(env, cluster, &s.ticker, nil)
+			s.server = NewServer(env, cluster, &s.ticker, func() float64 { return s.logsBusy })
 			return s.server
 		})
 	}
@@ -125,17 +130,26 @@ func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
 	}
 }
 
-func TestOnlyAMovingRangeRestsAsItCatchesUp(t *testing.T) {
-	for _, goal := range [][]string{nil, {"reader", "a", "b"}} {
+func TestAReplayRestsOnlyIfItCanWaitAndEitherEndIsBusy(t *testing.T) {
+	takes := func(canWait bool, here, there float64) time.Duration {
 		s := newStage(1)
 		s.Run(10 * time.Minute)
-		s.follower.plan.Ranges = slices.Repeat([]plan.Range{{Goal: goal}}, ranges)
-		s.at[1] = Position{}
+		s.canWait[1], s.busy, s.logsBusy, s.at[1] = canWait, here, there, Position{}
 		s.follower.Follow(1, []Position{{}})
-		level := func() bool { return s.Now()-s.at[1].Closed < LagNoticed }
-		if soon := s.RunUntil(time.Second, level); soon != (goal == nil) || s.Now()-s.at[0].Closed > LagNoticed || !s.RunUntil(5*time.Second, level) {
-			t.Errorf("with the goal %v: level within a second is %v, and the ranges are at %v", goal, soon, s.at)
+		s.RunUntil(time.Second, func() bool { return s.at[1].Closed > 0 })
+		began := s.Now()
+		s.RunUntil(time.Minute, func() bool { return s.Now()-s.at[1].Closed < LagNoticed })
+		if s.Now()-s.at[0].Closed > LagNoticed {
+			t.Errorf("it held up the other ranges, which are at %v", s.at)
 		}
+		return time.Duration(s.Now()-began) * time.Millisecond
+	}
+	fastest := takes(false, 0, 0)
+	if urgent, idle := takes(false, 1, 1), takes(true, 0.7, 0.7); max(urgent, idle) > fastest {
+		t.Errorf("a replay of %v took %v when urgent, and %v with cores to spare", fastest, urgent, idle)
+	}
+	if here, there := takes(true, 0.9, 0), takes(true, 0, 0.9); min(here, there) < 3*fastest || max(here, there) > 20*fastest {
+		t.Errorf("a replay of %v took %v on a busy node, and %v from a busy one", fastest, here, there)
 	}
 }
 

@@ -25,8 +25,9 @@ const (
 	// How long before the preferred replica gets another chance.
 	returnAfter = 5 * time.Second
 
-	// A stretch of more than longestReplay is of a quiet log, and counts as no longer.
-	longestReplay event.Millis = 3000
+	// A replay that can wait rests for restFactor times as long as it has worked, while either end is busy.
+	restFactor  = 7
+	longestRest = time.Second
 )
 
 // Follower keeps a node's ranges level with every shard, and tells the shards'
@@ -144,7 +145,7 @@ func (f *Follower) onBeat() {
 			switch l := &src.lanes[i]; {
 			case l.pull == nil && !l.resting && f.beats%f.pace == 0:
 				f.startPull(shard, i)
-			case l.pull != nil && f.env.Uptime()-l.sent > f.haste().hedgeAfter*time.Duration(min(l.tries, 4)):
+			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter()*time.Duration(min(l.tries, 4)):
 				f.passOver(src)
 				f.sendPull(shard, l)
 			}
@@ -284,16 +285,12 @@ func (f *Follower) pullAgain(s event.Shard, laneIndex int, rest time.Duration) {
 	})
 }
 
-// restAfter holds ranges that are moving to replaySpeed. Others serve them
-// meanwhile, and unpacking the log's tail at full speed takes every core.
+// restAfter lets a replay have only the cores that live work leaves, here and at the log.
+// It runs in the actors that feed the serving ranges, so it can't give way between short steps as a load does.
 func (f *Follower) restAfter(asked lane, answer *stretch) time.Duration {
-	from := answer.through.Closed
-	for _, cursor := range asked.pull.Cursors {
-		if slices.ContainsFunc(cursor.Ranges, func(r uint32) bool { return int(r) >= len(f.plan.Ranges) || f.plan.Ranges[r].Goal == nil }) {
-			return 0
-		}
-		from = min(from, positionOf(cursor.At).Closed)
+	urgent := func(p Part) bool { _, followed := f.find(p.Range); return followed && !f.sink.CanWait(p.Range) }
+	if slices.ContainsFunc(answer.parts, urgent) || max(float64(answer.busy), f.sink.Busy()) < actor.BusyEnough {
+		return 0
 	}
-	replayed := time.Duration(min(answer.through.Closed-from, longestReplay)) * time.Millisecond
-	return replayed/f.haste().replaySpeed - (f.env.Uptime() - asked.sent)
+	return min(restFactor*(f.env.Uptime()-asked.sent), longestRest)
 }

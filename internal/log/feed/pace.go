@@ -18,17 +18,12 @@ const (
 	thriftyPerBeat, thriftyPace = 20, 4
 )
 
-// haste is how much extra work a Follower may cause to save time.
-type haste struct {
-	hedgeAfter  time.Duration // a pull that is unanswered this long also goes to the next replica
-	replaySpeed time.Duration // a moving range catches up at this many times the speed of the log
-}
-
-func (f *Follower) haste() haste {
+// hedgeAfter returns how long a pull goes unanswered before it also goes to the next replica.
+func (f *Follower) hedgeAfter() time.Duration {
 	if f.plan.Thrifty {
-		return haste{400 * time.Millisecond, 3}
+		return 400 * time.Millisecond
 	}
-	return haste{250 * time.Millisecond, 10}
+	return 250 * time.Millisecond
 }
 
 // Round returns the time from one round of a node's pulls to the next.

@@ -145,7 +145,8 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
 	}
-	if extent.Head.behindTwin() {
+	replays := func(c *feedpb.Cursor) bool { return positionOf(c.At).Closed < answer.head-behindBy }
+	if extent.Head.behindTwin() || slices.ContainsFunc(pull.Cursors, replays) {
 		answer.busy = float32(s.busy.Share())
 	}
 	if answer.head == 0 {

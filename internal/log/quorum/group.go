@@ -34,8 +34,10 @@ const (
 	heartbeatTicks = 2
 	electionTicks  = 8 // Raft draws a timeout of one to two times this
 
-	maxMessageBytes  = 1 << 20
-	maxInflightBytes = 16 << 20
+	maxMessageBytes = 1 << 20
+	// A replica that is behind sets its own pace, by saving what it was sent. With a wider
+	// window, live entries would queue behind those on its link and its disk.
+	maxInflightBytes = 4 << 20
 	maxUnflushed     = 64 << 20
 )
 
@@ -94,7 +96,6 @@ type Group struct {
 	election
 	disk
 	timeOfDay
-	trickle trickle
 }
 
 // peer is what has been heard from one Raft ID.
@@ -180,7 +181,6 @@ func (g *Group) Tick() {
 		return
 	}
 	g.raft.Tick()
-	g.drip()
 	g.Time() // a follower watches for leaps too, since it may lead next
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		g.heard = g.env.Uptime()
@@ -200,7 +200,6 @@ func (g *Group) Propose(data []byte) bool {
 	if !g.CanPropose() || g.raft.Propose(data) != nil {
 		return false
 	}
-	g.trickle.allowance += trickleFactor * len(data)
 	g.advance()
 	return true
 }
@@ -279,7 +278,6 @@ func (g *Group) noteRole() {
 	if leads == g.leading {
 		return
 	}
-	g.trickle = trickle{}
 	if g.leading = leads; leads {
 		g.machine.Lead(g.unbroken && status.GetTerm() == g.era)
 	} else {

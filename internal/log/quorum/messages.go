@@ -119,9 +119,7 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		return
 	}
 	data, _ := proto.Marshal(m)
-	if m.GetType() != raftpb.MsgApp || !g.holdBack(m.GetTo(), node, data) {
-		g.sendEncoded(node, data)
-	}
+	g.sendEncoded(node, data)
 }
 
 func (g *Group) sendEncoded(node string, data []byte) {

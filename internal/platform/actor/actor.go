@@ -128,6 +128,9 @@ func (c Courtesy) While(canWait func() bool) (giveWay func()) {
 // process. It may be called from any goroutine. Nil is a node that always has time.
 type Busy func() float64
 
+// BusyEnough is the share up to which background work may fill a node's cores. Beyond it, reads queue for them.
+const BusyEnough = 0.8
+
 // Share calls b, unless it is nil.
 func (b Busy) Share() float64 {
 	if b == nil {

@@ -24,7 +24,6 @@ type Config struct {
 	Dir     string // made if missing; the Custodian's alone
 
 	Interval time.Duration // between checkpoints; 15 s. Every other period follows from it.
-	CopyRate int64         // bytes a second to other nodes, and as many from them; 64 MiB
 
 	Courtesy actor.Courtesy // for commits between rounds
 }
@@ -68,9 +67,8 @@ type damageFound struct{}
 
 // NewCustodian returns at once, and opens the store in the background.
 func NewCustodian(env actor.Env, cfg Config) *Custodian {
-	cfg.Interval, cfg.CopyRate = cmp.Or(cfg.Interval, 15*time.Second), cmp.Or(cfg.CopyRate, 64<<20)
+	cfg.Interval = cmp.Or(cfg.Interval, 15*time.Second)
 	c := &Custodian{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
-	c.fetcher.pace.rate, c.server.pace.rate = cfg.CopyRate, cfg.CopyRate
 	// A random phase keeps nodes from writing all at once.
 	c.writer.roundAt = env.Uptime() + time.Duration(env.Rand().Int64N(int64(cfg.Interval)))
 	env.After(0, c.open)

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -131,42 +130,6 @@ func TestAMoveTakesSeconds(t *testing.T) {
 	g := steadyRig(t, 1)
 	g.place("dbc")
 	g.settle(6 * time.Second)
-}
-
-func TestAMoveIsCopiedMoreSlowlyThanARepair(t *testing.T) {
-	const rate = 100 << 10
-	copyingTakes := func(down bool) (share float64) {
-		g := newRig(t, actortest.NewWorld(1), event.East, "abcd")
-		g.pieceBytes = rate
-		g.settle(interval)
-		g.Run(3 * interval)
-		d, next := g.node("d"), g.nextPlan("dbc")
-		d.custodian.fetcher.pace.rate = rate
-		for i := range next.Ranges {
-			next.Ranges[i] = plan.Range{Replicas: []string{"a", "b", "d"}, Keepers: []string{"c"}, Goal: []string{"d", "b", "c"}}
-		}
-		next.Members[0].Down = down
-		var asked, last int64
-		var first, latest event.Millis
-		g.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
-			if fetch, ok := msg.(*pb.Fetch); ok && from.Node == "d" {
-				asked, last, first, latest = asked+last, 0, cmp.Or(first, g.Now()), g.Now()
-				for _, part := range fetch.Parts {
-					last += part.Length
-				}
-			}
-			return false
-		}
-		g.view.Local = next
-		for _, n := range g.nodes {
-			n.tell(g.view)
-		}
-		g.RunUntil(10*interval, func() bool { return asked > 0 })
-		return float64(asked) / rate / (float64(latest-first) / 1000)
-	}
-	if move, repair := copyingTakes(false), copyingTakes(true); !(0.3 < move && move < 0.34 && 0.9 < repair && repair < 1.01) {
-		t.Errorf("a move took %.2f of the rate, and a repair %.2f", move, repair)
-	}
 }
 
 func TestNoCopyIsDroppedOnTheWordOfAnOlderPlan(t *testing.T) {

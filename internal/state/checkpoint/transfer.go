@@ -16,7 +16,6 @@ const (
 	stagedBytes     = 32 << 20 // fetched pieces that wait in memory for a commit
 	queuedFetches   = 256
 	fetchPatience   = 3 // a Fetch waits on a disk and a queue, so it is given longer than an Ask
-	moveSlowness    = 3 // a move copies at a third of the rate of a repair
 )
 
 // transfer fetches the pieces of one manifest that the store lacks. If it
@@ -35,7 +34,6 @@ func (t *transfer) done() bool { return len(t.missing) == 0 }
 // fetcher is the receiving side of all transfers.
 type fetcher struct {
 	requests []*request
-	pace     pacer
 	staged   [][]byte
 	size     int64
 }
@@ -47,16 +45,6 @@ type request struct {
 	deadline time.Duration
 	owners   []*transfer // of each part
 	size     int64
-}
-
-// pacer spaces work out to a number of bytes a second.
-type pacer struct {
-	rate int64
-	next time.Duration
-}
-
-func (p *pacer) spend(now time.Duration, bytes int64) {
-	p.next = max(p.next, now) + time.Duration(bytes*int64(time.Second)/p.rate)
 }
 
 func (c *Custodian) startTransfer(h *holding, m *Manifest, sources []actor.Addr) {
@@ -74,12 +62,13 @@ func (c *Custodian) expireRequests() {
 	}
 }
 
-// fetch keeps a few requests in flight.
+// fetch keeps a few requests in flight. It stops while stagedBytes wait for a commit,
+// and as commits give way to live work, so does copying.
 func (c *Custodian) fetch() {
 	f := &c.fetcher
 	for len(f.requests) < fetchesInFlight && f.size < stagedBytes {
 		ready := c.readyTransfers()
-		if len(ready) == 0 || !c.due(f.pace.next) {
+		if len(ready) == 0 {
 			return
 		}
 		r := &request{Fetch: &pb.Fetch{Request: c.env.Rand().Uint64()}, to: ready[0].sources[0],
@@ -90,23 +79,9 @@ func (c *Custodian) fetch() {
 			}
 		}
 		f.requests = append(f.requests, r)
-		f.pace.spend(c.env.Uptime(), r.size*c.slowness(r))
 		c.env.Send(r.to, r.Fetch)
 		c.due(r.deadline)
 	}
-}
-
-// slowness is more than 1 if nothing but a move waits for a request: all its
-// ranges are moving, and every node that they are listed on is up.
-func (c *Custodian) slowness(r *request) int64 {
-	p := c.view.Local
-	down := func(node string) bool { m, _ := p.Member(node); return m.Down }
-	for _, t := range r.owners {
-		if placed := p.Ranges[t.manifest.Range]; placed.Goal == nil || slices.ContainsFunc(slices.Concat(placed.Replicas, placed.Keepers), down) {
-			return 1
-		}
-	}
-	return moveSlowness
 }
 
 // readyTransfers puts first those that a range is waiting to run on.
@@ -174,17 +149,15 @@ func (f *fetcher) take(t *transfer, data []byte) {
 }
 
 // server answers peers' Fetches, one at a time, so that however many nodes copy
-// from this one, they share one allowance.
+// from this one, they take one core at most.
 type server struct {
 	queue []queuedFetch
-	pace  pacer
 	busy  bool
 }
 
 type queuedFetch struct {
 	*pb.Fetch
 	from    actor.Addr
-	size    int64
 	expires time.Duration
 }
 
@@ -199,18 +172,17 @@ func (c *Custodian) queueFetch(from actor.Addr, fetch *pb.Fetch) {
 		}
 		size += part.Length
 	}
-	c.server.queue = append(c.server.queue, queuedFetch{fetch, from, size, c.env.Uptime() + fetchPatience*c.patience})
+	c.server.queue = append(c.server.queue, queuedFetch{fetch, from, c.env.Uptime() + fetchPatience*c.patience})
 }
 
 func (c *Custodian) serve() {
 	s, now := &c.server, c.env.Uptime()
 	s.queue = slices.DeleteFunc(s.queue, func(q queuedFetch) bool { return q.expires < now })
-	if s.busy || len(s.queue) == 0 || !c.due(s.pace.next) {
+	if s.busy || len(s.queue) == 0 {
 		return
 	}
 	q, reply := s.queue[0], &pb.Fetched{Request: s.queue[0].Request}
 	s.queue, s.busy = slices.Delete(s.queue, 0, 1), true
-	s.pace.spend(now, q.size)
 	c.background(func() {
 		for _, part := range q.Parts {
 			data := make([]byte, part.Length)

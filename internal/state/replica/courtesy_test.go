@@ -20,46 +20,47 @@ func (g *rig) tellPlan(self, other plan.Member, placed plan.Range) {
 	g.Run(time.Second)
 }
 
-func TestARestartedNodeGivesWayOnlyForAWhile(t *testing.T) {
+func TestALoadGivesWayOnlyForAWhileFromWhenItWasAskedFor(t *testing.T) {
 	for _, goal := range [][]string{nil, {"a", "b", "c"}} {
-		g, got := newRig(t).start(), false
-		g.host.cfg.Courtesy = func() func() { return func() { got = true } }
-		g.tellPlan(plan.Member{Warming: true}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}, Goal: goal})
-		giveWay := g.host.courtesy(0)
-		g.Run(longestWithoutStandby)
-		if giveWay(); got != (goal != nil) {
-			t.Errorf("with the goal %v, gives way is %v", goal, got)
+		g := newRig(t).start().ready(5 * time.Second)
+		g.tellPlan(plan.Member{Warming: goal == nil}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}, Goal: goal})
+		begun := g.host.canWait(0)
+		if g.Run(longestCourtesy / 2); !begun() {
+			t.Errorf("with the goal %v, it doesn't give way", goal)
 		}
-		got = false
-		g.Run(longestCourtesy - longestWithoutStandby)
-		if giveWay(); got {
+		if g.Run(longestCourtesy / 2); begun() || g.host.canWait(0)() {
 			t.Errorf("with the goal %v, it gives way for ever", goal)
 		}
 	}
 }
 
-func TestTheLastOfABatchOfMovesGivesWayNoLongerThanTheFirst(t *testing.T) {
-	g, got := newRig(t).start().ready(5*time.Second), false
-	g.host.cfg.Courtesy = func() func() { return func() { got = true } }
-	g.tellPlan(plan.Member{}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}, Goal: []string{"a", "b", "c"}})
-	g.Run(longestCourtesy)
-	if g.host.courtesy(0)(); got {
-		t.Error("a load that had waited its turn so long still gave way")
+func TestAReplayCanWaitUntilTheRangeServes(t *testing.T) {
+	g := newRig(t)
+	g.Run(5 * time.Second)
+	g.start().speed = 0
+	g.tellPlan(plan.Member{Warming: true}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}})
+	if g.Run(2 * time.Second); !(*sink)(g.host).CanWait(0) {
+		t.Error("it can't wait while it catches up")
+	}
+	g.speed = 1000
+	if g.Run(2 * time.Second); (*sink)(g.host).CanWait(0) {
+		t.Error("it can wait while it serves")
 	}
 }
 
 func TestOnlyRangesThatNobodyServesLoadOnEveryCore(t *testing.T) {
-	warming, first, second := plan.Member{Warming: true}, []string{"a", "b"}, []string{"b", "a"}
+	warming, cold := plan.Member{Warming: true}, plan.Member{Warming: true, Cold: true}
+	first, second := []string{"a", "b"}, []string{"b", "a"}
 	for name, c := range map[string]struct {
 		self, other plan.Member
 		placed      plan.Range
 		want        [2]int // on two cores and on four
 	}{
-		"a restart of the region": {warming, warming, plan.Range{Replicas: first}, [2]int{2, 4}},
+		"a restart of the region": {cold, cold, plan.Range{Replicas: first}, [2]int{2, 4}},
 		"its standbys":            {warming, warming, plan.Range{Replicas: second}, [2]int{1, 3}},
-		"those of a slower node":  {warming, plan.Member{Warming: true, Cold: true}, plan.Range{Replicas: second}, [2]int{2, 4}},
+		"those of a slower node":  {warming, cold, plan.Range{Replicas: second}, [2]int{2, 4}},
 		"a restart":               {warming, plan.Member{}, plan.Range{Replicas: first}, [2]int{1, 3}},
-		"a move":                  {placed: plan.Range{Replicas: second, Goal: []string{"a", "b", "c"}}, want: [2]int{1, 1}},
+		"a move":                  {placed: plan.Range{Replicas: second, Goal: []string{"a", "b", "c"}}, want: [2]int{1, 3}},
 	} {
 		g := newRig(t).start()
 		g.tellPlan(c.self, c.other, c.placed)

@@ -81,13 +81,13 @@ type Host struct {
 	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
 	queuedAt []time.Duration        // by range: when its last load was asked for
 	loading  [turns]int
-	canWait  []atomic.Bool // by range: others serve it, so a load of it gives way to live work
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
-	startedAt time.Duration
-	ticking   bool
-	warnedAt  time.Duration // of being behind
+	servedElsewhere []atomic.Bool // by range
+
+	ticking  bool
+	warnedAt time.Duration // of being behind
 
 	mu      sync.Mutex // guards what Status and Ready read
 	plan    *plan.Plan
@@ -97,9 +97,9 @@ type Host struct {
 // New returns a Host of no ranges yet.
 func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
-	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node, startedAt: env.Uptime(),
+	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
-		canWait: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
+		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
@@ -132,7 +132,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.mu.Lock()
 		h.plan = m.Local
 		h.mu.Unlock()
-		h.noteWhatCanWait()
+		h.noteWhoServes()
 		h.follower.Receive(from, msg)
 	default:
 		h.follower.Receive(from, msg)

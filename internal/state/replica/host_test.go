@@ -191,14 +191,15 @@ func TestALoadGivesWayOnlyWhileOthersServeTheRange(t *testing.T) {
 	}{
 		"a move":                      {goal: []string{"a", "b", "c"}, want: true},
 		"a restart":                   {self: plan.Member{Warming: true}, want: true},
-		"a restart of the region":     {self: plan.Member{Warming: true}, other: plan.Member{Warming: true}},
+		"a restart of the region":     {self: plan.Member{Warming: true}, other: plan.Member{Warming: true, Cold: true}},
+		"its standbys":                {self: plan.Member{Warming: true}, other: plan.Member{Warming: true}, want: true},
 		"a move from a dead node":     {goal: []string{"a", "b", "c"}, other: plan.Member{Down: true}},
 		"a plan from before the stop": {},
 	} {
 		c.self.Name, c.other.Name = "a", "b"
 		g, got := newRig(t).start(), false
 		g.host.cfg.Courtesy = func() func() { return func() { got = true } }
-		giveWay := g.host.courtesy(0)
+		giveWay := g.host.cfg.Courtesy.While(g.host.canWait(0))
 		g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{c.self, c.other},
 			Ranges: slices.Repeat([]plan.Range{{Replicas: []string{"b", "a"}, Goal: c.goal}}, cluster.Ranges)}})
 		g.Run(time.Second)

@@ -16,24 +16,20 @@ const maxHeadStart = 30 * time.Second
 // Ranges load in turns. When a whole region starts, that has every range
 // served in half the time, and no reader waiting on the slowest node.
 const (
-	preferred = iota // this node is to publish it
-	standIn          // the node that is to is down, or still loading
-	standby
+	preferred = iota // nobody serves it, and this node is to publish it
+	standIn          // nobody serves it, though another node is to
+	standby          // another node serves it
 	turns
 )
 
 func (h *Host) turn(id event.Range) int {
-	if h.plan == nil || len(h.plan.Ranges[id].Replicas) == 0 {
+	switch {
+	case h.servedElsewhere[id].Load():
 		return standby
-	}
-	first := h.plan.Ranges[id].Replicas[0]
-	switch m, _ := h.plan.Member(first); {
-	case first == h.node:
+	case h.plan != nil && slices.Index(h.plan.Ranges[id].Replicas, h.node) == 0:
 		return preferred
-	case m.Down || m.Cold:
-		return standIn
 	}
-	return standby
+	return standIn
 }
 
 // earlierTurnBusy reports whether ranges of an earlier turn are still on their way
@@ -102,7 +98,7 @@ func (h *Host) firstQueued() (index, turn int) {
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
 func (h *Host) startLoad(m checkpoint.Load, turn int) {
-	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.courtesy(m.Range)
+	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.cfg.Courtesy.While(h.canWait(m.Range))
 	h.loading[turn]++
 	h.env.Go(func() {
 		windows, prices := splitPieces(m.Pieces)
