@@ -70,7 +70,7 @@ func (w *bitWriter) finish() []byte {
 	return all[:size]
 }
 
-// bitReader reads zeros past the end of its bytes; ok then says so.
+// bitReader reads anything at all past the end of its bytes; ok then says so.
 type bitReader struct {
 	bytes []byte
 	at    uint
@@ -79,11 +79,12 @@ type bitReader struct {
 
 func (r *bitReader) ok() bool { return !r.bad && r.at <= 8*uint(len(r.bytes)) }
 
-// peek returns at least the next maxField bits.
+// peek returns at least the next maxField bits. Most records are shorter than
+// a word, so it reads on into what follows in their buffer, which spares it the padding.
 func (r *bitReader) peek() uint64 {
 	i := r.at / 8
-	if i+8 <= uint(len(r.bytes)) {
-		return binary.LittleEndian.Uint64(r.bytes[i:]) >> (r.at % 8)
+	if i+8 <= uint(cap(r.bytes)) {
+		return binary.LittleEndian.Uint64(r.bytes[i:i+8]) >> (r.at % 8)
 	}
 	var padded [8]byte
 	copy(padded[:], r.bytes[min(i, uint(len(r.bytes))):])
