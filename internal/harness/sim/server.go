@@ -61,6 +61,8 @@ func (n *server) boot() {
 	if r.shape.witness {
 		core.Witness = actor.TheWitness.Node
 	}
+	// Its cores are full for two seconds in six, so that whatever gives way to live work has to.
+	core.Busy = func() float64 { return float64(l.Now() / 2000 % 3 / 2) }
 	l.Actors = node.Assemble(core, l.Spawn)
 	l.OnExit = l.Close
 	n.tell(n.view)
