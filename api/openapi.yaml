@@ -108,6 +108,11 @@ paths:
                   required: true
                   schema:
                     type: string
+                - name: at_ms
+                  in: query
+                  description: If given, the answer is the publication that was in force at this time. Its partial says that a later one may be missing here.
+                  schema:
+                    type: string
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -117,6 +122,37 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/Multiplier'
+    /v1/cells/{cell}/multipliers:
+        get:
+            tags:
+                - Surge
+            description: Lists a cell's publications, from the history. Either region has those of both.
+            operationId: Surge_ListMultipliers
+            parameters:
+                - name: cell
+                  in: path
+                  required: true
+                  schema:
+                    type: string
+                - name: from_ms
+                  in: query
+                  description: Of published_ms, both included. With no from_ms it begins with the publication that was in force at the start of the history.
+                  schema:
+                    type: string
+                - name: to_ms
+                  in: query
+                  description: 'Left out: now.'
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListMultipliersResponse'
     /v1/cells:read:
         post:
             tags:
@@ -307,6 +343,53 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/ScanRangeResponse'
+    /v1/ranges/{range}/multipliers:
+        get:
+            tags:
+                - Surge
+            description: Pages through the publications of every cell of one range, and goes on as more are made.
+            operationId: Surge_ScanHistory
+            parameters:
+                - name: range
+                  in: path
+                  required: true
+                  schema:
+                    type: integer
+                    format: uint32
+                - name: cursor
+                  in: query
+                  description: The last page's, from any node of either region. Left out, it begins with the oldest that is kept.
+                  schema:
+                    type: string
+                - name: from_ms
+                  in: query
+                  description: Only those that came into force from one time to another, both included.
+                  schema:
+                    type: string
+                - name: to_ms
+                  in: query
+                  schema:
+                    type: string
+                - name: zone
+                  in: query
+                  description: Only those of an H3 cell of resolution 3.
+                  schema:
+                    type: string
+                - name: limit
+                  in: query
+                  description: 'A page ends soon after so many. Left out, and at most: 10,000.'
+                  schema:
+                    type: integer
+                    format: uint32
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ScanHistoryResponse'
     /v1/region:abandon:
         post:
             tags:
@@ -630,6 +713,17 @@ components:
                     items:
                         $ref: '#/components/schemas/Cap'
                     description: The oldest first.
+        ListMultipliersResponse:
+            type: object
+            properties:
+                publications:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Multiplier'
+                    description: The oldest first, each with the watermark that it was published with.
+                partial:
+                    type: boolean
+                    description: Some of the span may still be missing here.
         ListPoliciesResponse:
             type: object
             properties:
@@ -815,6 +909,11 @@ components:
                     description: The size of the whole checkpoint, and of what the last one added.
                 checkpoint_written_bytes:
                     type: string
+                history_bytes:
+                    type: string
+                    description: 'If it serves: the size of its history of prices, and the time before which that has expired, or zero.'
+                history_expired_ms:
+                    type: string
             description: One node's copy of a range.
         RangeStatus:
             type: object
@@ -990,6 +1089,39 @@ components:
                     description: Added to demand and to supply.
                     format: uint32
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
+        ScanHistoryResponse:
+            type: object
+            properties:
+                records:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/ScanHistoryResponse_Record'
+                    description: Each region's come in the order of their commits.
+                cursor:
+                    type: string
+                more:
+                    type: boolean
+                    description: 'If false, it has reached the present: ask again later for what is published from now on.'
+                skipped:
+                    type: boolean
+                    description: Some that followed the request's cursor have expired.
+                watermark_ms:
+                    type: string
+                    description: All that either region committed up to this time is in the range's history here.
+                from_ms:
+                    type: string
+                    description: Nothing has expired since this time.
+        ScanHistoryResponse_Record:
+            type: object
+            properties:
+                multiplier:
+                    $ref: '#/components/schemas/Multiplier'
+                commit_ms:
+                    type: string
+                    description: In the log of its owner's region.
+                restated:
+                    type: boolean
+                    description: It is an earlier publication, which a zone's new owner took up under its own epoch at commit_ms.
         ScanRangeResponse:
             type: object
             properties:
@@ -1268,6 +1400,9 @@ components:
                 witness:
                     type: string
                     description: As in ShardStatus, for the shard that fares worst.
+                history_from_ms:
+                    type: string
+                    description: Every cell's publications can be read from this time on.
         TakeOverRequest:
             type: object
             properties: {}

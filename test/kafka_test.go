@@ -237,6 +237,7 @@ func (p *pipeline) aSinkKeepsOrderAndCatchesUp() {
 				must(p.t, json.Unmarshal(r.Value, &m))
 				must(p.t, unless(string(r.Key) == m.Cell && header(r, "epoch") == fmt.Sprint(m.Epoch) && header(r, "version") == fmt.Sprint(m.Version) &&
 					m.compare(last[m.Cell]) > 0, "the record %q, %v, %+v follows %+v", r.Key, r.Headers, m, last[m.Cell]))
+				must(p.t, unless(m.Version <= last[m.Cell].Version+1, "the topic lacks a publication between %+v and %+v", last[m.Cell], m))
 				last[m.Cell] = m
 			}
 			return unless(last[cell].Multiplier == price, "it has %+v", last[cell])

@@ -98,7 +98,9 @@ type Status struct {
 	PolicyVersion uint64 `protobuf:"varint,50,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
 	// As in ShardStatus, for the shard that fares worst.
-	Witness       string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Every cell's publications can be read from this time on.
+	HistoryFromMs int64 `protobuf:"varint,52,opt,name=history_from_ms,json=historyFromMs,proto3" json:"history_from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *Status) GetWitness() string {
 		return x.Witness
 	}
 	return ""
+}
+
+func (x *Status) GetHistoryFromMs() int64 {
+	if x != nil {
+		return x.HistoryFromMs
+	}
+	return 0
 }
 
 type Problem struct {
@@ -1131,8 +1140,11 @@ type RangeCopy struct {
 	// The size of the whole checkpoint, and of what the last one added.
 	CheckpointBytes        uint64 `protobuf:"varint,9,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
 	CheckpointWrittenBytes uint64 `protobuf:"varint,10,opt,name=checkpoint_written_bytes,json=checkpointWrittenBytes,proto3" json:"checkpoint_written_bytes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// If it serves: the size of its history of prices, and the time before which that has expired, or zero.
+	HistoryBytes     uint64 `protobuf:"varint,50,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	HistoryExpiredMs int64  `protobuf:"varint,51,opt,name=history_expired_ms,json=historyExpiredMs,proto3" json:"history_expired_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RangeCopy) Reset() {
@@ -1231,6 +1243,20 @@ func (x *RangeCopy) GetCheckpointBytes() uint64 {
 func (x *RangeCopy) GetCheckpointWrittenBytes() uint64 {
 	if x != nil {
 		return x.CheckpointWrittenBytes
+	}
+	return 0
+}
+
+func (x *RangeCopy) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *RangeCopy) GetHistoryExpiredMs() int64 {
+	if x != nil {
+		return x.HistoryExpiredMs
 	}
 	return 0
 }
@@ -1953,7 +1979,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xdc\a\n" +
+	"\x10GetStatusRequest\"\x84\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -1983,7 +2009,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12%\n" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12\x18\n" +
-	"\awitness\x18F \x01(\tR\awitness\x1a;\n" +
+	"\awitness\x18F \x01(\tR\awitness\x12&\n" +
+	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -2072,7 +2099,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\aallowed\x18\x06 \x01(\x03R\aallowed\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
-	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xfb\x02\n" +
+	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xce\x03\n" +
 	"\tRangeCopy\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2087,7 +2114,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rcheckpoint_ms\x18\b \x01(\x03R\fcheckpointMs\x12)\n" +
 	"\x10checkpoint_bytes\x18\t \x01(\x04R\x0fcheckpointBytes\x128\n" +
 	"\x18checkpoint_written_bytes\x18\n" +
-	" \x01(\x04R\x16checkpointWrittenBytes\"'\n" +
+	" \x01(\x04R\x16checkpointWrittenBytes\x12#\n" +
+	"\rhistory_bytes\x182 \x01(\x04R\fhistoryBytes\x12,\n" +
+	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
 	"\x12RemoveNodeResponse\"%\n" +

@@ -928,8 +928,10 @@ func (x *Cell) GetShards() *Shards {
 }
 
 type GetMultiplierRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// If given, the answer is the publication that was in force at this time. Its partial says that a later one may be missing here.
+	AtMs          int64 `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +973,306 @@ func (x *GetMultiplierRequest) GetCell() string {
 	return ""
 }
 
+func (x *GetMultiplierRequest) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+type ListMultipliersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Of published_ms, both included. With no from_ms it begins with the publication that was in force at the start of the history.
+	FromMs int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// Left out: now.
+	ToMs          int64 `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMultipliersRequest) Reset() {
+	*x = ListMultipliersRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMultipliersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMultipliersRequest) ProtoMessage() {}
+
+func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMultipliersRequest.ProtoReflect.Descriptor instead.
+func (*ListMultipliersRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListMultipliersRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *ListMultipliersRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ListMultipliersRequest) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+type ListMultipliersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest first, each with the watermark that it was published with.
+	Publications []*Multiplier `protobuf:"bytes,1,rep,name=publications,proto3" json:"publications,omitempty"`
+	// Some of the span may still be missing here.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMultipliersResponse) Reset() {
+	*x = ListMultipliersResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMultipliersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMultipliersResponse) ProtoMessage() {}
+
+func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMultipliersResponse.ProtoReflect.Descriptor instead.
+func (*ListMultipliersResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListMultipliersResponse) GetPublications() []*Multiplier {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+func (x *ListMultipliersResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type ScanHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	// The last page's, from any node of either region. Left out, it begins with the oldest that is kept.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only those that came into force from one time to another, both included.
+	FromMs int64 `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs   int64 `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// Only those of an H3 cell of resolution 3.
+	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	// A page ends soon after so many. Left out, and at most: 10,000.
+	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanHistoryRequest) Reset() {
+	*x = ScanHistoryRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanHistoryRequest) ProtoMessage() {}
+
+func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ScanHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ScanHistoryRequest) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *ScanHistoryRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanHistoryRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ScanHistoryRequest) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *ScanHistoryRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ScanHistoryRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ScanHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each region's come in the order of their commits.
+	Records []*ScanHistoryResponse_Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Cursor  string                        `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If false, it has reached the present: ask again later for what is published from now on.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Some that followed the request's cursor have expired.
+	Skipped bool `protobuf:"varint,4,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// All that either region committed up to this time is in the range's history here.
+	WatermarkMs int64 `protobuf:"varint,5,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	// Nothing has expired since this time.
+	FromMs        int64 `protobuf:"varint,6,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanHistoryResponse) Reset() {
+	*x = ScanHistoryResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanHistoryResponse) ProtoMessage() {}
+
+func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanHistoryResponse.ProtoReflect.Descriptor instead.
+func (*ScanHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ScanHistoryResponse) GetRecords() []*ScanHistoryResponse_Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ScanHistoryResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanHistoryResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ScanHistoryResponse) GetSkipped() bool {
+	if x != nil {
+		return x.Skipped
+	}
+	return false
+}
+
+func (x *ScanHistoryResponse) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
+func (x *ScanHistoryResponse) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
 type ReadMultipliersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cells []string               `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
@@ -985,7 +1287,7 @@ type ReadMultipliersRequest struct {
 
 func (x *ReadMultipliersRequest) Reset() {
 	*x = ReadMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1299,7 @@ func (x *ReadMultipliersRequest) String() string {
 func (*ReadMultipliersRequest) ProtoMessage() {}
 
 func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1312,7 @@ func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadMultipliersRequest) GetCells() []string {
@@ -1044,7 +1346,7 @@ type ReadMultipliersResponse struct {
 
 func (x *ReadMultipliersResponse) Reset() {
 	*x = ReadMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1358,7 @@ func (x *ReadMultipliersResponse) String() string {
 func (*ReadMultipliersResponse) ProtoMessage() {}
 
 func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1371,7 @@ func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadMultipliersResponse) GetMultipliers() []*Multiplier {
@@ -1097,7 +1399,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1411,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1424,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refused) GetCell() string {
@@ -1171,7 +1473,7 @@ type Multiplier struct {
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1485,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1498,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -1307,7 +1609,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1621,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1634,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -1350,7 +1652,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1664,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1677,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -1391,7 +1693,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1705,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1718,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -1433,6 +1735,68 @@ func (x *Routes) GetResolution() uint32 {
 	return 0
 }
 
+type ScanHistoryResponse_Record struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Multiplier *Multiplier            `protobuf:"bytes,1,opt,name=multiplier,proto3" json:"multiplier,omitempty"`
+	// In the log of its owner's region.
+	CommitMs int64 `protobuf:"varint,2,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// It is an earlier publication, which a zone's new owner took up under its own epoch at commit_ms.
+	Restated      bool `protobuf:"varint,3,opt,name=restated,proto3" json:"restated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanHistoryResponse_Record) Reset() {
+	*x = ScanHistoryResponse_Record{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanHistoryResponse_Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanHistoryResponse_Record) ProtoMessage() {}
+
+func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanHistoryResponse_Record.ProtoReflect.Descriptor instead.
+func (*ScanHistoryResponse_Record) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *ScanHistoryResponse_Record) GetMultiplier() *Multiplier {
+	if x != nil {
+		return x.Multiplier
+	}
+	return nil
+}
+
+func (x *ScanHistoryResponse_Record) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *ScanHistoryResponse_Record) GetRestated() bool {
+	if x != nil {
+		return x.Restated
+	}
+	return false
+}
+
 type Routes_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1444,7 +1808,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1820,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1833,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -1503,7 +1867,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1879,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1892,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -1551,7 +1915,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1927,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1940,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -1691,9 +2055,37 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12.\n" +
 	"\awindows\x18\x06 \x03(\v2\x14.twinsurge.v1.WindowR\awindows\x12,\n" +
 	"\x06totals\x18\a \x01(\v2\x14.twinsurge.v1.CountsR\x06totals\x12,\n" +
-	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\"*\n" +
+	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\"?\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"q\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"Z\n" +
+	"\x16ListMultipliersRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\"q\n" +
+	"\x17ListMultipliersResponse\x12<\n" +
+	"\fpublications\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\fpublications\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"\x9a\x01\n" +
+	"\x12ScanHistoryRequest\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xd8\x02\n" +
+	"\x13ScanHistoryResponse\x12B\n" +
+	"\arecords\x18\x01 \x03(\v2(.twinsurge.v1.ScanHistoryResponse.RecordR\arecords\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
+	"\askipped\x18\x04 \x01(\bR\askipped\x12!\n" +
+	"\fwatermark_ms\x18\x05 \x01(\x03R\vwatermarkMs\x12\x17\n" +
+	"\afrom_ms\x18\x06 \x01(\x03R\x06fromMs\x1a{\n" +
+	"\x06Record\x128\n" +
+	"\n" +
+	"multiplier\x18\x01 \x01(\v2\x18.twinsurge.v1.MultiplierR\n" +
+	"multiplier\x12\x1b\n" +
+	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x1a\n" +
+	"\brestated\x18\x03 \x01(\bR\brestated\"q\n" +
 	"\x16ReadMultipliersRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
@@ -1751,14 +2143,16 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +
 	"\vDRIVER_BUSY\x10\x02\x12\x10\n" +
 	"\fRIDE_REQUEST\x10\x03\x12\x12\n" +
-	"\x0eTRIP_COMPLETED\x10\x042\xdf\x05\n" +
+	"\x0eTRIP_COMPLETED\x10\x042\xe2\a\n" +
 	"\x05Surge\x12T\n" +
 	"\x04Send\x12\x19.twinsurge.v1.SendRequest\x1a\x1a.twinsurge.v1.SendResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
 	"/v1/events\x12U\n" +
 	"\aGetCell\x12\x1c.twinsurge.v1.GetCellRequest\x1a\x12.twinsurge.v1.Cell\"\x18\x82\xd3\xe4\x93\x02\x12\x12\x10/v1/cells/{cell}\x12g\n" +
 	"\tReadCells\x12\x1e.twinsurge.v1.ReadCellsRequest\x1a\x1f.twinsurge.v1.ReadCellsResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/cells:read\x12r\n" +
 	"\rGetMultiplier\x12\".twinsurge.v1.GetMultiplierRequest\x1a\x18.twinsurge.v1.Multiplier\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/cells/{cell}/multiplier\x12\x7f\n" +
-	"\x0fReadMultipliers\x12$.twinsurge.v1.ReadMultipliersRequest\x1a%.twinsurge.v1.ReadMultipliersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/multipliers:read\x12t\n" +
+	"\x0fReadMultipliers\x12$.twinsurge.v1.ReadMultipliersRequest\x1a%.twinsurge.v1.ReadMultipliersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/multipliers:read\x12\x84\x01\n" +
+	"\x0fListMultipliers\x12$.twinsurge.v1.ListMultipliersRequest\x1a%.twinsurge.v1.ListMultipliersResponse\"$\x82\xd3\xe4\x93\x02\x1e\x12\x1c/v1/cells/{cell}/multipliers\x12z\n" +
+	"\vScanHistory\x12 .twinsurge.v1.ScanHistoryRequest\x1a!.twinsurge.v1.ScanHistoryResponse\"&\x82\xd3\xe4\x93\x02 \x12\x1e/v1/ranges/{range}/multipliers\x12t\n" +
 	"\x10WatchMultipliers\x12%.twinsurge.v1.WatchMultipliersRequest\x1a\x18.twinsurge.v1.Multiplier\"\x1d\x82\xd3\xe4\x93\x02\x17\x12\x15/v1/multipliers:watch0\x01\x12U\n" +
 	"\tGetRoutes\x12\x1e.twinsurge.v1.GetRoutesRequest\x1a\x14.twinsurge.v1.Routes\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/routesB-Z+github.com/twinsurge/twinsurge/api/v1;apiv1b\x06proto3"
@@ -1776,33 +2170,38 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
-	(Kind)(0),                       // 0: twinsurge.v1.Kind
-	(*Event)(nil),                   // 1: twinsurge.v1.Event
-	(*Batch)(nil),                   // 2: twinsurge.v1.Batch
-	(*SendRequest)(nil),             // 3: twinsurge.v1.SendRequest
-	(*SendResponse)(nil),            // 4: twinsurge.v1.SendResponse
-	(*ByBatch)(nil),                 // 5: twinsurge.v1.ByBatch
-	(*GetCellRequest)(nil),          // 6: twinsurge.v1.GetCellRequest
-	(*ReadCellsRequest)(nil),        // 7: twinsurge.v1.ReadCellsRequest
-	(*ReadCellsResponse)(nil),       // 8: twinsurge.v1.ReadCellsResponse
-	(*Counts)(nil),                  // 9: twinsurge.v1.Counts
-	(*Window)(nil),                  // 10: twinsurge.v1.Window
-	(*Watermarks)(nil),              // 11: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 12: twinsurge.v1.Shards
-	(*Cell)(nil),                    // 13: twinsurge.v1.Cell
-	(*GetMultiplierRequest)(nil),    // 14: twinsurge.v1.GetMultiplierRequest
-	(*ReadMultipliersRequest)(nil),  // 15: twinsurge.v1.ReadMultipliersRequest
-	(*ReadMultipliersResponse)(nil), // 16: twinsurge.v1.ReadMultipliersResponse
-	(*Refused)(nil),                 // 17: twinsurge.v1.Refused
-	(*Multiplier)(nil),              // 18: twinsurge.v1.Multiplier
-	(*WatchMultipliersRequest)(nil), // 19: twinsurge.v1.WatchMultipliersRequest
-	(*GetRoutesRequest)(nil),        // 20: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                  // 21: twinsurge.v1.Routes
-	(*Routes_Node)(nil),             // 22: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),           // 23: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),           // 24: twinsurge.v1.Routes.Region
+	(Kind)(0),                          // 0: twinsurge.v1.Kind
+	(*Event)(nil),                      // 1: twinsurge.v1.Event
+	(*Batch)(nil),                      // 2: twinsurge.v1.Batch
+	(*SendRequest)(nil),                // 3: twinsurge.v1.SendRequest
+	(*SendResponse)(nil),               // 4: twinsurge.v1.SendResponse
+	(*ByBatch)(nil),                    // 5: twinsurge.v1.ByBatch
+	(*GetCellRequest)(nil),             // 6: twinsurge.v1.GetCellRequest
+	(*ReadCellsRequest)(nil),           // 7: twinsurge.v1.ReadCellsRequest
+	(*ReadCellsResponse)(nil),          // 8: twinsurge.v1.ReadCellsResponse
+	(*Counts)(nil),                     // 9: twinsurge.v1.Counts
+	(*Window)(nil),                     // 10: twinsurge.v1.Window
+	(*Watermarks)(nil),                 // 11: twinsurge.v1.Watermarks
+	(*Shards)(nil),                     // 12: twinsurge.v1.Shards
+	(*Cell)(nil),                       // 13: twinsurge.v1.Cell
+	(*GetMultiplierRequest)(nil),       // 14: twinsurge.v1.GetMultiplierRequest
+	(*ListMultipliersRequest)(nil),     // 15: twinsurge.v1.ListMultipliersRequest
+	(*ListMultipliersResponse)(nil),    // 16: twinsurge.v1.ListMultipliersResponse
+	(*ScanHistoryRequest)(nil),         // 17: twinsurge.v1.ScanHistoryRequest
+	(*ScanHistoryResponse)(nil),        // 18: twinsurge.v1.ScanHistoryResponse
+	(*ReadMultipliersRequest)(nil),     // 19: twinsurge.v1.ReadMultipliersRequest
+	(*ReadMultipliersResponse)(nil),    // 20: twinsurge.v1.ReadMultipliersResponse
+	(*Refused)(nil),                    // 21: twinsurge.v1.Refused
+	(*Multiplier)(nil),                 // 22: twinsurge.v1.Multiplier
+	(*WatchMultipliersRequest)(nil),    // 23: twinsurge.v1.WatchMultipliersRequest
+	(*GetRoutesRequest)(nil),           // 24: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 25: twinsurge.v1.Routes
+	(*ScanHistoryResponse_Record)(nil), // 26: twinsurge.v1.ScanHistoryResponse.Record
+	(*Routes_Node)(nil),                // 27: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 28: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 29: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
@@ -1818,31 +2217,38 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	10, // 10: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
 	9,  // 11: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
 	12, // 12: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
-	18, // 13: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	17, // 14: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	24, // 15: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	22, // 16: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	23, // 17: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	23, // 18: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 19: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 20: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	7,  // 21: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	14, // 22: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	15, // 23: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	19, // 24: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	20, // 25: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 26: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	13, // 27: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	8,  // 28: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	18, // 29: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	16, // 30: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	18, // 31: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	21, // 32: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 13: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
+	26, // 14: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	22, // 15: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	21, // 16: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	29, // 17: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	22, // 18: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	27, // 19: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	28, // 20: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	28, // 21: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 22: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 23: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	7,  // 24: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	14, // 25: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	19, // 26: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	15, // 27: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	17, // 28: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	23, // 29: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	24, // 30: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 31: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	13, // 32: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	8,  // 33: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	22, // 34: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	20, // 35: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	16, // 36: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	18, // 37: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	22, // 38: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	25, // 39: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -1858,7 +2264,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,6 +59,15 @@ class ClusterTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
+    def test_the_history_has_what_the_other_region_published(self):
+        cell, east, west = "892a100d20fffff", self.connect("east"), self.connect("west")
+        east.send("historian", 0, [request(cell, actor) for actor in range(3)])
+        while (given := east.multiplier(cell))["multiplier"] == 1:
+            time.sleep(0.1)
+        past = west.multiplier_at(cell, given["published_ms"])
+        self.assertEqual((stamp(past), past["multiplier"]), (stamp(given), given["multiplier"]))
+        self.assertIn(past, west.history(cell)["publications"])
+
     def test_caps_and_the_policy_are_shared_by_the_regions(self):
         east, west = self.connect("east"), self.connect("west")
         cap = east.set_cap(1.5, areas=[OTHER], reason="911", id="0000000000000123")

@@ -18,23 +18,6 @@ func newCapCommand() *cobra.Command {
 		newCapSetCommand(), newCapListCommand(), newCapLiftCommand())
 }
 
-// steer makes run the work of cmd, with a client of the cluster that the flags name.
-func steer(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	connection, region := connectionFlags(cmd), regionFlag(cmd, "region", "use only this region; in a cut, the other hears of a change once the link is back")
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "stop waiting after this long")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		c, err := connection.dial(ctx, *region)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		return run(ctx, c, args)
-	}
-	return cmd
-}
-
 func newCapSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set MAX",
@@ -49,7 +32,7 @@ region that took it, so set it in each with --region.`,
 	areas, asJSON := areaFlag(cmd), jsonFlag(cmd)
 	lasts := cmd.Flags().Duration("for", 0, "end it after this long; left out, it holds until it is lifted")
 	reason := cmd.Flags().String("reason", "", "why, for whoever lists the caps")
-	return steer(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		request := &apiv1.SetCapRequest{Reason: *reason}
 		if request.Max, err = strconv.ParseFloat(args[0], 64); err != nil {
 			return errors.New("MAX must be a multiplier, such as 1.5")
@@ -76,7 +59,7 @@ func newCapListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the caps in force", Args: cobra.NoArgs,
 		Example: "  twinsurge cap list --all --dir /tmp/surge"}
 	all, asJSON := cmd.Flags().Bool("all", false, "also those that have ended, and who lifted them"), jsonFlag(cmd)
-	return steer(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		list := c.Caps
 		if *all {
 			list = c.AllCaps
@@ -99,7 +82,7 @@ func newCapListCommand() *cobra.Command {
 func newCapLiftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "lift ID", Short: "End a cap, and let prices climb by steps", Args: cobra.ExactArgs(1),
 		Example: "  twinsurge cap lift 5f0c1d7e9a3b2c41 --dir /tmp/surge"}
-	return steer(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		_, err := c.LiftCap(ctx, args[0])
 		return confirmed(cmd, err, "Cap %s is lifted.", args[0])
 	})

@@ -183,3 +183,20 @@ func operate(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Con
 	}
 	return cmd
 }
+
+// withClient makes run the work of cmd, with a client of the cluster that the flags name.
+func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	connection, region := connectionFlags(cmd), regionFlag(cmd, "region", "use only this region")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "stop waiting after this long")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		c, err := connection.dial(ctx, *region)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(ctx, c, args)
+	}
+	return cmd
+}

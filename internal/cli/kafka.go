@@ -61,25 +61,22 @@ func newKafkaSinkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sink TOPIC",
 		Short: "Write multipliers to a topic as they are published",
-		Long: `Writes publications to TOPIC, keyed by cell and with their epoch and version, until
-Ctrl-C. The topic must exist, and is best compacted. See docs/guides/kafka.md.`,
+		Long: `Writes every publication to TOPIC, keyed by cell and with its epoch and version, until Ctrl-C.
+It begins with the oldest in the history, or else where it had stopped. The topic must exist, and is best compacted. See docs/guides/kafka.md.`,
 		Example: `  twinsurge kafka sink prices --brokers kafka-1:9092 --addr east-1.example.com:7600`,
 		Args:    cobra.ExactArgs(1),
 	}
 	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
-	refresh := cmd.Flags().Duration("refresh", time.Minute, "how often to read the prices of the topic's cells, in case the stream missed one")
+	every := cmd.Flags().Duration("every", 500*time.Millisecond, "how often to ask each range for its new publications")
 	return runConnector(cmd, func(ctx context.Context, c connector) error {
 		if c.format == kafka.CSV {
 			return errors.New("a sink's --format must be json or protobuf")
 		}
-		sink := kafka.Sink{Kafka: c.kafka, Cluster: c.cluster, Topic: c.topic, Format: c.format, Refresh: *refresh, Logger: c.logger, Metrics: c.metrics}
-		if *place != "" {
-			cell, err := parsePlace(*place, usualResolution)
-			if err != nil {
-				return err
-			}
-			sink.Zone = cell.Zone()
+		zone, err := parseZone(*place)
+		if err != nil {
+			return err
 		}
+		sink := kafka.Sink{Kafka: c.kafka, Cluster: c.cluster, Topic: c.topic, Zone: zone, Format: c.format, Every: *every, Logger: c.logger, Metrics: c.metrics}
 		return sink.Run(ctx)
 	})
 }

@@ -27,7 +27,7 @@ func newPolicyShowCommand() *cobra.Command {
 		Long: `Shows the rules in order. The first that matches a cell prices it. What a rule
 leaves out is the cluster's default, which 'twinsurge status' shows.`}
 	asJSON := jsonFlag(cmd)
-	return steer(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		policy, err := c.Policy(ctx)
 		if err != nil {
 			return err
@@ -94,7 +94,7 @@ func newPolicyUnsetCommand() *cobra.Command {
 
 // editPolicy makes cmd read the rules, edit them, and put them back unless someone else was faster.
 func editPolicy(cmd *cobra.Command, asJSON *bool, edit func(rules []*apiv1.Rule, resolution int, args []string) ([]*apiv1.Rule, error)) *cobra.Command {
-	return steer(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		policy, err := c.Policy(ctx)
 		if err != nil {
 			return err
@@ -118,7 +118,7 @@ If the file has a version, it is refused unless that is still the one in force.`
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	return steer(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var data []byte
 		if args[0] == "-" {
 			data, err = io.ReadAll(cmd.InOrStdin())
@@ -156,7 +156,7 @@ func putPolicy(ctx context.Context, cmd *cobra.Command, c *client.Client, edited
 func newPolicyLogCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "log", Short: "Show who put which policy, the latest first", Args: cobra.NoArgs}
 	asJSON := jsonFlag(cmd)
-	return steer(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		policies, err := c.Policies(ctx)
 		for i := 0; i < len(policies) && err == nil; i++ {
 			fmt.Fprint(cmd.OutOrStdout(), either(i > 0 && !*asJSON, "\n", ""))

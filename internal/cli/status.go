@@ -109,7 +109,7 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 		fmt.Fprintln(out, "witness:", s.Witness)
 	}
 	printSettings(out, s.Settings)
-	fmt.Fprintf(out, "policy version %d, %d caps in force\n", s.PolicyVersion, s.CapsInForce)
+	fmt.Fprintf(out, "policy version %d, %d caps in force, prices kept for %s\n", s.PolicyVersion, s.CapsInForce, span(s.NowMs-s.HistoryFromMs))
 	for _, move := range s.Moves[:min(len(s.Moves), movesShown)] {
 		fmt.Fprintln(out, "moving:", move)
 	}

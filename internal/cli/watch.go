@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +24,9 @@ resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
 	connection, asJSON := connectionFlags(cmd), jsonFlag(cmd)
 	region := regionFlag(cmd, "region", "ask only this region")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var zone client.Cell
-		if len(args) > 0 {
-			cell, err := parsePlace(args[0], usualResolution)
-			if err != nil {
-				return err
-			}
-			zone = cell.Zone()
+		zone, err := parseZone(strings.Join(args, ""))
+		if err != nil {
+			return err
 		}
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -48,4 +49,6 @@ type Prices interface {
 	// Multiplier returns the cell's multiplier. It refuses with Elsewhere unless this
 	// node holds the range's lease, and with NotOwner if the other region prices the cell.
 	Multiplier(cell event.Cell) (board.Publication, error)
+	// PriceHistory returns a range's, with the watermark up to which it has every publication. Any replica will do.
+	PriceHistory(r event.Range) (history.View, event.Millis, error)
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -262,6 +263,10 @@ func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 	}
 }
 
+func (n *node) PriceHistory(event.Range) (history.View, event.Millis, error) {
+	return history.View{}, testNow, nil
+}
+
 func (n *node) Multiplier(cell event.Cell) (board.Publication, error) {
 	w := n.world
 	w.mu.Lock()
@@ -291,15 +296,15 @@ func (n *node) publish(published ...board.Publication) {
 	}
 }
 
-// history is a shard's part of the world's steps. Time is closed whenever it is read.
-type history struct {
+// fakeLog is a shard's part of the world's steps. Time is closed whenever it is read.
+type fakeLog struct {
 	*world
 	shard event.Shard
 }
 
-func (n *node) History(s event.Shard) History { return history{n.world, s} }
+func (n *node) History(s event.Shard) History { return fakeLog{n.world, s} }
 
-func (h history) Extent() (e feed.Extent) {
+func (h fakeLog) Extent() (e feed.Extent) {
 	h.set(func() {
 		h.closed++
 		e = feed.Extent{Trimmed: h.trimmed, Head: feed.Position{Closed: h.closed}}
@@ -307,7 +312,7 @@ func (h history) Extent() (e feed.Extent) {
 	return e
 }
 
-func (h history) Steps(after event.Millis, _ int) (steps []*leasepb.Step, through event.Millis) {
+func (h fakeLog) Steps(after event.Millis, _ int) (steps []*leasepb.Step, through event.Millis) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, step := range slices.Backward(h.steps) {

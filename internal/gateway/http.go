@@ -80,6 +80,8 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, g.readCells)
 	serve(r, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, g.getMultiplier)
 	serve(r, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, g.readMultipliers)
+	serve(r, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
+	serve(r, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
 	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
 	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
 

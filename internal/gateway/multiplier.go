@@ -44,6 +44,9 @@ func cutOff(owner event.Region) *refusal.Error {
 }
 
 func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierRequest) (*apiv1.Multiplier, error) {
+	if req.AtMs != 0 {
+		return g.multiplierAt(ctx, req)
+	}
 	cell, refused := schema.Cell("cell", req.Cell, g.Resolution)
 	if refused != nil {
 		return nil, refused

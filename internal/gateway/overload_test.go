@@ -43,7 +43,7 @@ func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
 }
 
 // unpublished is the state of a node that has started in a cut, and waits for its twin.
-type unpublished struct{}
+type unpublished struct{ Prices }
 
 func (unpublished) Multiplier(event.Cell) (board.Publication, error) {
 	return board.Publication{}, errElsewhere

@@ -229,6 +229,7 @@ func TestAStandbyForwardsAMultiplierReadUnlessToldNotTo(t *testing.T) {
 
 // fadingPrices refuses every multiplier for a while, and then answers no more.
 type fadingPrices struct {
+	Prices
 	end         <-chan struct{}
 	first, last atomic.Pointer[time.Time] // of its answers
 }

@@ -3,45 +3,44 @@ package kafka
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 )
 
-const (
-	cellsPerRefresh = 1000
-	flushTimeout    = 5 * time.Second
-)
-
-// Sink writes publications to a topic, keyed by cell.
+// Sink writes every publication to a topic, keyed by cell.
 //
-// A stream misses what was published while it was closed, and a price that
-// then holds still is never published again. So the sink learns from the topic
-// what it has written, and now and then reads those cells' prices. With one
-// sink to a topic, a cell's (epoch, version) only rises, also across restarts.
+// It pages through each range's history, and goes on to a page only once Kafka has the last.
+// Every record names the cursor that its page was read with, so all before any cursor in the
+// topic is there too. A Sink that starts again goes on from those, and leaves out what it
+// finds that it has written. With one to a topic, a cell's (epoch, version) only rises.
 type Sink struct {
 	Kafka   []kgo.Opt
 	Cluster *client.Client
 	Topic   string
 	Zone    client.Cell // or 0 for all
 	Format  Format
-	Refresh time.Duration
+	Every   time.Duration // between two questions to a range that has nothing more
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	kafka   *kgo.Client
-	meters  sinkMeters
-	fail    context.CancelCauseFunc
-	mu      sync.Mutex // held while producing, which keeps a cell's records in order
-	written map[client.Cell]stamp
+	kafka  *kgo.Client
+	meters sinkMeters
+	ranges []position
+}
+
+// position is how far one range has been written.
+type position struct {
+	cursor      string
+	publishedMs int64 // of the record that cursor was found in
+	written     map[client.Cell]stamp
 }
 
 type stamp struct{ epoch, version uint64 }
@@ -52,98 +51,104 @@ func (s *Sink) Run(ctx context.Context) (err error) {
 	if s.kafka, err = kgo.NewClient(append(slices.Clone(s.Kafka), kgo.DefaultProduceTopic(s.Topic))...); err != nil {
 		return err
 	}
-	defer s.close()
+	defer s.kafka.Close()
 	if err := checkTopics(ctx, s.kafka, s.Topic); err != nil {
 		return err
 	}
-	s.written = make(map[client.Cell]stamp)
+	for range s.Cluster.Ranges() {
+		s.ranges = append(s.ranges, position{written: map[client.Cell]stamp{}})
+	}
 	if err := replay(ctx, s.kafka, s.Topic, s.recall); err != nil {
 		return err
 	}
-	s.Logger.Info("writing", "topic", s.Topic, "cells_known", len(s.written))
-
-	ctx, s.fail = context.WithCancelCause(ctx)
-	var refresher sync.WaitGroup
-	defer refresher.Wait()
-	refresher.Go(func() { s.keepFresh(ctx) })
-	for m, err := range s.Cluster.Watch(ctx, s.Zone) {
-		if err != nil {
-			s.fail(err)
-			break
-		}
-		s.write(ctx, m)
+	s.Logger.Info("writing", "topic", s.Topic)
+	followers, ctx := errgroup.WithContext(ctx)
+	for r := range s.ranges {
+		followers.Go(func() error { return s.follow(ctx, r) })
 	}
-	return context.Cause(ctx)
-}
-
-func (s *Sink) close() {
-	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
-	defer cancel()
-	s.kafka.Flush(ctx) // the next start makes up for what is lost
-	s.kafka.Close()
+	return followers.Wait()
 }
 
 func (s *Sink) recall(record *kgo.Record) {
 	var m apiv1.Multiplier
-	if s.Format.unmarshal(record.Value, &m, true) == nil { // a later release may have written it
-		s.advance(&m)
+	if s.Format.unmarshal(record.Value, &m, true) != nil { // a later release may have written it
+		return
+	}
+	p := s.advance(&m)
+	for _, h := range record.Headers {
+		if p != nil && h.Key == "cursor" && m.PublishedMs >= p.publishedMs {
+			p.cursor, p.publishedMs = string(h.Value), m.PublishedMs
+		}
 	}
 }
 
-// advance notes a publication, and reports whether it is news.
-func (s *Sink) advance(m *apiv1.Multiplier) bool {
+// advance notes a publication, and returns its range's position if it is news.
+func (s *Sink) advance(m *apiv1.Multiplier) *position {
 	cell, err := client.ParseCell(m.Cell)
-	last := s.written[cell]
-	if err != nil || cell.Resolution() != s.Cluster.Resolution() || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
-		return false
+	p := &s.ranges[cell.Range(len(s.ranges))]
+	last, known := p.written[cell]
+	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
+		return nil
 	}
-	s.written[cell] = stamp{m.Epoch, m.Version}
-	s.meters.cells.Set(float64(len(s.written)))
-	return true
+	if p.written[cell] = (stamp{m.Epoch, m.Version}); !known {
+		s.meters.cells.Inc()
+	}
+	return p
 }
 
-// write blocks while Kafka's buffer is full. The stream then skips to each cell's newest.
-func (s *Sink) write(ctx context.Context, m *apiv1.Multiplier) {
-	value, err := s.Format.marshal(m)
-	if err != nil {
-		s.fail(err)
-		return
+func (s *Sink) follow(ctx context.Context, r int) error {
+	var zone string
+	if s.Zone != 0 {
+		zone = s.Zone.String()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.advance(m) {
-		return
-	}
-	s.kafka.Produce(ctx, &kgo.Record{Key: []byte(m.Cell), Value: value, Headers: []kgo.RecordHeader{
-		{Key: "epoch", Value: strconv.AppendUint(nil, m.Epoch, 10)},
-		{Key: "version", Value: strconv.AppendUint(nil, m.Version, 10)},
-	}}, func(_ *kgo.Record, err error) {
-		if err != nil {
-			s.fail(err)
-			return
-		}
-		s.meters.written.Inc()
-		s.meters.delay.Observe(time.Since(time.UnixMilli(m.PublishedMs)).Seconds())
-	})
-}
-
-func (s *Sink) keepFresh(ctx context.Context) {
-	for ticks := time.Tick(s.Refresh); ; {
-		s.mu.Lock()
-		known := slices.Collect(maps.Keys(s.written))
-		s.mu.Unlock()
-		for cells := range slices.Chunk(known, cellsPerRefresh) {
-			prices, _ := s.Cluster.Multipliers(ctx, cells) // what can't be had now waits for the next round
-			for _, price := range prices {
-				if price.Multiplier != nil {
-					s.write(ctx, price.Multiplier)
-				}
-			}
-		}
+	p, skipping := &s.ranges[r], false
+	for wait := s.Every * time.Duration(r) / time.Duration(len(s.ranges)); ; {
 		select {
-		case <-ticks:
+		case <-time.After(wait):
 		case <-ctx.Done():
-			return
+			return ctx.Err()
+		}
+		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: p.cursor, Zone: zone})
+		if err == nil {
+			err = s.write(ctx, page, p.cursor)
+		}
+		if err != nil {
+			return err
+		}
+		if page.Skipped && !skipping {
+			s.meters.gaps.Inc()
+			s.Logger.Warn("publications expired before they were written; going on from the prices that were in force then", "range", r, "until_ms", page.FromMs)
+		}
+		if p.cursor, skipping, wait = page.Cursor, page.Skipped, s.Every; page.More {
+			wait = 0
 		}
 	}
+}
+
+func (s *Sink) write(ctx context.Context, page *apiv1.ScanHistoryResponse, cursor string) error {
+	var records []*kgo.Record
+	var published []int64
+	for _, r := range page.Records {
+		m := r.Multiplier
+		if s.advance(m) == nil {
+			continue
+		}
+		value, err := s.Format.marshal(m)
+		if err != nil {
+			return err
+		}
+		records, published = append(records, &kgo.Record{Key: []byte(m.Cell), Value: value, Headers: []kgo.RecordHeader{
+			{Key: "epoch", Value: strconv.AppendUint(nil, m.Epoch, 10)},
+			{Key: "version", Value: strconv.AppendUint(nil, m.Version, 10)},
+			{Key: "cursor", Value: []byte(cursor)},
+		}}), append(published, m.PublishedMs)
+	}
+	if err := s.kafka.ProduceSync(ctx, records...).FirstErr(); err != nil {
+		return err
+	}
+	s.meters.written.Add(float64(len(records)))
+	for _, ms := range published {
+		s.meters.delay.Observe(time.Since(time.UnixMilli(ms)).Seconds())
+	}
+	return nil
 }

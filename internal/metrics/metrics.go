@@ -5,6 +5,7 @@ package metrics
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // Node is what the metrics are read from.
@@ -24,6 +26,8 @@ type Node struct {
 	Ranges int // in the cluster
 	Clock  actor.Clock
 	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
+	// Levels counts cells by their multipliers. It may be nil.
+	Levels func() map[rule.Tenths]uint64
 }
 
 // NewRegistry returns the node's metrics, with those of its process and of the Go runtime.
@@ -53,6 +57,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	s.ranges(copies)
+	if c.Levels != nil {
+		s.levels(c.Levels())
+	}
 }
 
 // scrape writes metrics that have the same labels.
@@ -147,12 +154,30 @@ func (s scrape) budget(b *apiv1.BudgetStatus) {
 	}
 }
 
+func (s scrape) levels(cells map[rule.Tenths]uint64) {
+	for _, bound := range []rule.Tenths{10, 12, 15, 20, 30, 50, math.MaxUint16} {
+		var atOrBelow uint64
+		for level, n := range cells {
+			if level <= bound {
+				atOrBelow += n
+			}
+		}
+		le := bound.String()
+		if bound == math.MaxUint16 {
+			le = "+Inf"
+		}
+		s.by("le", le).gauge("cells_priced", "Cells whose multiplier is at most `le`, in the ranges whose leases this node holds. A region's nodes add up to all the active cells of both regions' zones.", atOrBelow)
+	}
+}
+
 func (s scrape) ranges(copies []*apiv1.RangeCopy) {
 	states := map[string]uint64{"serving": 0}
-	var leases, memory, stored uint64
+	var leases, memory, stored, history uint64
+	var expired int64
 	var east, west, checkpoints []int64
 	for _, c := range copies {
 		states[c.State]++
+		history, expired = history+c.HistoryBytes, max(expired, c.HistoryExpiredMs)
 		leases, memory, stored = leases+min(c.PublisherTerm, 1), memory+c.MemoryBytes, stored+c.CheckpointBytes
 		if c.State == "serving" {
 			east, west = append(east, c.Watermarks.GetEast()), append(west, c.Watermarks.GetWest())
@@ -165,6 +190,8 @@ func (s scrape) ranges(copies []*apiv1.RangeCopy) {
 	s.gauge("range_leases", "Ranges whose multipliers this node publishes.", leases)
 	s.gauge("range_memory_bytes", "Memory that this node's windows take.", memory)
 	s.gauge("checkpoint_bytes", "Size of this node's checkpoints.", stored)
+	s.gauge("price_history_bytes", "The part of that which is the history of prices, in the ranges served here.", history)
+	s.age("price_history_span_seconds", "How far back that history goes, once any of it has expired.", expired)
 	s.age("checkpoint_age_seconds", "Age of the oldest checkpoint among the ranges served here.", checkpoints...)
 	const watermarkHelp = "Age of the oldest watermark among the ranges served here, by the region that took the events in."
 	s.by("origin", "east").age("watermark_age_seconds", watermarkHelp, east...)

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/pricing/publisher"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -30,7 +31,8 @@ type Core struct {
 	Witness         string // its peer address; empty for none
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
-	Loaders         int // ranges loaded at once
+	HistoryShare    float64 // of the disk; zero for no limit
+	Loaders         int     // ranges loaded at once
 	Courtesy        actor.Courtesy
 	Busy            actor.Busy
 	Memory          func() budget.Memory // nil sets no limits
@@ -74,14 +76,17 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Courtesy: c.Courtesy})
 		return a.Checkpoints
 	})
-	rules := new(rule.Source)
+	rules, share := new(rule.Source), new(history.Share)
+	if disk, err := c.FS.GetDiskUsage(c.Dir); err == nil {
+		share.Bytes = int64(c.HistoryShare * float64(disk.TotalBytes))
+	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
-		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, env.Logger()),
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
 			Rules: rules, Memory: c.Memory, Busy: c.Busy, Loaders: c.Loaders, Courtesy: c.Courtesy})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {
-		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rules, Leases: leases, State: a.State})
+		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rules, Leases: leases, State: a.State, Share: share})
 		return a.Prices
 	})
 	return a
@@ -102,6 +107,9 @@ func (a *Actors) RangeStatus() []*apiv1.RangeCopy {
 	copies := a.State.Status()
 	for _, c := range copies {
 		c.PublisherTerm = a.Prices.Term(event.Range(c.Range))
+		if v, _, err := a.Prices.PriceHistory(event.Range(c.Range)); err == nil {
+			c.HistoryBytes, c.HistoryExpiredMs = uint64(v.Bytes()), int64(v.Start())
+		}
 	}
 	return copies
 }

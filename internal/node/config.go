@@ -44,7 +44,7 @@ type Config struct {
 // DefaultConfig lacks only a name, a region, a directory and the addresses of others.
 func DefaultConfig() *Config {
 	return &Config{
-		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second,
+		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second, HistoryShare: 0.1,
 			Loaders: min(runtime.GOMAXPROCS(0), 9)},
 		Expect: plan.Copies, ReplaceAfter: time.Minute,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
@@ -72,6 +72,8 @@ func (c *Config) Validate() error {
 		return errors.New("--advertise is needed when listening on every address: the host name under which other nodes reach this one")
 	case c.LogReplicas != 0 && c.LogReplicas != plan.Copies && c.LogReplicas != plan.MaxLogReplicas:
 		return errors.New("--log-replicas must be 3 or 5")
+	case !(c.HistoryShare > 0 && c.HistoryShare < 1):
+		return errors.New("--price-history-share must be between 0 and 1")
 	case c.CheckpointEvery < 100*time.Millisecond || c.Log.CommitEvery < time.Millisecond:
 		return errors.New("--checkpoint-every must be at least 100ms, and --commit-every 1ms")
 	}

@@ -21,15 +21,16 @@ const SendBeat = 50 * time.Millisecond
 // Cluster is what every node of both regions must agree on. Flags seed it when
 // the cluster is made, and then it is fixed. Nodes compare Fingerprints before they talk.
 type Cluster struct {
-	Shards     int                         // replicated logs in each region
-	Ranges     int                         // parts that the cells are hashed into
-	Resolution int                         // of the cells
-	MaxAge     time.Duration               // older events are refused
-	MaxAhead   time.Duration               // and so are events further in the future
-	History    time.Duration               // how far back a window may end
-	Lease      time.Duration               // how long a publisher goes on without a renewal
-	ZoneHomes  map[event.Cell]event.Region // zones not named here are homed by hash
-	Price      rule.Rule                   // where the policy has no other
+	Shards       int                         // replicated logs in each region
+	Ranges       int                         // parts that the cells are hashed into
+	Resolution   int                         // of the cells
+	MaxAge       time.Duration               // older events are refused
+	MaxAhead     time.Duration               // and so are events further in the future
+	History      time.Duration               // how far back a window may end
+	PriceHistory time.Duration               // how long publications are kept
+	Lease        time.Duration               // how long a publisher goes on without a renewal
+	ZoneHomes    map[event.Cell]event.Region // zones not named here are homed by hash
+	Price        rule.Rule                   // where the policy has no other
 }
 
 // Advice tells an operator what to do about a flag that contradicts the cluster.
@@ -38,7 +39,7 @@ const Advice = "Settings are fixed when a cluster is made: leave the flag out, a
 // Default returns the settings of a cluster of up to about 12 one-core nodes a region; see docs/guides/sizing.md.
 func Default() Cluster {
 	return Cluster{Shards: 4, Ranges: 128, Resolution: 9, MaxAge: time.Hour, MaxAhead: time.Minute,
-		History: 15 * time.Minute, Lease: 2 * time.Second, Price: rule.Default()}
+		History: 15 * time.Minute, PriceHistory: time.Hour, Lease: 2 * time.Second, Price: rule.Default()}
 }
 
 // Home returns the region that prices a zone until it is moved.
@@ -78,6 +79,8 @@ func (c *Cluster) Validate() error {
 		return errors.New("the limit on future events must be from 1s to 10m")
 	case c.History < 0 || c.History > maxAge:
 		return fmt.Errorf("history must be from 0s to %v", maxAge)
+	case c.PriceHistory < time.Second || c.PriceHistory > maxAge:
+		return fmt.Errorf("the price history must be from 1s to %v", maxAge)
 	case c.Lease < 500*time.Millisecond:
 		return errors.New("a lease must last at least 500ms")
 	}

@@ -43,6 +43,10 @@ const (
 	SurgeGetMultiplierProcedure = "/twinsurge.v1.Surge/GetMultiplier"
 	// SurgeReadMultipliersProcedure is the fully-qualified name of the Surge's ReadMultipliers RPC.
 	SurgeReadMultipliersProcedure = "/twinsurge.v1.Surge/ReadMultipliers"
+	// SurgeListMultipliersProcedure is the fully-qualified name of the Surge's ListMultipliers RPC.
+	SurgeListMultipliersProcedure = "/twinsurge.v1.Surge/ListMultipliers"
+	// SurgeScanHistoryProcedure is the fully-qualified name of the Surge's ScanHistory RPC.
+	SurgeScanHistoryProcedure = "/twinsurge.v1.Surge/ScanHistory"
 	// SurgeWatchMultipliersProcedure is the fully-qualified name of the Surge's WatchMultipliers RPC.
 	SurgeWatchMultipliersProcedure = "/twinsurge.v1.Surge/WatchMultipliers"
 	// SurgeGetRoutesProcedure is the fully-qualified name of the Surge's GetRoutes RPC.
@@ -57,6 +61,10 @@ type SurgeClient interface {
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
+	// Lists a cell's publications, from the history. Either region has those of both.
+	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
+	// Pages through the publications of every cell of one range, and goes on as more are made.
+	ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error)
 	// Streams publications as they happen. Over REST: one JSON object a line.
 	WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest]) (*connect.ServerStreamForClient[v1.Multiplier], error)
 	// Tells a client where things live, so that it can skip a hop.
@@ -104,6 +112,18 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(surgeMethods.ByName("ReadMultipliers")),
 			connect.WithClientOptions(opts...),
 		),
+		listMultipliers: connect.NewClient[v1.ListMultipliersRequest, v1.ListMultipliersResponse](
+			httpClient,
+			baseURL+SurgeListMultipliersProcedure,
+			connect.WithSchema(surgeMethods.ByName("ListMultipliers")),
+			connect.WithClientOptions(opts...),
+		),
+		scanHistory: connect.NewClient[v1.ScanHistoryRequest, v1.ScanHistoryResponse](
+			httpClient,
+			baseURL+SurgeScanHistoryProcedure,
+			connect.WithSchema(surgeMethods.ByName("ScanHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		watchMultipliers: connect.NewClient[v1.WatchMultipliersRequest, v1.Multiplier](
 			httpClient,
 			baseURL+SurgeWatchMultipliersProcedure,
@@ -126,6 +146,8 @@ type surgeClient struct {
 	readCells        *connect.Client[v1.ReadCellsRequest, v1.ReadCellsResponse]
 	getMultiplier    *connect.Client[v1.GetMultiplierRequest, v1.Multiplier]
 	readMultipliers  *connect.Client[v1.ReadMultipliersRequest, v1.ReadMultipliersResponse]
+	listMultipliers  *connect.Client[v1.ListMultipliersRequest, v1.ListMultipliersResponse]
+	scanHistory      *connect.Client[v1.ScanHistoryRequest, v1.ScanHistoryResponse]
 	watchMultipliers *connect.Client[v1.WatchMultipliersRequest, v1.Multiplier]
 	getRoutes        *connect.Client[v1.GetRoutesRequest, v1.Routes]
 }
@@ -155,6 +177,16 @@ func (c *surgeClient) ReadMultipliers(ctx context.Context, req *connect.Request[
 	return c.readMultipliers.CallUnary(ctx, req)
 }
 
+// ListMultipliers calls twinsurge.v1.Surge.ListMultipliers.
+func (c *surgeClient) ListMultipliers(ctx context.Context, req *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error) {
+	return c.listMultipliers.CallUnary(ctx, req)
+}
+
+// ScanHistory calls twinsurge.v1.Surge.ScanHistory.
+func (c *surgeClient) ScanHistory(ctx context.Context, req *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error) {
+	return c.scanHistory.CallUnary(ctx, req)
+}
+
 // WatchMultipliers calls twinsurge.v1.Surge.WatchMultipliers.
 func (c *surgeClient) WatchMultipliers(ctx context.Context, req *connect.Request[v1.WatchMultipliersRequest]) (*connect.ServerStreamForClient[v1.Multiplier], error) {
 	return c.watchMultipliers.CallServerStream(ctx, req)
@@ -173,6 +205,10 @@ type SurgeHandler interface {
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
+	// Lists a cell's publications, from the history. Either region has those of both.
+	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
+	// Pages through the publications of every cell of one range, and goes on as more are made.
+	ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error)
 	// Streams publications as they happen. Over REST: one JSON object a line.
 	WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest], *connect.ServerStream[v1.Multiplier]) error
 	// Tells a client where things live, so that it can skip a hop.
@@ -216,6 +252,18 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(surgeMethods.ByName("ReadMultipliers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	surgeListMultipliersHandler := connect.NewUnaryHandler(
+		SurgeListMultipliersProcedure,
+		svc.ListMultipliers,
+		connect.WithSchema(surgeMethods.ByName("ListMultipliers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	surgeScanHistoryHandler := connect.NewUnaryHandler(
+		SurgeScanHistoryProcedure,
+		svc.ScanHistory,
+		connect.WithSchema(surgeMethods.ByName("ScanHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	surgeWatchMultipliersHandler := connect.NewServerStreamHandler(
 		SurgeWatchMultipliersProcedure,
 		svc.WatchMultipliers,
@@ -240,6 +288,10 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 			surgeGetMultiplierHandler.ServeHTTP(w, r)
 		case SurgeReadMultipliersProcedure:
 			surgeReadMultipliersHandler.ServeHTTP(w, r)
+		case SurgeListMultipliersProcedure:
+			surgeListMultipliersHandler.ServeHTTP(w, r)
+		case SurgeScanHistoryProcedure:
+			surgeScanHistoryHandler.ServeHTTP(w, r)
 		case SurgeWatchMultipliersProcedure:
 			surgeWatchMultipliersHandler.ServeHTTP(w, r)
 		case SurgeGetRoutesProcedure:
@@ -271,6 +323,14 @@ func (UnimplementedSurgeHandler) GetMultiplier(context.Context, *connect.Request
 
 func (UnimplementedSurgeHandler) ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ReadMultipliers is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ListMultipliers is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ScanHistory is not implemented"))
 }
 
 func (UnimplementedSurgeHandler) WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest], *connect.ServerStream[v1.Multiplier]) error {

@@ -141,6 +141,17 @@ class Client:
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.05, 0.25))
 
+    def history(self, cell, from_ms=0, to_ms=0):
+        """Reads a cell's "publications" from one time to another, the oldest first, and whether that is "partial".
+
+        Without from_ms it gives all that is kept. An earlier time fails with "too_old".
+        """
+        return self._ask(f"/v1/cells/{quote(cell, safe='')}/multipliers?from_ms={from_ms}&to_ms={to_ms}")
+
+    def multiplier_at(self, cell, at_ms):
+        """Reads the publication that was in force at a time."""
+        return self._ask(f"/v1/cells/{quote(cell, safe='')}/multiplier?at_ms={at_ms}")
+
     def set_cap(self, max, *, areas=(), until_ms=0, reason="", id=None):
         """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the admin scope.
 

@@ -55,6 +55,7 @@ func Assess(f Facts) *apiv1.Status {
 		a.listShards()
 		a.listRanges()
 		a.measureLag()
+		a.measureHistory()
 		keeper := a.status.Shards[register.Shard]
 		a.status.PolicyVersion, a.status.CapsInForce = keeper.PolicyVersion, keeper.CapsInForce
 		a.status.PlanVersion, a.status.Moves = f.Plan.Version, planner.Moves(f.Plan)
@@ -189,6 +190,23 @@ func (a *assessment) measureLag() {
 	}
 	a.status.Watermarks = &apiv1.Watermarks{East: east, West: west}
 	a.status.Partial = a.status.LagMs >= partialAfterMs || min(east, west) == 0
+}
+
+// measureHistory takes the shortest over the ranges, each at the replica that has kept most.
+func (a *assessment) measureHistory() {
+	kept, _ := time.ParseDuration(a.Settings["price-history"])
+	a.status.HistoryFromMs = a.Now.Add(-kept).UnixMilli()
+	for _, r := range a.status.Ranges {
+		var expired []int64
+		for _, c := range r.Copies {
+			if c.State == "serving" {
+				expired = append(expired, c.HistoryExpiredMs)
+			}
+		}
+		if expired != nil {
+			a.status.HistoryFromMs = max(a.status.HistoryFromMs, slices.Min(expired))
+		}
+	}
 }
 
 func watermark(c *apiv1.RangeCopy) int64 {

@@ -625,6 +625,182 @@ func (x *TailResponse) GetSteps() []*leasepb.Step {
 	return nil
 }
 
+// Reads the history of prices.
+type RecallRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Question:
+	//
+	//	*RecallRequest_At
+	//	*RecallRequest_List
+	//	*RecallRequest_Scan
+	Question isRecallRequest_Question `protobuf_oneof:"question"`
+	// Who is reading: an admission.Client.
+	Client        string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecallRequest) GetQuestion() isRecallRequest_Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetAt() *v1.GetMultiplierRequest {
+	if x != nil {
+		if x, ok := x.Question.(*RecallRequest_At); ok {
+			return x.At
+		}
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetList() *v1.ListMultipliersRequest {
+	if x != nil {
+		if x, ok := x.Question.(*RecallRequest_List); ok {
+			return x.List
+		}
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetScan() *v1.ScanHistoryRequest {
+	if x != nil {
+		if x, ok := x.Question.(*RecallRequest_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+type isRecallRequest_Question interface {
+	isRecallRequest_Question()
+}
+
+type RecallRequest_At struct {
+	At *v1.GetMultiplierRequest `protobuf:"bytes,1,opt,name=at,proto3,oneof"`
+}
+
+type RecallRequest_List struct {
+	List *v1.ListMultipliersRequest `protobuf:"bytes,2,opt,name=list,proto3,oneof"`
+}
+
+type RecallRequest_Scan struct {
+	Scan *v1.ScanHistoryRequest `protobuf:"bytes,3,opt,name=scan,proto3,oneof"`
+}
+
+func (*RecallRequest_At) isRecallRequest_Question() {}
+
+func (*RecallRequest_List) isRecallRequest_Question() {}
+
+func (*RecallRequest_Scan) isRecallRequest_Question() {}
+
+type RecallResponse struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Refusal       *Refusal                    `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	At            *v1.Multiplier              `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	List          *v1.ListMultipliersResponse `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
+	Scan          *v1.ScanHistoryResponse     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallResponse) Reset() {
+	*x = RecallResponse{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallResponse) ProtoMessage() {}
+
+func (x *RecallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
+func (*RecallResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecallResponse) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *RecallResponse) GetAt() *v1.Multiplier {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *RecallResponse) GetList() *v1.ListMultipliersResponse {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *RecallResponse) GetScan() *v1.ScanHistoryResponse {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
 type AppendRequest_Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -636,7 +812,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +824,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +871,7 @@ type AppendRequest_Part struct {
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +883,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +919,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +931,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1002,7 @@ type Quotes_Quote struct {
 
 func (x *Quotes_Quote) Reset() {
 	*x = Quotes_Quote{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +1014,7 @@ func (x *Quotes_Quote) String() string {
 func (*Quotes_Quote) ProtoMessage() {}
 
 func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1118,7 @@ var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\"\x8b\x01\n" +
+	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"\x8b\x01\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
@@ -1008,14 +1184,27 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x03R\x04head\x12\x18\n" +
 	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12+\n" +
-	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps2\xab\x03\n" +
+	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xdd\x01\n" +
+	"\rRecallRequest\x124\n" +
+	"\x02at\x18\x01 \x01(\v2\".twinsurge.v1.GetMultiplierRequestH\x00R\x02at\x12:\n" +
+	"\x04list\x18\x02 \x01(\v2$.twinsurge.v1.ListMultipliersRequestH\x00R\x04list\x126\n" +
+	"\x04scan\x18\x03 \x01(\v2 .twinsurge.v1.ScanHistoryRequestH\x00R\x04scan\x12\x16\n" +
+	"\x06client\x18\x04 \x01(\tR\x06clientB\n" +
+	"\n" +
+	"\bquestion\"\xe0\x01\n" +
+	"\x0eRecallResponse\x122\n" +
+	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12(\n" +
+	"\x02at\x18\x02 \x01(\v2\x18.twinsurge.v1.MultiplierR\x02at\x129\n" +
+	"\x04list\x18\x03 \x01(\v2%.twinsurge.v1.ListMultipliersResponseR\x04list\x125\n" +
+	"\x04scan\x18\x04 \x01(\v2!.twinsurge.v1.ScanHistoryResponseR\x04scan2\xf6\x03\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12I\n" +
 	"\x06Append\x12\x1e.twinsurge.relay.AppendRequest\x1a\x1f.twinsurge.relay.AppendResponse\x12C\n" +
 	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12?\n" +
 	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12C\n" +
 	"\x04Tail\x12\x1c.twinsurge.relay.TailRequest\x1a\x1d.twinsurge.relay.TailResponse\x12G\n" +
-	"\x04Scan\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponseB9Z7github.com/twinsurge/twinsurge/internal/gateway/relaypbb\x06proto3"
+	"\x04Scan\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponse\x12I\n" +
+	"\x06Recall\x12\x1e.twinsurge.relay.RecallRequest\x1a\x1f.twinsurge.relay.RecallResponseB9Z7github.com/twinsurge/twinsurge/internal/gateway/relaypbb\x06proto3"
 
 var (
 	file_twinsurge_relay_relay_proto_rawDescOnce sync.Once
@@ -1029,55 +1218,72 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
-	(*Refusal)(nil),                // 0: twinsurge.relay.Refusal
-	(*PingRequest)(nil),            // 1: twinsurge.relay.PingRequest
-	(*PingResponse)(nil),           // 2: twinsurge.relay.PingResponse
-	(*AppendRequest)(nil),          // 3: twinsurge.relay.AppendRequest
-	(*AppendResponse)(nil),         // 4: twinsurge.relay.AppendResponse
-	(*ReadRequest)(nil),            // 5: twinsurge.relay.ReadRequest
-	(*ReadResponse)(nil),           // 6: twinsurge.relay.ReadResponse
-	(*QuoteRequest)(nil),           // 7: twinsurge.relay.QuoteRequest
-	(*Quotes)(nil),                 // 8: twinsurge.relay.Quotes
-	(*TailRequest)(nil),            // 9: twinsurge.relay.TailRequest
-	(*TailResponse)(nil),           // 10: twinsurge.relay.TailResponse
-	(*AppendRequest_Span)(nil),     // 11: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),     // 12: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil), // 13: twinsurge.relay.AppendResponse.Receipt
-	nil,                            // 14: twinsurge.relay.ReadResponse.RefusalsEntry
-	(*Quotes_Quote)(nil),           // 15: twinsurge.relay.Quotes.Quote
-	(*leasepb.Step)(nil),           // 16: twinsurge.lease.Step
-	(*v1.ScanRangeRequest)(nil),    // 17: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),   // 18: twinsurge.v1.ScanRangeResponse
+	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
+	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
+	(*PingResponse)(nil),               // 2: twinsurge.relay.PingResponse
+	(*AppendRequest)(nil),              // 3: twinsurge.relay.AppendRequest
+	(*AppendResponse)(nil),             // 4: twinsurge.relay.AppendResponse
+	(*ReadRequest)(nil),                // 5: twinsurge.relay.ReadRequest
+	(*ReadResponse)(nil),               // 6: twinsurge.relay.ReadResponse
+	(*QuoteRequest)(nil),               // 7: twinsurge.relay.QuoteRequest
+	(*Quotes)(nil),                     // 8: twinsurge.relay.Quotes
+	(*TailRequest)(nil),                // 9: twinsurge.relay.TailRequest
+	(*TailResponse)(nil),               // 10: twinsurge.relay.TailResponse
+	(*RecallRequest)(nil),              // 11: twinsurge.relay.RecallRequest
+	(*RecallResponse)(nil),             // 12: twinsurge.relay.RecallResponse
+	(*AppendRequest_Span)(nil),         // 13: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),         // 14: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil),     // 15: twinsurge.relay.AppendResponse.Receipt
+	nil,                                // 16: twinsurge.relay.ReadResponse.RefusalsEntry
+	(*Quotes_Quote)(nil),               // 17: twinsurge.relay.Quotes.Quote
+	(*leasepb.Step)(nil),               // 18: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 19: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 20: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 21: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 22: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 23: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 24: twinsurge.v1.ScanHistoryResponse
+	(*v1.ScanRangeRequest)(nil),        // 25: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 26: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
-	12, // 0: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	13, // 1: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	14, // 2: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	15, // 3: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	16, // 4: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	11, // 5: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 6: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 7: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 8: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
-	1,  // 9: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 10: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.AppendRequest
-	5,  // 11: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	7,  // 12: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	9,  // 13: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	17, // 14: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	2,  // 15: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 16: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
-	6,  // 17: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	8,  // 18: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	10, // 19: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	18, // 20: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 0: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	15, // 1: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	16, // 2: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	17, // 3: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	18, // 4: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	19, // 5: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	20, // 6: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	21, // 7: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 8: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	22, // 9: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	23, // 10: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	24, // 11: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	13, // 12: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 13: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 14: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 15: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	1,  // 16: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 17: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.AppendRequest
+	5,  // 18: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	7,  // 19: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	9,  // 20: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	25, // 21: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	11, // 22: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	2,  // 23: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 24: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
+	6,  // 25: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	8,  // 26: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	10, // 27: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	26, // 28: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	12, // 29: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -1085,13 +1291,18 @@ func file_twinsurge_relay_relay_proto_init() {
 	if File_twinsurge_relay_relay_proto != nil {
 		return
 	}
+	file_twinsurge_relay_relay_proto_msgTypes[11].OneofWrappers = []any{
+		(*RecallRequest_At)(nil),
+		(*RecallRequest_List)(nil),
+		(*RecallRequest_Scan)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,7 @@ func drawShape(w *world.World) shape {
 	s := shape{
 		cluster: settings.Cluster{Shards: world.Pick(w, 1, 1, 1, 2, 2, 3), Ranges: world.Pick(w, 1, 2, 3, 4),
 			MaxAge: world.Pick(w, 5*time.Second, time.Hour), MaxAhead: world.Pick(w, time.Second, time.Minute),
-			History: world.Pick(w, 20*time.Second, 15*time.Minute), Lease: world.Pick(w, time.Second, 2*time.Second), Resolution: 9, Price: rule.Default()},
+			History: world.Pick(w, 20*time.Second, 15*time.Minute), Lease: world.Pick(w, time.Second, 2*time.Second), Resolution: 9, PriceHistory: time.Hour, Price: rule.Default()},
 		tuning:          shard.DefaultTuning(),
 		nodes:           world.Pick(w, 3, 3, 3, 4, 5),
 		checkpointEvery: world.Pick(w, time.Second, 2*time.Second, 5*time.Second),

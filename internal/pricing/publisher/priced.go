@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -19,9 +20,10 @@ import (
 // priced is one load of a range's prices. It implements replica.Prices, and is guarded by the range's lock.
 type priced struct {
 	*board.Board
-	region event.Region
-	logger *slog.Logger
-	parsed board.Step // for its memory
+	history *history.History
+	region  event.Region
+	logger  *slog.Logger
+	parsed  board.Step // for its memory
 
 	load   uint64 // its name in bids; zero until the first tick
 	lateAt time.Duration
@@ -56,14 +58,22 @@ type premises struct {
 func (h *holding) inFlight() bool { return h.proposed > h.applied }
 
 // Loader returns what a replica.Host needs to keep a range's prices for a Publisher.
-func Loader(cluster *settings.Cluster, region event.Region, logger *slog.Logger) replica.LoadPrices {
+func Loader(cluster *settings.Cluster, region event.Region, share *history.Share, logger *slog.Logger) replica.LoadPrices {
 	return func(pieces []window.Piece, disk window.Disk) (_ replica.Prices, err error) {
 		r := &priced{Board: board.New(cluster), region: region, logger: logger}
+		var segments []window.Piece
 		for _, piece := range pieces {
+			if history.Owns(piece) {
+				segments = append(segments, piece)
+				continue
+			}
 			saved := make([]byte, piece.Size)
 			if _, err = disk.Piece(piece.ID).ReadAt(saved, 0); err == nil {
 				r.Board, err = board.Restore(cluster, saved)
 			}
+		}
+		if err == nil {
+			r.history, err = history.Load(segments, disk, priceHistory(cluster), share)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("loading a checkpoint's prices: %w", err)
@@ -82,6 +92,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 		return
 	}
 	r.Board.Apply(&r.parsed)
+	r.history.Add(step, &r.parsed)
 	if r.parsed.Region == r.region {
 		if r.checkedAt = r.parsed.Watermark; step.Term == r.term {
 			r.applied, r.checked = step.Seq, true
@@ -98,14 +109,25 @@ func (r *priced) confirm(step *leasepb.Step) {
 }
 
 // Cut implements replica.Prices.
-func (r *priced) Cut() replica.PricesCut { return cut(r.Snapshot()) }
-
-type cut func() []byte
-
-func (c cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
-	saved := c()
-	id, err := put(saved)
-	return []window.Piece{{ID: id, Size: int64(len(saved)), Meta: binary.AppendUvarint(nil, uint64(format.Prices.Newest)), Prices: true}}, err
+func (r *priced) Cut(watermark event.Millis) replica.PricesCut {
+	return cut{r.Snapshot(), r.history.Cut(watermark)}
 }
 
-func (cut) End(bool) {}
+type cut struct {
+	board func() []byte
+	*history.Cut
+}
+
+func (c cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
+	segments, err := c.Cut.Encode(put)
+	if err != nil {
+		return nil, err
+	}
+	saved := c.board()
+	id, err := put(saved)
+	return append(segments, window.Piece{ID: id, Size: int64(len(saved)), Meta: binary.AppendUvarint(nil, uint64(format.Prices.Newest)), Prices: true}), err
+}
+
+func priceHistory(cluster *settings.Cluster) event.Millis {
+	return event.Millis(cluster.PriceHistory.Milliseconds())
+}

@@ -12,6 +12,7 @@ package publisher
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -21,6 +22,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -30,9 +32,8 @@ const (
 	// tickPhase puts a tick late in a send beat: that beat's acks are out, and the steps ride in the next one's entry.
 	tickPhase = event.Millis(settings.SendBeat * 7 / 10 / time.Millisecond)
 
-	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for keepAtPar.
-	forgetTicks              = 256
-	keepAtPar   event.Millis = 3_600_000
+	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for longer than the history.
+	forgetTicks = 256
 )
 
 // Config sets up a Publisher.
@@ -42,6 +43,7 @@ type Config struct {
 	Leases  *lease.Holder
 	// State must have been given this package's Loader.
 	State *replica.Host
+	Share *history.Share // the same as the Loader has
 }
 
 // Publisher is the actor.Prices actor.
@@ -77,6 +79,7 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 			p.keepTicking()
 		}
 		p.view, p.round = msg, feed.Round(msg.Local)
+		p.Share.Divide(held(msg.Local, p.env.Self().Node))
 	case *leasepb.Committed:
 		if from.Region == p.region {
 			for _, step := range msg.Steps {
@@ -84,6 +87,16 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 			}
 		}
 	}
+}
+
+// held counts the ranges whose checkpoints a node is to have.
+func held(p *plan.Plan, node string) (ranges int) {
+	for r := range p.Ranges {
+		if slices.Contains(p.Holders(event.Range(r)), node) {
+			ranges++
+		}
+	}
+	return ranges
 }
 
 // with calls fn under a range's lock, if the range is served here.
@@ -115,7 +128,7 @@ func (p *Publisher) tick() {
 				candidacy[id] = lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
 			}
 			if (p.ticks+int(id))%forgetTicks == 0 && !r.inFlight() {
-				r.Forget(p.read(id, locked) - keepAtPar)
+				r.Forget(p.read(id, locked) - priceHistory(p.Cluster))
 			}
 			p.draft(id, r, locked, tenure, &drafts[id.LeaseShard(len(drafts))])
 		})

@@ -4,15 +4,18 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // Every exported method in this file may be called from any goroutine.
 
 var (
-	errNoLease  = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
-	errNotOwner = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
+	errNoLease   = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
+	errNotServed = refusal.New(refusal.Elsewhere, "this node isn't serving the range")
+	errNotOwner  = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
 )
 
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
@@ -59,4 +62,32 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 func (p *Publisher) Term(id event.Range) (term uint64) {
 	p.with(id, func(r *priced, _ replica.Locked) { term = p.Leases.Tenure(id, r.load).Term })
 	return term
+}
+
+// PriceHistory implements gateway.Prices.
+func (p *Publisher) PriceHistory(id event.Range) (v history.View, watermark event.Millis, err error) {
+	err = errNotServed
+	p.with(id, func(r *priced, locked replica.Locked) { v, watermark, err = r.history.View(), locked.Watermark(), nil })
+	return v, watermark, err
+}
+
+// Levels counts the cells by their multipliers, whichever region prices them, over the ranges whose leases this node holds.
+func (p *Publisher) Levels() map[rule.Tenths]uint64 {
+	levels := map[rule.Tenths]uint64{}
+	for id := range event.Range(p.Cluster.Ranges) {
+		p.with(id, func(r *priced, locked replica.Locked) {
+			if p.Leases.Tenure(id, r.load).Term == 0 {
+				return
+			}
+			atPar := locked.Windows().CellCount()
+			for q := range r.All {
+				if q.Value != rule.Par {
+					levels[q.Value]++
+					atPar--
+				}
+			}
+			levels[rule.Par] += uint64(max(atPar, 0))
+		})
+	}
+	return levels
 }

@@ -14,7 +14,7 @@ import (
 type Prices interface {
 	Apply(*leasepb.Step)
 	// Cut is called under the range's lock, and must be quick.
-	Cut() PricesCut
+	Cut(watermark event.Millis) PricesCut
 }
 
 // PricesCut is the Prices' part of a checkpoint in the making.

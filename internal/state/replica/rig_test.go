@@ -181,8 +181,8 @@ type noPrices struct{}
 
 func loadNoPrices([]window.Piece, window.Disk) (Prices, error) { return noPrices{}, nil }
 
-func (noPrices) Apply(*leasepb.Step) {}
-func (noPrices) Cut() PricesCut      { return noPrices{} }
-func (noPrices) End(bool)            {}
+func (noPrices) Apply(*leasepb.Step)        {}
+func (noPrices) Cut(event.Millis) PricesCut { return noPrices{} }
+func (noPrices) End(bool)                   {}
 
 func (noPrices) Encode(func([]byte) (window.PieceID, error)) ([]window.Piece, error) { return nil, nil }

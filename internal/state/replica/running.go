@@ -160,7 +160,7 @@ func (r *running) Cut() checkpoint.Cut {
 	if r.stopped {
 		return nil
 	}
-	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(), of: r, at: slices.Clone(r.at)}
+	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(r.leastMark()), of: r, at: slices.Clone(r.at)}
 }
 
 type cut struct {

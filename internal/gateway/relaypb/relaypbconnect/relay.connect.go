@@ -46,6 +46,8 @@ const (
 	RelayTailProcedure = "/twinsurge.relay.Relay/Tail"
 	// RelayScanProcedure is the fully-qualified name of the Relay's Scan RPC.
 	RelayScanProcedure = "/twinsurge.relay.Relay/Scan"
+	// RelayRecallProcedure is the fully-qualified name of the Relay's Recall RPC.
+	RelayRecallProcedure = "/twinsurge.relay.Relay/Recall"
 )
 
 // RelayClient is a client for the twinsurge.relay.Relay service.
@@ -57,6 +59,7 @@ type RelayClient interface {
 	// Reads the publications in this node's replica of a log shard.
 	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
+	Recall(context.Context, *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error)
 }
 
 // NewRelayClient constructs a client for the twinsurge.relay.Relay service. By default, it uses the
@@ -106,6 +109,12 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(relayMethods.ByName("Scan")),
 			connect.WithClientOptions(opts...),
 		),
+		recall: connect.NewClient[relaypb.RecallRequest, relaypb.RecallResponse](
+			httpClient,
+			baseURL+RelayRecallProcedure,
+			connect.WithSchema(relayMethods.ByName("Recall")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -117,6 +126,7 @@ type relayClient struct {
 	quote  *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
 	tail   *connect.Client[relaypb.TailRequest, relaypb.TailResponse]
 	scan   *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
+	recall *connect.Client[relaypb.RecallRequest, relaypb.RecallResponse]
 }
 
 // Ping calls twinsurge.relay.Relay.Ping.
@@ -149,6 +159,11 @@ func (c *relayClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRang
 	return c.scan.CallUnary(ctx, req)
 }
 
+// Recall calls twinsurge.relay.Relay.Recall.
+func (c *relayClient) Recall(ctx context.Context, req *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error) {
+	return c.recall.CallUnary(ctx, req)
+}
+
 // RelayHandler is an implementation of the twinsurge.relay.Relay service.
 type RelayHandler interface {
 	Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*connect.Response[relaypb.PingResponse], error)
@@ -158,6 +173,7 @@ type RelayHandler interface {
 	// Reads the publications in this node's replica of a log shard.
 	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
+	Recall(context.Context, *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error)
 }
 
 // NewRelayHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -203,6 +219,12 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(relayMethods.ByName("Scan")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relayRecallHandler := connect.NewUnaryHandler(
+		RelayRecallProcedure,
+		svc.Recall,
+		connect.WithSchema(relayMethods.ByName("Recall")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsurge.relay.Relay/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RelayPingProcedure:
@@ -217,6 +239,8 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 			relayTailHandler.ServeHTTP(w, r)
 		case RelayScanProcedure:
 			relayScanHandler.ServeHTTP(w, r)
+		case RelayRecallProcedure:
+			relayRecallHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -248,4 +272,8 @@ func (UnimplementedRelayHandler) Tail(context.Context, *connect.Request[relaypb.
 
 func (UnimplementedRelayHandler) Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Scan is not implemented"))
+}
+
+func (UnimplementedRelayHandler) Recall(context.Context, *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Recall is not implemented"))
 }

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/export"
+)
+
+// timeValue is a flag that is a time, or zero if it wasn't given.
+type timeValue client.Millis
+
+func timeFlag(cmd *cobra.Command, name, usage string) *client.Millis {
+	t := new(client.Millis)
+	cmd.Flags().Var((*timeValue)(t), name, usage)
+	return t
+}
+
+func (t *timeValue) Type() string   { return "time" }
+func (t *timeValue) String() string { return either(*t == 0, "", dateAndTime(int64(*t))) }
+
+func (t *timeValue) Set(text string) error {
+	if ms, err := strconv.ParseInt(text, 10, 64); err == nil {
+		*t = timeValue(ms)
+	} else if ago, err := time.ParseDuration(text); err == nil {
+		*t = timeValue(time.Now().Add(-ago.Abs()).UnixMilli())
+	} else if at, err := time.Parse(time.RFC3339, text); err == nil {
+		*t = timeValue(at.UnixMilli())
+	} else {
+		return errors.New("give how long ago, such as 10m, a time such as 2027-01-02T15:04:05Z, or Unix milliseconds")
+	}
+	return nil
+}
+
+const timeHelp = "A time is how long ago (10m), in RFC 3339 (2027-01-02T15:04:05Z), or in Unix milliseconds."
+
+func newHistoryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history CELL",
+		Short: "Show what a cell's multiplier was, and why",
+		Long: `Lists the publications of CELL, an H3 index or LAT,LNG, with the demand and supply
+that each was made from, its policy, and the cap that held it down.
+` + timeHelp,
+		Example: `  twinsurge history 40.7505,-73.9934 --from 10m --dir /tmp/surge
+  twinsurge history 892a100d2c3ffff --at 2027-01-02T15:04:05Z --json --dir /tmp/surge`,
+		Args: cobra.ExactArgs(1),
+	}
+	from, to := timeFlag(cmd, "from", "the start; left out, all that is kept"), timeFlag(cmd, "to", "the end; left out, now")
+	at, asJSON := timeFlag(cmd, "at", "show only the publication that was in force then"), jsonFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("at", "from")
+	cmd.MarkFlagsMutuallyExclusive("at", "to")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		cell, err := parsePlace(args[0], c.Resolution())
+		if err != nil {
+			return err
+		}
+		list := new(apiv1.ListMultipliersResponse)
+		if *at == 0 {
+			list, err = c.History(ctx, cell, *from, *to)
+		} else {
+			var m *apiv1.Multiplier
+			m, err = c.MultiplierAt(ctx, cell, *at)
+			list.Publications, list.Partial = []*apiv1.Multiplier{m}, m.GetPartial()
+		}
+		if err != nil {
+			return err
+		} else if *asJSON {
+			return printJSON(cmd.OutOrStdout(), asInAPI{list})
+		}
+		printHistory(cmd, list)
+		return nil
+	})
+}
+
+func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
+	t := newTable(cmd.OutOrStdout(), "PUBLISHED", "MULTIPLIER", "DEMAND", "SUPPLY", "POLICY", "CAP", "OWNER", "VERSION")
+	for _, m := range list.Publications {
+		published := either(m.PublishedMs == 0, "never", time.UnixMilli(m.PublishedMs).Format("2006-01-02T15:04:05.000Z07:00"))
+		t.row(published, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version)
+	}
+	if t.flush(); list.Partial {
+		fmt.Fprintln(cmd.OutOrStdout(), "PARTIAL: the regions are not level, so later publications may be missing")
+	}
+}
+
+func newExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the history of prices as Parquet",
+		Long: `Writes every cell's publications to FILE, one row each, with the API's names for columns.
+` + timeHelp + `
+It fails, though it leaves the file, if part of the span has expired or may be missing.`,
+		Example: `  twinsurge export prices.parquet --from 30m --dir /tmp/surge
+  duckdb -c "select cell, max(multiplier) from 'prices.parquet' group by cell"`,
+		Args: cobra.ExactArgs(1),
+	}
+	connection, region := connectionFlags(cmd), regionFlag(cmd, "region", "ask only this region")
+	from, to := timeFlag(cmd, "from", "the start; left out, all that is kept"), timeFlag(cmd, "to", "the end; left out, now")
+	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		now := client.Millis(time.Now().UnixMilli())
+		e := &export.Export{From: *from, To: min(cmp.Or(*to, now), now), OnProgress: exportProgress(cmd)}
+		if e.Zone, err = parseZone(*place); err != nil {
+			return err
+		}
+		if e.Cluster, err = connection.dial(cmd.Context(), *region); err != nil {
+			return err
+		}
+		defer e.Cluster.Close()
+		done, err := exportTo(cmd.Context(), e, args[0])
+		switch {
+		case err != nil:
+			return err
+		case done.Expired != 0:
+			err = fmt.Errorf("the file lacks publications from before %s, which have expired", dateAndTime(int64(done.Expired)))
+		case done.Partial:
+			err = errors.New("the regions are not level, so the file may lack the other region's latest publications; see 'twinsurge status'")
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s publications to %s.\n", humanize.Comma(done.Rows), args[0])
+		return err
+	}
+	return cmd
+}
+
+// parseZone returns the zone of a place, or zero for none.
+func parseZone(place string) (client.Cell, error) {
+	if place == "" {
+		return 0, nil
+	}
+	cell, err := parsePlace(place, usualResolution)
+	return cell.Zone(), err
+}
+
+func exportProgress(cmd *cobra.Command) func(export.Progress) {
+	report, last := progressTo(cmd), time.Now()
+	return func(p export.Progress) {
+		if time.Since(last) >= time.Second {
+			last = time.Now()
+			report(fmt.Sprintf("%d of %d ranges, %s publications", p.RangesDone, p.Ranges, humanize.Comma(p.Rows)))
+		}
+	}
+}
+
+// exportTo names the file only once it is whole.
+func exportTo(ctx context.Context, e *export.Export, path string) (done export.Progress, _ error) {
+	file, err := os.Create(path + ".unfinished")
+	if err != nil {
+		return done, err
+	}
+	defer os.Remove(file.Name())
+	out := bufio.NewWriter(file)
+	done, err = e.Write(ctx, out)
+	if err := cmp.Or(err, out.Flush(), file.Sync(), file.Close()); err != nil {
+		return done, err
+	}
+	return done, os.Rename(file.Name(), path)
+}

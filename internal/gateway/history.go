@@ -1,0 +1,245 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/schema"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+const (
+	maxListed, maxScanned = 20_000, 10_000 // publications in one answer
+	// A span's publications are all committed within so many leases of its end: a step that took longer has lost its term.
+	leasesToCommit = 2
+)
+
+func (g *Gateway) multiplierAt(ctx context.Context, req *apiv1.GetMultiplierRequest) (*apiv1.Multiplier, error) {
+	res, err := g.recall(ctx, &relaypb.RecallRequest{Question: &relaypb.RecallRequest_At{At: req}})
+	return res.GetAt(), err
+}
+
+func (g *Gateway) listMultipliers(ctx context.Context, req *apiv1.ListMultipliersRequest) (*apiv1.ListMultipliersResponse, error) {
+	res, err := g.recall(ctx, &relaypb.RecallRequest{Question: &relaypb.RecallRequest_List{List: req}})
+	return res.GetList(), err
+}
+
+func (g *Gateway) scanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest) (*apiv1.ScanHistoryResponse, error) {
+	res, err := g.recall(ctx, &relaypb.RecallRequest{Question: &relaypb.RecallRequest_Scan{Scan: req}})
+	return res.GetScan(), err
+}
+
+// recall has one of a range's replicas read its history. They may have kept
+// different amounts of it, so only the last one's "too old" is final.
+func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
+	q, err := g.parseRecall(req)
+	if err = cmp.Or(err, g.placed()); err != nil {
+		return nil, err
+	}
+	visit := visitOf(ctx)
+	req.Client = string(visit.client)
+	type answer = *relaypb.RecallResponse
+	var found answer
+	var refused *refusal.Error
+	s := search[event.Range, answer]{questions: []event.Range{q.id}, hedge: scanHedge, patience: ownerPatience,
+		nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(g.Region).ranges[id].planned) },
+		ask: func(to *peer, _ []event.Range, done func([]answer, error)) {
+			go func(ctx context.Context) {
+				if to == g.self {
+					done([]answer{g.recallHere(ctx, req)}, nil)
+					return
+				}
+				res, err := call(to, slowCallLimit, req, to.relay.Recall)
+				done([]answer{res}, err)
+			}(withoutVisit(ctx))
+		},
+		settle: func(_ int, _ *peer, a *answer) bool {
+			switch r := decodeRefusal((*a).Refusal); {
+			case r == nil:
+				found = *a
+			case r.Reason != refusal.Elsewhere:
+				refused = r
+				return r.Reason != refusal.TooOld
+			}
+			return found != nil
+		},
+		enough: func(int) bool { return refused != nil }}
+	if s.run(ctx); found == nil {
+		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", q.id))
+	}
+	size := len(found.List.GetPublications()) + len(found.Scan.GetRecords())
+	visit.resume(size)
+	return found, visit.hold(size * bytesPerQuote)
+}
+
+// recollection is a RecallRequest that has been checked.
+type recollection struct {
+	id   event.Range
+	cell event.Cell
+	history.Query
+	// start is that of the history by the clock. All replicas have at least that much, unless their disks are short.
+	start event.Millis
+	field string // that gave From
+}
+
+func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ error) {
+	var refused *refusal.Error
+	now := g.Clock.Now()
+	q.start, q.field = now-millis(g.Cluster.PriceHistory), "from_ms"
+	switch question := req.Question.(type) {
+	case *relaypb.RecallRequest_At:
+		q.cell, refused = schema.Cell("cell", question.At.GetCell(), g.Resolution)
+		q.id, q.From, q.To, q.field = q.cell.Range(g.Cluster.Ranges), event.Millis(question.At.GetAtMs()), event.Millis(question.At.GetAtMs()), "at_ms"
+		if q.From > now+millis(g.Cluster.MaxAhead) {
+			refused = refusal.New(refusal.TooNew, "at_ms: it is %d ms in the future; leave it out for the present multiplier", q.From-now)
+		}
+	case *relaypb.RecallRequest_List:
+		q.cell, refused = schema.Cell("cell", question.List.GetCell(), g.Resolution)
+		q.id, q.From, q.To = q.cell.Range(g.Cluster.Ranges), event.Millis(question.List.GetFromMs()), event.Millis(question.List.GetToMs())
+	default:
+		refused = g.parseScan(req.GetScan(), &q)
+	}
+	switch q.To = cmp.Or(q.To, math.MaxInt64); {
+	case refused != nil:
+		return q, refused
+	case q.To < q.From:
+		return q, invalid("to_ms", "it is before from_ms")
+	case q.From != 0 && q.From < q.start-millis(clockSkew) && req.GetScan() == nil:
+		return q, tooOld(q.field, q.start)
+	case q.To < q.start-millis(clockSkew):
+		return q, tooOld("to_ms", q.start)
+	}
+	return q, nil
+}
+
+func tooOld(field string, start event.Millis) *refusal.Error {
+	return refusal.New(refusal.TooOld, "%s: the history of prices goes back only to %d; see --price-history", field, start)
+}
+
+const cursorForm = "%d-%d"
+
+func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *refusal.Error {
+	if int64(req.GetRange()) >= int64(g.Cluster.Ranges) {
+		return invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
+	}
+	q.id, q.From, q.To = event.Range(req.GetRange()), event.Millis(req.GetFromMs()), event.Millis(req.GetToMs())
+	q.Limit = int(min(cmp.Or(req.GetLimit(), maxScanned), maxScanned))
+	if _, err := fmt.Sscanf(req.GetCursor(), cursorForm, &q.After[0], &q.After[1]); err != nil && req.GetCursor() != "" {
+		return invalid("cursor", "give that of an earlier page, or none")
+	}
+	zone, err := parseZone(req.GetZone())
+	q.Zone = zone
+	return refusalOf(err)
+}
+
+func (r relay) Recall(ctx context.Context, req *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error) {
+	return connect.NewResponse(r.g.recallHere(ctx, req.Msg)), nil
+}
+
+func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *relaypb.RecallResponse {
+	res, err := g.readHistory(ctx, req)
+	if err == nil {
+		return res
+	}
+	if errors.Is(err, history.ErrTooMany) {
+		err = refusal.New(refusal.TooLarge, "the span has more than %d publications: ask for a shorter one", maxListed)
+	} else if _, refused := errors.AsType[*refusal.Error](err); !refused { // the range's other replica has its own disk
+		err = refusal.New(refusal.Elsewhere, "this node can't read the history from its disk: %v", err)
+	}
+	return &relaypb.RecallResponse{Refusal: encodeRefusal(refusalOf(err))}
+}
+
+// readHistory waits its turn behind live reads.
+func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
+	q, err := g.parseRecall(req)
+	if err != nil {
+		return nil, err
+	}
+	// A multiplier that anyone has been given was committed before now, and this replica may be a moment behind that.
+	now := g.Clock.Now()
+	complete := min(now, min(q.To, now)+leasesToCommit*millis(g.Cluster.Lease))
+	view, watermark, err := g.Prices.PriceHistory(q.id)
+	if err == nil && req.GetScan() == nil && watermark < complete && !partial(watermark, now) {
+		waiting, cancel := context.WithTimeout(ctx, partialAge)
+		g.State.Await(waiting, q.id, complete)
+		cancel()
+		view, watermark, err = g.Prices.PriceHistory(q.id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {
+		return nil, tooOld(q.field, q.start)
+	}
+	turn, refused := g.Admission.Background.Join(admission.Client(req.Client), admission.Read)
+	if refused != nil {
+		return nil, refused
+	}
+	defer turn.End()
+	res := new(relaypb.RecallResponse)
+	switch req.Question.(type) {
+	case *relaypb.RecallRequest_At:
+		res.At, err = g.inForce(view, &q, watermark, watermark < complete)
+	case *relaypb.RecallRequest_List:
+		res.List, err = listed(view, &q, watermark < complete)
+	default:
+		res.Scan, err = scanned(view, &q, watermark)
+	}
+	return res, err
+}
+
+func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Millis, incomplete bool) (*apiv1.Multiplier, error) {
+	r, err := view.At(q.cell, q.To)
+	if r == nil {
+		r = &history.Record{Publication: board.Publication{Watermark: min(watermark, q.To)}, Region: g.Cluster.Home(q.cell.Zone())}
+		r.Cell, r.Value, r.Previous = q.cell, rule.Par, rule.Par
+	}
+	m := recorded(r)
+	m.Partial = incomplete
+	return m, err
+}
+
+func listed(view history.View, q *recollection, incomplete bool) (*apiv1.ListMultipliersResponse, error) {
+	res, from := &apiv1.ListMultipliersResponse{Partial: incomplete}, q.From
+	if from == 0 {
+		first, err := view.At(q.cell, q.start)
+		if from = q.start + 1; err != nil {
+			return nil, err
+		} else if first != nil {
+			res.Publications = append(res.Publications, recorded(first))
+		}
+	}
+	records, err := view.Between(q.cell, from, q.To, maxListed)
+	for i := range records {
+		res.Publications = append(res.Publications, recorded(&records[i]))
+	}
+	return res, err
+}
+
+func scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {
+	page, err := view.Next(q.Query)
+	res := &apiv1.ScanHistoryResponse{Cursor: fmt.Sprintf(cursorForm, page.Next[0], page.Next[1]), More: page.More, Skipped: page.Skipped,
+		WatermarkMs: int64(watermark), FromMs: int64(view.Start())}
+	for i := range page.Records {
+		r := &page.Records[i]
+		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})
+	}
+	return res, err
+}
+
+// recorded returns a publication as it was when it was made, and so the same from either region.
+func recorded(r *history.Record) *apiv1.Multiplier {
+	return (&quote{Publication: r.Publication, region: r.Region, node: r.Node}).message(r.Since())
+}

@@ -1,0 +1,151 @@
+package history
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/history/historypb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+const (
+	fanIn = 8
+	// Segments expire whole, so none may hold more than one part in this many of the history.
+	// That is also how much expires at once, since each time costs a new base.
+	parts = 8
+	// Nor is one rewritten that would be larger than this. It is built in memory.
+	maxSegmentBytes = 16 << 20
+)
+
+// Cut is the History's part of a checkpoint in the making.
+type Cut struct {
+	View
+	of      *History
+	horizon event.Millis // what was no longer in force by then may go
+	put     func([]byte) (window.PieceID, error)
+}
+
+// Cut is quick. The time that it goes by is the older of the range's watermarks, so that one region's wrong clock wipes nothing.
+func (h *History) Cut(watermark event.Millis) *Cut {
+	return &Cut{View: h.view, of: h, horizon: watermark - h.keep}
+}
+
+// Encode runs without the lock. It passes each new segment to put, and returns all that the checkpoint needs.
+func (c *Cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
+	c.put, c.segments = put, slices.Clone(c.segments)
+	// A segment that can't be read is left alone, for the store to mend.
+	// These come first because the new one can't be read until the checkpoint is committed.
+	if expired, _ := c.expire(); !expired {
+		_ = c.compact()
+	}
+	if err := c.storeUnsaved(); err != nil {
+		return nil, err
+	}
+	pieces := make([]window.Piece, len(c.segments))
+	for i := range c.segments {
+		pieces[i] = c.segments[i].Piece
+	}
+	return pieces, nil
+}
+
+// End is called under the lock.
+func (c *Cut) End(saved bool) {
+	if v := &c.of.view; saved {
+		v.segments, v.unsaved = c.segments, slices.Clone(v.unsaved[len(c.unsaved):])
+	}
+}
+
+// replace stores a segment in place of those in [from, to).
+func (c *Cut) replace(from, to int, s segment, data []byte) error {
+	id, err := c.put(data)
+	if err == nil {
+		s.Piece = window.Piece{ID: id, Size: int64(len(data)), Meta: s.note(), Prices: true}
+		c.segments = slices.Replace(c.segments, from, to, s)
+	}
+	return err
+}
+
+func (c *Cut) storeUnsaved() error {
+	if len(c.unsaved) == 0 {
+		return nil
+	}
+	var s segment
+	steps := new(historypb.Steps)
+	for _, u := range c.unsaved {
+		s.join(u.extent)
+		steps.Steps = append(steps.Steps, u.Step)
+	}
+	data, err := proto.Marshal(steps)
+	if err != nil {
+		return err
+	}
+	return c.replace(len(c.segments), len(c.segments), s, data)
+}
+
+// compact rewrites the oldest run of segments of one level that is due.
+func (c *Cut) compact() error {
+	for from, to := 0, 0; from < len(c.segments); from = max(to, from+1) {
+		merged, bytes := segment{level: c.segments[from].level + 1}, int64(0)
+		full := false
+		for to = from; to < len(c.segments) && c.segments[to].level == c.segments[from].level && !full; to++ {
+			merged.join(c.segments[to].extent)
+			bytes += c.segments[to].Size
+			full = to+1-from == fanIn || bytes > maxSegmentBytes || c.of.share.exceeded(bytes*parts) || merged.to-merged.from > c.of.keep/parts
+		}
+		// Steps are always rewritten. Of later levels only a whole run is, or large ones would be again and again.
+		if full && (merged.level == 1 || to-from == fanIn) {
+			return c.rewrite(from, to, merged)
+		}
+	}
+	return nil
+}
+
+func (c *Cut) rewrite(from, to int, merged segment) error {
+	w := newWriter()
+	for i := from; i < to; i++ {
+		if err := c.segments[i].each(c.disk, anyCell, w.add); err != nil {
+			return err
+		}
+	}
+	return c.replace(from, to, merged, w.finish())
+}
+
+// expire folds the oldest segments into the base, once they are a part of the history by age or by size.
+func (c *Cut) expire() (bool, error) {
+	first, bytes := 0, c.Bytes()
+	if len(c.segments) > 0 && c.segments[0].level == baseLevel {
+		first = 1
+	}
+	crowded := c.of.share.exceeded(bytes)
+	if first == len(c.segments) || !crowded && c.segments[first].to >= c.horizon-c.of.keep/parts {
+		return false, nil
+	}
+	to := first
+	for ; to < len(c.segments) && (c.segments[to].to < c.horizon || crowded && c.of.share.exceeded(bytes+bytes/parts)); to++ {
+		bytes -= c.segments[to].Size
+	}
+	base, inForce := segment{level: baseLevel}, map[event.Cell]*Record{}
+	for i := range to {
+		base.join(c.segments[i].extent)
+		if err := c.segments[i].each(c.disk, anyCell, func(r *Record) {
+			if last := inForce[r.Cell]; last == nil {
+				inForce[r.Cell] = new(*r)
+			} else if r.outranks(last) {
+				*last = *r
+			}
+		}); err != nil {
+			return false, err
+		}
+	}
+	w := newWriter()
+	for _, cell := range slices.Sorted(maps.Keys(inForce)) {
+		if r := inForce[cell]; r.Value != rule.Par || r.Published >= base.to-c.of.keep {
+			w.add(r)
+		}
+	}
+	return true, c.replace(0, to, base, w.finish())
+}

@@ -1,0 +1,182 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/state/window"
+)
+
+// ErrTooMany means that a span holds more publications than were asked for.
+var ErrTooMany = errors.New("too many publications")
+
+// View is a History at one moment. It needs no lock, and may read the disk.
+type View struct {
+	disk     window.Disk
+	segments []segment
+	unsaved  []unsaved
+}
+
+// Start returns the time from which nothing is missing, or zero if nothing has expired.
+func (v View) Start() event.Millis { return v.base().to }
+
+func (v View) base() extent {
+	if len(v.segments) == 0 || v.segments[0].level != baseLevel {
+		return extent{}
+	}
+	return v.segments[0].extent
+}
+
+// Bytes returns its size on the disk.
+func (v View) Bytes() (bytes int64) {
+	for i := range v.segments {
+		bytes += v.segments[i].Size
+	}
+	return bytes
+}
+
+// part is a segment, or the steps that none holds yet.
+type part struct {
+	extent
+	each func(only event.Cell, fn func(*Record)) error
+}
+
+// parts lists them in the order of their adding, but for the steps up to a Cursor.
+func (v View) parts(after Cursor) (parts []part) {
+	later := func(e *extent) bool { return e.last[0] > after[0] || e.last[1] > after[1] }
+	for i := range v.segments {
+		if s := &v.segments[i]; later(&s.extent) {
+			parts = append(parts, part{s.extent, func(only event.Cell, fn func(*Record)) error { return s.each(v.disk, only, fn) }})
+		}
+	}
+	var recent extent
+	var steps []*leasepb.Step
+	for i := range v.unsaved {
+		if u := &v.unsaved[i]; later(&u.extent) {
+			recent.join(u.extent)
+			steps = append(steps, u.Step)
+		}
+	}
+	return append(parts, part{recent, func(only event.Cell, fn func(*Record)) error { return eachInSteps(steps, only, fn) }})
+}
+
+// Between returns a cell's publications from one time to another, both included, the oldest first.
+func (v View) Between(cell event.Cell, from, to event.Millis, limit int) (found []Record, _ error) {
+	for _, p := range v.parts(Cursor{}) {
+		if p.to < from || p.from > to {
+			continue
+		}
+		if err := p.each(cell, func(r *Record) {
+			if !r.Restated && from <= r.Published && r.Published <= to && len(found) <= limit {
+				found = append(found, *r)
+			}
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if len(found) > limit {
+		return nil, ErrTooMany
+	}
+	slices.SortFunc(found, func(a, b Record) int {
+		return cmp.Or(cmp.Compare(a.Published, b.Published), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
+	})
+	return found, nil
+}
+
+// At returns the publication that was in force for a cell at a time from Start on, if it had one.
+func (v View) At(cell event.Cell, t event.Millis) (inForce *Record, _ error) {
+	var made Record // the last that was not restated
+	for _, p := range v.parts(Cursor{}) {
+		if p.from > t {
+			continue
+		}
+		if err := p.each(cell, func(r *Record) {
+			if r.Since() > t || inForce != nil && !r.outranks(inForce) {
+				return
+			}
+			if inForce == nil {
+				inForce = new(Record)
+			}
+			if *inForce = *r; !r.Restated {
+				made = *r
+			}
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if inForce != nil && inForce.Restated && inForce.Version == made.Version && inForce.Published == made.Published {
+		return &made, nil
+	}
+	return inForce, nil
+}
+
+// Page is a stretch of a range's history.
+type Page struct {
+	Records []Record // in order of commit
+	Next    Cursor
+	More    bool // there may be more already
+	Skipped bool // some after the Cursor had expired
+}
+
+// Query picks out the records of a Page.
+type Query struct {
+	After    Cursor
+	From, To event.Millis // of Since, both included
+	Zone     event.Cell   // or zero for all
+	Limit    int          // exceeded only to finish a step
+}
+
+// Next returns the records that follow a Cursor, from at most one segment.
+func (v View) Next(q Query) (Page, error) {
+	expired := v.base().last
+	page := Page{Next: q.After, Skipped: q.After != Cursor{} && (q.After[0] < expired[0] || q.After[1] < expired[1])}
+	parts := v.parts(q.After)
+	for i, p := range parts {
+		if p.to < q.From || p.from > q.To {
+			page.pass(p.last)
+			continue
+		}
+		page.More = i < len(parts)-1
+		return page, page.fill(p, &q)
+	}
+	return page, nil
+}
+
+func (page *Page) pass(last Cursor) {
+	page.Next = Cursor{max(page.Next[0], last[0]), max(page.Next[1], last[1])}
+}
+
+// fill reads twice, first to find how far it can go, as a segment is not in order of time and may be far larger than a Page.
+func (page *Page) fill(p part, q *Query) error {
+	wanted := func(r *Record) bool {
+		return r.Commit > q.After[r.Region] && q.From <= r.Since() && r.Since() <= q.To && (q.Zone == 0 || r.Cell.Zone() == q.Zone)
+	}
+	counts := map[event.Millis]int{}
+	if err := p.each(anyCell, func(r *Record) {
+		if wanted(r) {
+			counts[r.Commit]++
+		}
+	}); err != nil {
+		return err
+	}
+	through, taken := max(p.last[0], p.last[1]), 0
+	for _, commit := range slices.Sorted(maps.Keys(counts)) {
+		if taken += counts[commit]; taken >= q.Limit {
+			through, page.More = commit, true
+			break
+		}
+	}
+	page.Records = make([]Record, 0, taken)
+	page.pass(Cursor{min(p.last[0], through), min(p.last[1], through)})
+	err := p.each(anyCell, func(r *Record) {
+		if r.Commit <= through && wanted(r) {
+			page.Records = append(page.Records, *r)
+		}
+	})
+	slices.SortStableFunc(page.Records, func(a, b Record) int { return cmp.Compare(a.Commit, b.Commit) })
+	return err
+}
