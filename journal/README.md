@@ -41,6 +41,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
+| [history](history.md) | Where every publication is kept, and what that costs |
 | [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |

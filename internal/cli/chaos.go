@@ -94,6 +94,7 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	if report.LongestTakeoverMS > 0 {
 		t.row("longest takeover", time.Duration(report.LongestTakeoverMS)*time.Millisecond)
 	}
+	t.row("publications in the histories", report.HistoryChecked)
 	t.row("violations", report.Violations)
 	t.flush()
 	for _, v := range report.Examples {

@@ -6,7 +6,7 @@ type ChaosBug struct {
 	Faults string // the kinds that the run causes
 }
 
-// ChaosBugs has one or more for each of the rules on prices, takeovers, caps and the policy.
+// ChaosBugs has one or more for each of the rules on prices, takeovers, caps, the policy and the history.
 var ChaosBugs = []ChaosBug{
 	{Bug{"a new holder starts every price at 1.0", "pricing/publisher/publisher.go",
 		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price_reset"}, "kill"},
@@ -50,4 +50,11 @@ var ChaosBugs = []ChaosBug{
 		"l.draft = l.draft.Merge(msg.Register)", "", "steering_diverged"}, "cut"},
 	{Bug{"a merge undoes a lifting", "settings/register/register.go",
 		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
+
+	{Bug{"a checkpoint drops the steps that came while it was written", "pricing/history/cut.go",
+		"slices.Clone(v.unsaved[len(c.unsaved):])", "nil", "history_lacks"}, "slow_disk"},
+	{Bug{"a restart forgets the history", "pricing/publisher/priced.go",
+		"history.Load(segments,", "history.Load(segments[:0],", "history_lacks"}, "region_power_loss"},
+	{Bug{"each region keeps only its own publications", "pricing/publisher/priced.go",
+		"r.history.Add(step, &r.parsed)", "if r.parsed.Region == r.region { r.history.Add(step, &r.parsed) }", "history_diverged"}, "cut"},
 }

@@ -90,11 +90,14 @@ func (c *Cut) storeUnsaved() error {
 func (c *Cut) compact() error {
 	for from, to := 0, 0; from < len(c.segments); from = max(to, from+1) {
 		merged, bytes := segment{level: c.segments[from].level + 1}, int64(0)
-		full := false
+		full, run := false, fanIn
+		if from == 0 && merged.level == 1 && len(c.unsaved) > 0 {
+			run -= int(c.unsaved[0].Range % fanIn) // so that a node's ranges don't all rewrite in the same rounds
+		}
 		for to = from; to < len(c.segments) && c.segments[to].level == c.segments[from].level && !full; to++ {
 			merged.join(c.segments[to].extent)
 			bytes += c.segments[to].Size
-			full = to+1-from == fanIn || bytes > maxSegmentBytes || c.of.share.exceeded(bytes*parts) || merged.to-merged.from > c.of.keep/parts
+			full = to+1-from == run || bytes > maxSegmentBytes || c.of.share.exceeded(bytes*parts) || merged.to-merged.from > c.of.keep/parts
 		}
 		// Steps are always rewritten. Of later levels only a whole run is, or large ones would be again and again.
 		if full && (merged.level == 1 || to-from == fanIn) {

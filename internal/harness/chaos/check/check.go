@@ -47,6 +47,8 @@ const (
 	PolicyBroken     Rule = "policy_broken"
 	SteeringLost     Rule = "steering_lost"
 	SteeringDiverged Rule = "steering_diverged"
+	HistoryLacks     Rule = "history_lacks"
+	HistoryDiverged  Rule = "history_diverged"
 	AcrossCut        Rule = "across_cut"
 	Paused           Rule = "paused"
 	Stale            Rule = "stale"
@@ -82,6 +84,8 @@ type Verdict struct {
 	// Steers are the changes of caps and policy that were acknowledged, and CappedReads the multipliers that a cap bound.
 	Steers      int64 `json:"steers"`
 	CappedReads int64 `json:"capped_reads"`
+	// HistoryChecked counts the publications in the histories that were read at the end.
+	HistoryChecked int64 `json:"history_checked"`
 	// LongestPauseMS is the longest that a request was held up, by mode.
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
 	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.
@@ -119,6 +123,7 @@ type Checker struct {
 	prices        map[string]*priceHistory
 	streams       map[streamCell]position
 	failingSince  map[nodeWork]record.Time
+	histories     map[string][]*record.Call // the whole ones, by cell
 	finals        map[string]*finalRead
 	clashReported bool
 }
@@ -131,6 +136,7 @@ func New(notify func(Violation)) *Checker {
 		notify:       notify,
 		ledger:       newLedger(),
 		steering:     newSteering(),
+		histories:    map[string][]*record.Call{},
 		prices:       map[string]*priceHistory{},
 		streams:      map[streamCell]position{},
 		failingSince: map[nodeWork]record.Time{},
@@ -170,6 +176,7 @@ func (c *Checker) Finish() Verdict {
 	}
 	c.checkFinalsCover()
 	c.checkSteeringKept()
+	c.checkHistoriesCover()
 	c.checkLinearizable()
 	return c.verdict
 }
@@ -205,6 +212,8 @@ func (c *Checker) judge(call *record.Call) {
 		c.checkSend(call)
 	case call.Read != nil:
 		c.checkRead(call)
+	case call.History != nil:
+		c.checkHistory(call)
 	case call.Steer != nil:
 		c.checkSteer(call)
 	case call.OK():

@@ -20,6 +20,8 @@ func workOf(call *record.Call) string {
 		return "send"
 	case call.Read != nil:
 		return "read"
+	case call.History != nil:
+		return "read of the history"
 	case call.Steer != nil:
 		return "call about caps or the policy"
 	}

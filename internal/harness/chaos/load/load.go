@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
@@ -197,7 +199,32 @@ func (l *Load) ReadFinal(ctx context.Context) error {
 	if l.Steer {
 		l.listFinal(ctx)
 	}
+	l.readHistories(ctx, end)
 	return nil
+}
+
+// readHistories reads each cell's from both regions, and from other nodes for as long as it isn't whole.
+func (l *Load) readHistories(ctx context.Context, end int64) {
+	const span, attempts = 55 * time.Minute, 20 // of the hour that a cluster keeps
+	var readers errgroup.Group
+	readers.SetLimit(8)
+	for i, cell := range l.city.all {
+		readers.Go(func() error {
+			random := rand.New(rand.NewPCG(l.Seed, 300+uint64(i)))
+			for region := range record.Regions {
+				for range attempts {
+					h := &record.History{Cell: cell, FromMS: end - span.Milliseconds(), ToMS: end}
+					call := &record.Call{History: h}
+					l.call(ctx, l.pickNode(random, region), call, fmt.Sprintf("/v1/cells/%s/multipliers?from_ms=%d&to_ms=%d", cell, h.FromMS, end), nil, h)
+					if call.OK() && !h.Partial || !Sleep(ctx, retryPause) {
+						break
+					}
+				}
+			}
+			return nil
+		})
+	}
+	_ = readers.Wait()
 }
 
 // readEverywhere puts one read to every node: to one after another, unless there are many.

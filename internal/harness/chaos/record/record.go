@@ -95,7 +95,7 @@ type Conditions struct {
 }
 
 // A Call is one request and its answer, or one line of a stream. One of Send,
-// Read, Price and Steer is set.
+// Read, Price, Steer and History is set.
 type Call struct {
 	Node   string `json:"node"`
 	Region int    `json:"region"`
@@ -114,6 +114,8 @@ type Call struct {
 	Read  *Read  `json:"read,omitempty"`
 	Price *Price `json:"price,omitempty"`
 	Steer *Steer `json:"steer,omitempty"`
+
+	History *History `json:"history,omitempty"`
 }
 
 // OK reports whether the call got a well-formed, positive answer.
@@ -146,6 +148,15 @@ type Price struct {
 	Stream  int64        `json:"stream,omitempty"`
 	Answers []Multiplier `json:"answers,omitempty"`
 	Refused []Refused    `json:"refused,omitempty"`
+}
+
+// A History asks for a cell's publications, after the last fault.
+type History struct {
+	Cell         string       `json:"cell"`
+	FromMS       int64        `json:"from_ms"`
+	ToMS         int64        `json:"to_ms"`
+	Publications []Multiplier `json:"publications,omitempty"`
+	Partial      bool         `json:"partial,omitempty"`
 }
 
 // A File holds a record as JSON lines, compressed with zstd.

@@ -1,0 +1,60 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// lossSpan is how long before a region is declared lost or overridden its last publications may have been made.
+const lossSpan = 10 * time.Second
+
+// checkHistory holds a cell's history, read at the end, to every multiplier that was given out and to the other region's.
+func (c *Checker) checkHistory(call *record.Call) {
+	listed := call.History
+	calls := c.histories[listed.Cell]
+	if c.histories[listed.Cell] = calls; !call.OK() || listed.Partial {
+		return
+	}
+	c.histories[listed.Cell] = append(calls, call)
+	if other := c.histories[listed.Cell][0]; !slices.Equal(other.History.Publications, listed.Publications) {
+		c.blame(call, HistoryDiverged, "it has %d publications of %s, and %s %d or other ones", len(listed.Publications), listed.Cell, other.Node, len(other.History.Publications))
+	}
+	type publication struct {
+		version, policy uint64
+		cap             string
+		value           [5]int64
+	}
+	identify := func(m record.Multiplier) publication {
+		return publication{m.Version, m.PolicyVersion, m.Cap, valueOf(m)}
+	}
+	kept := map[publication]bool{}
+	for _, m := range listed.Publications {
+		kept[identify(m)] = true
+		c.checkStep(call, m)
+	}
+	c.verdict.HistoryChecked += int64(len(listed.Publications))
+	for _, s := range c.priceHistory(listed.Cell).seen {
+		if listed.FromMS <= s.PublishedMS && s.PublishedMS <= listed.ToMS && !kept[identify(s.Multiplier)] && !c.mayBeLost(s) {
+			c.blame(call, HistoryLacks, "%+v, which was given out at %v, is not among the cell's %d publications", s.Multiplier, s.at, len(listed.Publications))
+		}
+	}
+}
+
+// mayBeLost reports whether a publication may have been only on disks that were then destroyed.
+func (c *Checker) mayBeLost(s sighting) bool {
+	published := min(record.FromMS(s.PublishedMS), s.at)
+	return !c.timeline.throughout(published, published.Add(lossSpan), func(c record.Conditions) bool { return c.Lost == "" && c.Overridden == "" })
+}
+
+// checkHistoriesCover requires both regions to have given a whole history of every cell that was asked for.
+func (c *Checker) checkHistoriesCover() {
+	for cell, calls := range c.histories {
+		for region, name := range record.Regions {
+			if !slices.ContainsFunc(calls, func(call *record.Call) bool { return call.Region == region }) {
+				c.fail(HistoryLacks, "%s gave no whole history of %s", name, cell)
+			}
+		}
+	}
+}

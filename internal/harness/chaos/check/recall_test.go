@@ -1,0 +1,42 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
+	type histories = [2]*record.History
+	dropFirst := func(_ *story, h histories) {
+		h[east].Publications, h[west].Publications = h[east].Publications[1:], h[west].Publications[1:]
+	}
+	for _, test := range []struct {
+		name   string
+		breaks Rule
+		doctor func(*story, histories)
+	}{
+		{"untouched", kept, func(*story, histories) {}},
+		{"a value is in neither", HistoryLacks, dropFirst},
+		{"a value was lost with its region", kept, func(s *story, h histories) {
+			s.under(record.Conditions{Mode: record.Faulty, Lost: "east"})
+			dropFirst(s, h)
+		}},
+		{"a value is kept with other inputs", HistoryLacks, func(_ *story, h histories) { h[east].Publications[1].Demand++; h[west].Publications[1].Demand++ }},
+		{"the regions differ", HistoryDiverged, func(_ *story, h histories) { h[west].Publications[1].WatermarkMS++ }},
+		{"a region stays partial", HistoryLacks, func(_ *story, h histories) { h[west].Partial = true }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s, h := newStory(), histories{}
+			for region := range h {
+				h[region] = &record.History{Cell: park, FromMS: t0, ToMS: t0 + 20_000}
+				for _, read := range []*record.Call{s.price1, s.price2, s.handedOver, s.settled} {
+					h[region].Publications = append(h[region].Publications, *priceOf(read))
+				}
+				s.call(region, 21_000, 21_010, record.Call{History: h[region]})
+			}
+			test.doctor(s, h)
+			s.expect(t, test.breaks)
+		})
+	}
+}

@@ -1,0 +1,33 @@
+# The history of prices
+
+Refunds and regulators ask what a price was and why, and until now nothing was kept. The standard load makes about 200,000 publications a second, so the history must cost little for each, and still find one cell's.
+
+## Where it lives
+
+| | why not, or why |
+|---|---|
+| In the log, by keeping it for longer | Events are ten times its size, and a cell's publications would be spread over every entry |
+| In files of its own, or Pebble | It would need its own copying for three disks, moves, damage and rebuilds, and its own idea of how far it had come |
+| In each range's checkpoint | Chosen. Every replica is already given both regions' steps, and a checkpoint's pieces get all of the above |
+
+The price is that a move copies the history too, before the new replica serves.
+
+## Its layout
+
+Measured for one of 128 ranges at the standard load, over two minutes: 23,000 cells and 187,000 publications, on a busy machine.
+
+| | bytes a publication | to write one | to read a cell |
+|---|---|---|---|
+| Steps, as the log has them | 9.7 | a copy | 11 ms |
+| In order of cell | 5.6 | 270 ns | 0.08 ms |
+
+An hour of steps would take a third of a second to read, and be 240 pieces in each range's manifest. Rewriting at every checkpoint would not help, since few cells publish twice in 15 s, and each piece would be rewritten again to bound their number.
+So steps are stored as they come, and rewritten once when there are eight checkpoints' worth.
+
+It expires by the older of the range's two watermarks. By its own region's time, one region's clocks jumping ahead would have wiped it.
+Its share is of the disk's size and not of what is free, or a disk that something else filled for a minute would have done the same.
+
+## The Kafka sink
+
+The sink used to read a stream, and could miss publications. It now pages through the history by a cursor of the two regions' commit times, which means the same at all four replicas.
+Keeping the cursor in a file or a second topic would have been one more thing to lose, so each record carries the one that its page was read with. The cost is latency, up to `--every`, and a request for each range in that time.
