@@ -119,20 +119,32 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	}()
 	do(p, chromedp.Navigate(url))
 	p.post(url + "/demo/heal") // ends the tour, wherever it has got to
+	p.post(url + "/demo/lift")
 	p.press("#concert")
 	p.shows("#link", "connected")
 	p.shows("#cell .price", `×[3-5]\.\d\s+×[3-5]\.\d`)
 	for _, region := range regions {
-		p.shows("#"+region+" .cluster", `(?s)Lag.*keeping up.*Oldest checkpoint\s+\d.*Events from.*`+region+`-3\s+up`)
+		p.shows("#"+region+" .cluster", `(?s)Lag.*keeping up.*Oldest checkpoint\s+\d.*`+region+`-3\s+up`)
 		p.paints(region, true)
 	}
+	must(t, unless(!strings.Contains(strings.ToLower(p.text("#east .cluster")), "holding"), "it names a laggard, though nothing lags"))
+	p.shows("#surging", `89\w+\s+[\d,]+ / [\d,]+\s+×[3-5]\.\d`)
+
+	p.press("#cap")
+	p.shows("#cell", `(?s)×1\.5\s+×1\.5.*cap\s+[0-9a-f]{8}\s`)
+	p.shows("#east .caps", `Capped at ×1\.5.*storm`)
+	p.screenshot("console-cap.png")
+	p.press("#lift")
+	p.shows("#east .caps", "^$")
+	p.paints(east, true)
+	p.shows(`#chart [aria-label*="from 1 to"]`, "multiplier")
 	p.screenshot("console.png")
 
 	p.press("#cut")
 	p.shows("#link.cut", "cut off")
 	p.shows("#cell .price", `×\d\.\d\s+refused`)
 	p.shows("#west .notice", "belong to east")
-	p.shows("#east .cluster", "not draining")
+	p.shows("#east .cluster", `(?s)not draining.*Events from west`)
 	p.paints(east, true)
 	p.paints(west, false)
 	p.screenshot("console-cut.png")
@@ -147,7 +159,7 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	eventually(t, "a click picks another cell", func() error {
 		return unless(p.text("#cell h2") != stadium, "the stadium is still picked")
 	})
-	p.shows("#cell", `(?is)demand / supply\s+\d.*owner\s+east-\d\s+east-\d.*epoch\s+\d.*15 min\s+\d.*total\s+[1-9]`)
+	p.shows("#cell", `(?is)demand / supply\s+\d.*owner\s+east-\d\s+east-\d.*epoch: zone, range\s+\d+, \d+.*15 min\s+\d.*total\s+[1-9]`)
 
 	p.shows("#west .cluster", `(?is)witness\s+ready`)
 	p.press("#kill-east")

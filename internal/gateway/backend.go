@@ -49,6 +49,6 @@ type Prices interface {
 	// Multiplier returns the cell's multiplier. It refuses with Elsewhere unless this
 	// node holds the range's lease, and with NotOwner if the other region prices the cell.
 	Multiplier(cell event.Cell) (board.Publication, error)
-	// PriceHistory returns a range's, with the watermark up to which it has every publication. Any replica will do.
-	PriceHistory(r event.Range) (history.View, event.Millis, error)
+	// PriceHistory returns a range's, with the times up to which it has each region's publications. Any replica will do.
+	PriceHistory(r event.Range) (history.View, replica.Watermarks, error)
 }

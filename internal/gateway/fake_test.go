@@ -263,8 +263,8 @@ func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 	}
 }
 
-func (n *node) PriceHistory(event.Range) (history.View, event.Millis, error) {
-	return history.View{}, testNow, nil
+func (n *node) PriceHistory(event.Range) (history.View, replica.Watermarks, error) {
+	return history.View{}, replica.Watermarks{testNow, testNow}, nil
 }
 
 func (n *node) Multiplier(cell event.Cell) (board.Publication, error) {

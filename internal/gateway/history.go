@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -170,16 +171,15 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	// A multiplier that anyone has been given was committed before now, and this replica may be a moment behind that.
 	now := g.Clock.Now()
 	complete := min(now, min(q.To, now)+leasesToCommit*millis(g.Cluster.Lease))
-	view, watermark, err := g.Prices.PriceHistory(q.id)
-	if err == nil && req.GetScan() == nil && watermark < complete && !partial(watermark, now) {
-		waiting, cancel := context.WithTimeout(ctx, partialAge)
-		g.State.Await(waiting, q.id, complete)
-		cancel()
-		view, watermark, err = g.Prices.PriceHistory(q.id)
+	coming := func(mark event.Millis) bool { return mark < complete && !partial(mark, g.Clock.Now()) }
+	view, marks, err := g.Prices.PriceHistory(q.id)
+	for err == nil && req.GetScan() == nil && slices.ContainsFunc(marks[:], coming) && sleep(ctx, handoverPause) {
+		view, marks, err = g.Prices.PriceHistory(q.id)
 	}
 	if err != nil {
 		return nil, err
 	}
+	watermark := marks.Least()
 	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {
 		return nil, tooOld(q.field, q.start)
 	}

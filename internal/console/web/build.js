@@ -5,6 +5,7 @@ import { build } from "esbuild";
 
 const { metafile, outputFiles } = await build({
   entryPoints: ["main.js"], outfile: "app.js", write: false, bundle: true, minify: true, format: "esm", legalComments: "none", metafile: true,
+  loader: { ".css": "text" },
 });
 writeFileSync("../site/app.js.gz", gzipSync(outputFiles[0].contents, { level: 9 }));
 

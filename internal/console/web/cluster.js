@@ -33,7 +33,7 @@ export function titleBar(name, status) {
 export function clusterPanel(status) {
   return [
     el("div.figures", lagFigure(status), backlogFigure(status), checkpointFigure(status), movesFigure(status), witnessFigure(status)),
-    el("h3", "Holding the watermark back"), el("p", laggard(status)),
+    ...(status.partial ? [el("h3", "Holding the watermark back"), el("p", laggard(status))] : []),
     ...status.problems.map((p) => el("div.problem", el("p", p.what), el("p.dim", p.next_step))),
     ...(status.moves.length ? [el("h3", "Moves in progress"), ...status.moves.slice(0, 5).map((move) => el("p", move))] : []),
     el("h3", "Nodes"), nodeTable(status),

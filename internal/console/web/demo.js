@@ -16,6 +16,7 @@ export function showDemo() {
     $("#demo").replaceChildren(
       el("span.bad", failure),
       action("concert", state.concert ? "Concert is on" : "Start a concert", state.concert),
+      state.capped ? action("lift", "Lift the cap") : action("cap", "Cap the stadium"),
       action("cut", "Cut the link", state.cut),
       action("heal", "Heal", !state.cut),
       state.dead ? action("revive", `Restart ${state.dead}`) : action("kill", "Kill a node"),

@@ -2,10 +2,12 @@
 import { gridDisk, latLngToCell } from "h3-js";
 import { ask, eventsIn, learnRoutes, readCells, readPrices, regionNames } from "./api.js";
 import { cellPanel } from "./cell.js";
+import { Chart, readSeries } from "./chart.js";
 import { clusterPanel, linkState, titleBar } from "./cluster.js";
 import { showDemo } from "./demo.js";
 import { HexMap, legend, viewOf } from "./map.js";
 import { busiestPlaces, nameOf, parsePlace } from "./places.js";
+import { capList, capOutlines, surgeList } from "./steering.js";
 import { $, button, count, el, every } from "./view.js";
 
 // The map reads 1,951 cells around its centre, however far out it is zoomed. That bounds what an open console costs.
@@ -18,9 +20,11 @@ const place = { cells: [], centre: null, selected: null, resolution: 9 };
 // Region polls one region and draws its column. What it can't get it shows as missing, never as it last was.
 class Region {
   status = null;
+  outlines = []; // of the caps
   sight = {}; // of the selected cell
   #active = [];
-  #prices = new Map();
+  prices = new Map();
+  #caps = [];
 
   constructor(name) {
     this.name = name;
@@ -31,6 +35,7 @@ class Region {
     every(1000, () => this.#readStatus(), failed(() => this.#showStatus(null)));
     this.reprice = every(700, () => this.#readPrices(), failed(() => this.#showPrices(new Map())));
     this.survey = every(5000, () => this.#findActive(), failed());
+    every(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), failed(() => this.#showCaps([])));
     this.inspect = every(700, () => this.#readSelected(), failed(() => this.showSight({})));
   }
 
@@ -64,15 +69,27 @@ class Region {
   }
 
   #showPrices(prices) {
-    this.#prices = prices;
+    this.prices = prices;
     const refused = [...prices.values()].filter((price) => price.reason === "not_owner");
     this.#part(".notice").textContent = refused.length
       ? `${count(refused.length)} cells belong to ${refused[0].owner_region}, which is out of reach: their prices are refused.` : "";
+    $("#surging").replaceChildren(...surgeList(regions.flatMap((region) => [...region.prices.values()]), select));
+    this.draw();
+  }
+
+  #showCaps(caps) {
+    this.#caps = caps;
+    this.#part(".caps").replaceChildren(...capList(caps));
+    this.outline();
+  }
+
+  outline() {
+    this.outlines = capOutlines(this.#caps, place.cells);
     this.draw();
   }
 
   draw() {
-    this.map.draw(place.cells, this.#prices, place.selected);
+    this.map.draw(place.cells, this.prices, place.selected, this.outlines);
   }
 
   async #readSelected() {
@@ -104,7 +121,10 @@ function moveTo(view) {
     const centre = latLngToCell(view.latitude, view.longitude, place.resolution);
     if (centre === place.centre) return;
     Object.assign(place, { centre, cells: gridDisk(centre, rings) });
-    for (const region of regions) region.survey();
+    for (const region of regions) {
+      region.outline();
+      region.survey();
+    }
   }, 150);
 }
 
@@ -116,6 +136,17 @@ function select(cell) {
     region.draw();
     region.inspect();
   }
+  chart.show();
+  rechart();
+}
+
+// In a cut only the region that prices a cell has its latest publications.
+async function drawChart() {
+  const [cell, up] = [place.selected, regions.filter(({ status }) => status)];
+  const region = up.find(({ name, sight }) => sight.price?.owner_region === name) ?? up[0];
+  if (!cell || !region) return;
+  const series = await readSeries(region.name, region.status, cell);
+  if (cell === place.selected) chart.show(series);
 }
 
 function goTo(cell) {
@@ -155,6 +186,8 @@ $("#search").onsubmit = (event) => {
 };
 
 const regions = regionNames.map((name) => new Region(name));
+const chart = new Chart($("#chart"));
+const rechart = every(1500, drawChart, failed(() => chart.show()));
 $("#legend").replaceChildren(...legend());
 $("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
 if (config.demo) showDemo();

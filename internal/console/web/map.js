@@ -60,7 +60,7 @@ export class HexMap {
   }
 
   // A cell without a price is silent.
-  draw(cells, prices, selected) {
+  draw(cells, prices, selected, capOutlines) {
     this.#prices = prices;
     const fill = (price) => (!price ? silentColour : price.reason ? refusedColour : colourOf(price.multiplier));
     this.deck.setProps({
@@ -69,6 +69,7 @@ export class HexMap {
           id: "cells", data: cells, pickable: true, getPolygon: outline,
           getFillColor: (cell) => fill(prices.get(cell)), updateTriggers: { getFillColor: [prices] },
         }),
+        new PathLayer({ id: "caps", data: capOutlines, getPath: (ring) => ring, getColor: [255, 255, 255], getWidth: 2, widthUnits: "pixels" }),
         new PathLayer({ id: "selected", data: selected ? [selected] : [], getPath: outline, getColor: [34, 211, 238], getWidth: 3, widthUnits: "pixels" }),
       ],
     });

@@ -60,10 +60,12 @@ func (b *buttons) handler(pressed func()) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /demo/state", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(map[string]any{"cut": len(b.Status().CutFrom) > 0, "concert": b.traffic.concertIsOn(),
-			"dead": b.deadName(), "adding": b.adding.Load(), "full": len(b.Nodes()) >= maxNodes})
+			"capped": b.capped.Load(), "dead": b.deadName(), "adding": b.adding.Load(), "full": len(b.Nodes()) >= maxNodes})
 	})
 	for name, act := range map[string]func() error{
 		"concert":   func() error { b.Concert(concertLength); return nil },
+		"cap":       func() error { return b.Cap(b.ctx) },
+		"lift":      func() error { return b.Lift(b.ctx) },
 		"cut":       func() error { b.Cut(); return nil },
 		"heal":      func() error { b.Heal(); return nil },
 		"kill":      b.killOne,

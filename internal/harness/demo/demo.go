@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/uber/h3-go/v4"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
@@ -24,6 +27,7 @@ type Demo struct {
 	dir     string
 	cells   []event.Cell // of both cities
 	traffic *traffic
+	capped  atomic.Bool
 	stop    func()
 }
 
@@ -82,6 +86,34 @@ func (d *Demo) Stadium() event.Cell { return d.traffic.cities[event.East].stadiu
 // Concert has a crowd leave the stadium and ask for rides, for that long.
 func (d *Demo) Concert(length time.Duration) {
 	d.traffic.concertEnds.Store(time.Now().Add(length).UnixMilli())
+}
+
+// Cap has the west hold the prices around the stadium down to capTo.
+func (d *Demo) Cap(ctx context.Context) error {
+	var around []string
+	for _, cell := range h3.Cell(d.Stadium()).GridDisk(capRings) {
+		around = append(around, cell.String())
+	}
+	_, err := d.traffic.clients[event.West].SetCap(ctx, &apiv1.SetCapRequest{Max: capTo, Areas: around, Reason: "a storm is coming"})
+	d.capped.Store(err == nil)
+	return err
+}
+
+const capTo, capRings = 1.5, 3
+
+// Lift ends every cap that either region knows.
+func (d *Demo) Lift(ctx context.Context) error {
+	for _, c := range d.traffic.clients {
+		caps, err := c.Caps(ctx)
+		for i := 0; i < len(caps) && err == nil; i++ {
+			_, err = c.LiftCap(ctx, caps[i].Id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	d.capped.Store(false)
+	return nil
 }
 
 // Audit holds the traffic still for a moment, and fails unless both regions

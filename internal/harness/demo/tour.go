@@ -22,7 +22,7 @@ const actPatience = 2 * time.Minute
 type act struct {
 	words string
 	share float64
-	begin func()
+	begin func(context.Context) error
 	shown func(Scene) bool
 }
 
@@ -33,26 +33,38 @@ func (d *Demo) acts(length time.Duration) []act {
 	}
 	return []act{{
 		words: "New York's traffic goes to east and San Francisco's to west. One batch in ten is sent to both.",
-		share: 0.15, begin: func() {}, shown: whole,
+		share: 0.1, begin: surely(func() {}), shown: whole,
 	}, {
 		words: "A concert ends in New York. East prices the stadium, and west answers by asking east.",
-		share: 0.2, begin: func() { d.Concert(length/2 + actPatience/4) },
+		share: 0.2, begin: surely(func() { d.Concert(length*2/3 + actPatience/4) }),
 		shown: func(s Scene) bool { return s.Regions[event.West].Price.GetMultiplier() >= 2 },
+	}, {
+		words: "A storm is coming. An operator in the west caps the stadium's price, and the east obeys at once.",
+		share: 0.1, begin: d.Cap,
+		shown: func(s Scene) bool { return s.Regions[event.East].Price.GetCap() != "" },
+	}, {
+		words: "The cap is lifted, and the price climbs again by steps.",
+		share: 0.05, begin: d.Lift,
+		shown: func(s Scene) bool { return s.Regions[event.East].Price.GetMultiplier() > capTo },
 	}, {
 		words: "The link is cut. Both regions go on counting, and say that it is partial.\n" +
 			"East goes on pricing the stadium. West refuses to, rather than guess.",
-		share: 0.35, begin: d.Cut,
+		share: 0.25, begin: surely(d.Cut),
 		shown: func(s Scene) bool {
 			east, west := s.Regions[event.East], s.Regions[event.West]
 			return east.Partial && west.Partial && east.Price.GetPartial() && west.Refusal == client.NotOwner
 		},
 	}, {
 		words: "The link heals. Each region merges what it missed, and what both took counts once.",
-		share: 0.15, begin: d.Heal, shown: whole,
+		share: 0.15, begin: surely(d.Heal), shown: whole,
 	}}
 }
 
-// Tour tells the story of a concert and a cut in about that time, and ends
+func surely(do func()) func(context.Context) error {
+	return func(context.Context) error { do(); return nil }
+}
+
+// Tour tells the story of a concert, a cap and a cut in about that time, and ends
 // with an audit. It fails if the cluster doesn't do as it is said to.
 func (d *Demo) Tour(ctx context.Context, out io.Writer, length time.Duration) error {
 	for _, a := range d.acts(length) {
@@ -74,7 +86,9 @@ func (d *Demo) Tour(ctx context.Context, out io.Writer, length time.Duration) er
 }
 
 func (d *Demo) play(ctx context.Context, out io.Writer, a act, length time.Duration) error {
-	a.begin()
+	if err := a.begin(ctx); err != nil {
+		return err
+	}
 	end := time.Now().Add(length)
 	for scene := range d.scenes(ctx, out, time.Second) {
 		if time.Now().After(end) && a.shown(scene) {
@@ -147,6 +161,8 @@ func (s Sight) price() string {
 		return "no answer"
 	case s.Price == nil:
 		return "refused: " + string(s.Refusal)
+	case s.Price.Cap != "" && !s.Price.Partial:
+		return fmt.Sprintf("×%.1f capped", s.Price.Multiplier)
 	case s.Price.Partial:
 		return fmt.Sprintf("×%.1f partial", s.Price.Multiplier)
 	}

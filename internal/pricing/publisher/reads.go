@@ -65,10 +65,12 @@ func (p *Publisher) Term(id event.Range) (term uint64) {
 }
 
 // PriceHistory implements gateway.Prices.
-func (p *Publisher) PriceHistory(id event.Range) (v history.View, watermark event.Millis, err error) {
+func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.Watermarks, err error) {
 	err = errNotServed
-	p.with(id, func(r *priced, locked replica.Locked) { v, watermark, err = r.history.View(), locked.Watermark(), nil })
-	return v, watermark, err
+	p.with(id, func(r *priced, locked replica.Locked) {
+		v, marks, err = r.history.View(), locked.Watermarks(p.region), nil
+	})
+	return v, marks, err
 }
 
 // Levels counts the cells by their multipliers, whichever region prices them, over the ranges whose leases this node holds.

@@ -1,0 +1,48 @@
+// A cell's price, demand and supply over the last minutes, from the history.
+import uPlot from "uplot";
+import style from "uplot/dist/uPlot.min.css";
+import { ask } from "./api.js";
+import { el } from "./view.js";
+
+const spanMs = 10 * 60_000;
+const leastSpanMs = 60_000;
+
+// readSeries returns times in seconds, multipliers, demands and supplies. The last two are known only at publications.
+export async function readSeries(region, status, cell) {
+  const now = +status.now_ms;
+  const from = Math.min(Math.max(now - spanMs, +status.history_from_ms + 5000), now);
+  const [first, { publications }] = await Promise.all([
+    ask(region, `/v1/cells/${cell}/multiplier?at_ms=${from}`), ask(region, `/v1/cells/${cell}/multipliers?from_ms=${from + 1}`)]);
+  // Until there is more to show, it begins a little before the cell's first publication.
+  const start = +first.published_ms ? from : Math.max(from, Math.min((publications[0]?.published_ms ?? now) - 5000, now - leastSpanMs));
+  const last = publications.at(-1) ?? first;
+  const points = [[start, first], ...publications.map((p) => [+p.published_ms, p]), [Math.max(Date.now(), +last.published_ms + 1), last]];
+  const input = (name) => points.map(([, p]) => (+p.published_ms ? +p[name] : null));
+  return [points.map(([ms]) => ms / 1000), points.map(([, p]) => p.multiplier), input("demand"), input("supply")];
+}
+
+export class Chart {
+  constructor(parent) {
+    document.head.prepend(el("style", style));
+    const colour = (name) => getComputedStyle(parent).getPropertyValue(name);
+    const axis = { stroke: colour("--dim"), grid: { stroke: colour("--raised"), width: 1 }, ticks: { show: false }, font: "10px system-ui", gap: 3 };
+    const line = (label, name, scale, width) => ({ label, stroke: colour(name), scale, width, points: { show: false }, paths: uPlot.paths.stepped({ align: 1 }) });
+    const time = (seconds) => new Date(seconds * 1000).toTimeString().slice(0, 8);
+    this.plot = new uPlot({
+      width: parent.clientWidth, height: 150, cursor: { drag: { x: false }, y: false }, legend: { live: false },
+      scales: { price: { range: (_, __, most) => [0.9, Math.max(2, most + 0.2)] }, people: { range: (_, __, most) => [0, Math.max(10, most * 1.1)] } },
+      series: [{}, line("multiplier", "--warn", "price", 2), line("demand", "--bad", "people", 1), line("supply", "--good", "people", 1)],
+      axes: [
+        { ...axis, size: 20, space: 70, values: (_, ticks) => ticks.map(time) },
+        { ...axis, scale: "price", size: 32, values: (_, ticks) => ticks.map((n) => `×${n}`) },
+        { ...axis, scale: "people", size: 40, side: 1, grid: { show: false } }],
+    }, [[], [], [], []], parent);
+    new ResizeObserver(() => this.plot.setSize({ width: parent.clientWidth, height: 150 })).observe(parent);
+  }
+
+  show(series = [[], [], [], []]) {
+    this.plot.setData(series);
+    const prices = series[1];
+    this.plot.root.ariaLabel = prices.length ? `The multiplier has been from ${Math.min(...prices)} to ${Math.max(...prices)}.` : "";
+  }
+}
