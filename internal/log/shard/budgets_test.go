@@ -94,6 +94,14 @@ func TestOnlyTheClientWithTheMostIdentitiesIsRefused(t *testing.T) {
 
 	w.start(old)
 	charged := w.leader(east).ledger.closed
+	// A log is trimmed only once that frees half as much as its snapshot takes, which an idle one may never do.
+	filler := make([]event.Event, 10_000)
+	for batch := range uint64(20) {
+		for i := range filler {
+			filler[i] = event.Event{Time: charged, Cell: 0x892a100d2c3ffff, Actor: w.Rand.Uint64()}
+		}
+		w.wantTaken(east, "modest", event.NewSpan("filler", batch<<event.PageBits, filler))
+	}
 	w.await("the charges to be trimmed", time.Minute, func() bool {
 		w.reportCheckpoints(east)
 		return !slices.ContainsFunc(w.nodes[east], func(n *testNode) bool { return n.history.Extent().Trimmed < charged-millis(chargeEvery) })
