@@ -86,6 +86,11 @@ func TestProblems(t *testing.T) {
 			leader(f).BacklogBytes = 3 << 20
 			lag(f)
 		}},
+		{"degraded", "the backlog is draining, with about 12s to go", "wait", func(f *Facts) {
+			leader(f).TwinClosedMs -= 30_000
+			leader(f).DrainLeftMs = 12_000
+			lag(f)
+		}},
 		{"degraded", "range 0 on a is 30s behind", "add nodes", lag},
 		{"degraded", "commits have stalled", "clock of a", func(f *Facts) { leader(f).ClosedMs -= 5000 }},
 		{"degraded", "range 0: no standby", "", func(f *Facts) { f.Reports["b"].Ranges[0].State = "loading" }},

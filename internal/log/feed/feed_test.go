@@ -232,6 +232,22 @@ func TestANewLeaderDoesNotTakeACopyThatIsCatchingUpForAnOverload(t *testing.T) {
 	}
 }
 
+func TestTheLeaderHearsOfTheBusierOfAReaderAndItsServer(t *testing.T) {
+	s, tracker := newStage(1), NewTracker(&settings.Cluster{Ranges: ranges})
+	s.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+		if p, ok := msg.(*feedpb.Progress); ok {
+			tracker.Observe(from.Node, p, s.Now(), s.Uptime())
+		}
+		return false
+	}
+	for _, busy := range [][2]float64{{0.25, 0.5}, {0.75, 0.5}, {0.125, 0}} {
+		s.busy, s.logsBusy = busy[0], busy[1]
+		if s.Run(2 * reportEvery); tracker.Busy() != max(busy[0], busy[1]) {
+			t.Errorf("of %v, the leader has heard %v", busy, tracker.Busy())
+		}
+	}
+}
+
 func TestOneNodeThatCannotCheckpointDoesNotHoldIntakeBack(t *testing.T) {
 	tracker := NewTracker(&settings.Cluster{Ranges: 2})
 	for i, step := range []struct {
