@@ -6,16 +6,14 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
 const (
-	// A backlog may keep the busiest node's cores in use for this share of the time.
-	// Reads queue for a core long before the ranges lag, so lag alone would find the limit at their cost.
-	busyTarget = 0.8
-	// It may have the ranges lag by lagTarget, and an entry wait slowCommit for its quorum.
-	// Those show the limits that aren't the cores': one thread, a disk or the network.
+	// A backlog may keep the busiest node's cores actor.BusyEnough, have the ranges lag by lagTarget, and an entry wait
+	// slowCommit for its quorum. The last two show the limits that aren't the cores': one thread, a disk or the network.
 	lagTarget  = time.Duration(feed.LagNoticed) * time.Millisecond * 3 / 4
-	slowCommit = 30 * time.Millisecond
+	slowCommit = 50 * time.Millisecond
 	// With nothing in use the rate grows e-fold in growthSpan. That is about the time from
 	// a merge to the report of what it cost; with much less the rate would swing.
 	growthSpan = time.Second
@@ -40,6 +38,10 @@ type backlog struct {
 	credit   float64 // bytes; the last entry taken may overdraw it
 	short    bool    // an entry has waited for credit since the last beat
 
+	// A disk at its limit is quick most of the time, and stalls. So the longest wait for a commit
+	// is remembered, and fades in growthSpan; by the mean, the rate would grow until half of the acks were late.
+	stall time.Duration
+
 	behind       time.Duration
 	gained, over float64 // seconds by which that has shrunk, and in how many; both fade
 }
@@ -54,15 +56,16 @@ type strain struct {
 }
 
 // room is 1 in an idle region, and 0 when something has reached its target.
-func (s strain) room() float64 {
-	return max(-1, 1-max(s.busy/busyTarget, float64(s.lag)/float64(lagTarget), float64(s.commitWait)/float64(slowCommit)))
+func (s strain) room(stall time.Duration) float64 {
+	return max(-1, 1-max(s.busy/actor.BusyEnough, float64(s.lag)/float64(lagTarget), float64(stall)/float64(slowCommit)))
 }
 
 func (b *backlog) beat(period time.Duration, s strain) {
 	if !b.draining && s.queued && millis(s.behind) >= hiccup {
 		*b = backlog{draining: true, behind: s.behind}
 	}
-	if room := s.room(); room < 0 || b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
+	b.stall = max(b.stall-b.stall*period/growthSpan, min(s.commitWait, growthSpan))
+	if room := s.room(b.stall); room < 0 || b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
 		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
 	}
 	b.rate, b.short = max(b.rate, s.least), false
@@ -97,7 +100,7 @@ func (l *leader) paceBacklog() {
 	if l.backlog.draining {
 		s.busy = max(l.readers.Busy(), l.Busy.Share())
 		if l.readers.Strained(l.tip.pairing.GetIncarnation()) { // any faster, and the ranges would stop for their checkpoints
-			s.busy = max(s.busy, busyTarget)
+			s.busy = max(s.busy, actor.BusyEnough)
 		}
 	}
 	l.backlog.beat(quorum.TickInterval, s)

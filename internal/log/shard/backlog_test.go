@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 )
 
@@ -49,7 +50,7 @@ func TestABacklogTakesWhatLiveTrafficLeaves(t *testing.T) {
 	const own = 0.4 // of the cores, for the region's own events
 	for _, fits := range []float64{2, 4, 8} {
 		w := healed(t, 4*time.Minute)
-		speed := w.drainBeside(25*time.Second, func(speed float64) (float64, event.Millis) { return own + (busyTarget-own)*speed/fits, 0 })
+		speed := w.drainBeside(25*time.Second, func(speed float64) (float64, event.Millis) { return own + (actor.BusyEnough-own)*speed/fits, 0 })
 		if math.Abs(speed/fits-1) > 0.1 {
 			t.Errorf("with room for %v times real time, it drains at %.2f", fits, speed)
 		}
@@ -75,5 +76,27 @@ func TestABacklogWaitsForRangesThatLagAndThenGoesOn(t *testing.T) {
 func TestABacklogDrainsOnMachinesThatOthersKeepBusy(t *testing.T) {
 	if speed := healed(t, time.Minute).drainBeside(10*time.Second, func(float64) (float64, event.Millis) { return 1, 0 }); speed < 1.25 || speed > 2 {
 		t.Errorf("it drains at %.2f", speed)
+	}
+}
+
+func TestABacklogBacksOffFromADiskThatStalls(t *testing.T) {
+	const period, burst, capacity = 50 * time.Millisecond, 100e6, 50e6 // bytes that the disk takes at once, and a second
+	var b backlog
+	var dirty, merged float64
+	var wait, stalled time.Duration
+	for range 2 * time.Minute / period {
+		b.beat(period, strain{commitWait: wait, least: 1e6, behind: time.Hour, queued: true})
+		for wait == 0 && b.allows() {
+			b.spend(100e3)
+			dirty, merged = dirty+100e3, merged+100e3
+		}
+		if dirty = max(dirty-capacity*period.Seconds(), 0); dirty > burst || wait > 0 && wait < 4*period {
+			wait, stalled = wait+period, stalled+period
+		} else {
+			wait = 0
+		}
+	}
+	if share := merged / 120 / capacity; stalled > 24*time.Second || share < 0.7 {
+		t.Errorf("it used %.2f of the disk, which stalled for %v", share, stalled)
 	}
 }
