@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
@@ -21,17 +20,11 @@ type expressClient struct {
 
 func tryExpress[Req, Res any](ctx context.Context, pool *express.Pool, method express.Method, req *connect.Request[Req],
 	overHTTP func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) (*connect.Response[Res], error) {
-	res := new(Res)
-	err := pool.Call(ctx, method, any(req.Msg).(proto.Message), any(res).(proto.Message))
-	switch r, refused := errors.AsType[*refusal.Error](err); {
-	case err == nil:
-		return connect.NewResponse(res), nil
-	case refused:
+	res, err := express.Prefer(pool, method, overHTTP)(ctx, req)
+	if r, refused := errors.AsType[*refusal.Error](err); refused {
 		return nil, &Error{Reason: r.Reason, Message: r.Message, Node: pool.URL, RetryAfter: min(r.Wait, longestRetryAfter)}
-	case err == express.ErrUseHTTP:
-		return overHTTP(ctx, req)
 	}
-	return nil, err
+	return res, err
 }
 
 func (e expressClient) Send(ctx context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {

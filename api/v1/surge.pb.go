@@ -1599,6 +1599,473 @@ func (x *Multiplier) GetCap() string {
 	return ""
 }
 
+type SendStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Comes back in the answer.
+	Id            uint64       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Send          *SendRequest `protobuf:"bytes,2,opt,name=send,proto3" json:"send,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendStreamRequest) Reset() {
+	*x = SendStreamRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendStreamRequest) ProtoMessage() {}
+
+func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendStreamRequest.ProtoReflect.Descriptor instead.
+func (*SendStreamRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SendStreamRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SendStreamRequest) GetSend() *SendRequest {
+	if x != nil {
+		return x.Send
+	}
+	return nil
+}
+
+type SendStreamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Answer:
+	//
+	//	*SendStreamResponse_Refusal
+	//	*SendStreamResponse_Ack
+	Answer        isSendStreamResponse_Answer `protobuf_oneof:"answer"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendStreamResponse) Reset() {
+	*x = SendStreamResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendStreamResponse) ProtoMessage() {}
+
+func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendStreamResponse.ProtoReflect.Descriptor instead.
+func (*SendStreamResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SendStreamResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SendStreamResponse) GetAnswer() isSendStreamResponse_Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *SendStreamResponse) GetRefusal() *Refusal {
+	if x != nil {
+		if x, ok := x.Answer.(*SendStreamResponse_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return nil
+}
+
+func (x *SendStreamResponse) GetAck() *SendResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*SendStreamResponse_Ack); ok {
+			return x.Ack
+		}
+	}
+	return nil
+}
+
+type isSendStreamResponse_Answer interface {
+	isSendStreamResponse_Answer()
+}
+
+type SendStreamResponse_Refusal struct {
+	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3,oneof"`
+}
+
+type SendStreamResponse_Ack struct {
+	Ack *SendResponse `protobuf:"bytes,3,opt,name=ack,proto3,oneof"`
+}
+
+func (*SendStreamResponse_Refusal) isSendStreamResponse_Answer() {}
+
+func (*SendStreamResponse_Ack) isSendStreamResponse_Answer() {}
+
+type ReadStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Comes back in the answer.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Read:
+	//
+	//	*ReadStreamRequest_Cell
+	//	*ReadStreamRequest_Cells
+	//	*ReadStreamRequest_Multiplier
+	//	*ReadStreamRequest_Multipliers
+	Read          isReadStreamRequest_Read `protobuf_oneof:"read"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStreamRequest) Reset() {
+	*x = ReadStreamRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStreamRequest) ProtoMessage() {}
+
+func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
+func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadStreamRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReadStreamRequest) GetRead() isReadStreamRequest_Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *ReadStreamRequest) GetCell() *GetCellRequest {
+	if x != nil {
+		if x, ok := x.Read.(*ReadStreamRequest_Cell); ok {
+			return x.Cell
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamRequest) GetCells() *ReadCellsRequest {
+	if x != nil {
+		if x, ok := x.Read.(*ReadStreamRequest_Cells); ok {
+			return x.Cells
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamRequest) GetMultiplier() *GetMultiplierRequest {
+	if x != nil {
+		if x, ok := x.Read.(*ReadStreamRequest_Multiplier); ok {
+			return x.Multiplier
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamRequest) GetMultipliers() *ReadMultipliersRequest {
+	if x != nil {
+		if x, ok := x.Read.(*ReadStreamRequest_Multipliers); ok {
+			return x.Multipliers
+		}
+	}
+	return nil
+}
+
+type isReadStreamRequest_Read interface {
+	isReadStreamRequest_Read()
+}
+
+type ReadStreamRequest_Cell struct {
+	Cell *GetCellRequest `protobuf:"bytes,2,opt,name=cell,proto3,oneof"`
+}
+
+type ReadStreamRequest_Cells struct {
+	Cells *ReadCellsRequest `protobuf:"bytes,3,opt,name=cells,proto3,oneof"`
+}
+
+type ReadStreamRequest_Multiplier struct {
+	Multiplier *GetMultiplierRequest `protobuf:"bytes,4,opt,name=multiplier,proto3,oneof"`
+}
+
+type ReadStreamRequest_Multipliers struct {
+	Multipliers *ReadMultipliersRequest `protobuf:"bytes,5,opt,name=multipliers,proto3,oneof"`
+}
+
+func (*ReadStreamRequest_Cell) isReadStreamRequest_Read() {}
+
+func (*ReadStreamRequest_Cells) isReadStreamRequest_Read() {}
+
+func (*ReadStreamRequest_Multiplier) isReadStreamRequest_Read() {}
+
+func (*ReadStreamRequest_Multipliers) isReadStreamRequest_Read() {}
+
+type ReadStreamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Answer:
+	//
+	//	*ReadStreamResponse_Refusal
+	//	*ReadStreamResponse_Cell
+	//	*ReadStreamResponse_Cells
+	//	*ReadStreamResponse_Multiplier
+	//	*ReadStreamResponse_Multipliers
+	Answer        isReadStreamResponse_Answer `protobuf_oneof:"answer"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStreamResponse) Reset() {
+	*x = ReadStreamResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStreamResponse) ProtoMessage() {}
+
+func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
+func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReadStreamResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReadStreamResponse) GetAnswer() isReadStreamResponse_Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetRefusal() *Refusal {
+	if x != nil {
+		if x, ok := x.Answer.(*ReadStreamResponse_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetCell() *Cell {
+	if x != nil {
+		if x, ok := x.Answer.(*ReadStreamResponse_Cell); ok {
+			return x.Cell
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetCells() *ReadCellsResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*ReadStreamResponse_Cells); ok {
+			return x.Cells
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetMultiplier() *Multiplier {
+	if x != nil {
+		if x, ok := x.Answer.(*ReadStreamResponse_Multiplier); ok {
+			return x.Multiplier
+		}
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetMultipliers() *ReadMultipliersResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*ReadStreamResponse_Multipliers); ok {
+			return x.Multipliers
+		}
+	}
+	return nil
+}
+
+type isReadStreamResponse_Answer interface {
+	isReadStreamResponse_Answer()
+}
+
+type ReadStreamResponse_Refusal struct {
+	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3,oneof"`
+}
+
+type ReadStreamResponse_Cell struct {
+	Cell *Cell `protobuf:"bytes,3,opt,name=cell,proto3,oneof"`
+}
+
+type ReadStreamResponse_Cells struct {
+	Cells *ReadCellsResponse `protobuf:"bytes,4,opt,name=cells,proto3,oneof"`
+}
+
+type ReadStreamResponse_Multiplier struct {
+	Multiplier *Multiplier `protobuf:"bytes,5,opt,name=multiplier,proto3,oneof"`
+}
+
+type ReadStreamResponse_Multipliers struct {
+	Multipliers *ReadMultipliersResponse `protobuf:"bytes,6,opt,name=multipliers,proto3,oneof"`
+}
+
+func (*ReadStreamResponse_Refusal) isReadStreamResponse_Answer() {}
+
+func (*ReadStreamResponse_Cell) isReadStreamResponse_Answer() {}
+
+func (*ReadStreamResponse_Cells) isReadStreamResponse_Answer() {}
+
+func (*ReadStreamResponse_Multiplier) isReadStreamResponse_Answer() {}
+
+func (*ReadStreamResponse_Multipliers) isReadStreamResponse_Answer() {}
+
+// Why one request of a stream was turned down: what a call's error would have said.
+type Refusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the header Twinsurge-Reason.
+	Reason  string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// As in the header Retry-After.
+	RetryAfterSeconds uint32 `protobuf:"varint,3,opt,name=retry_after_seconds,json=retryAfterSeconds,proto3" json:"retry_after_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Refusal) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Refusal) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Refusal) GetRetryAfterSeconds() uint32 {
+	if x != nil {
+		return x.RetryAfterSeconds
+	}
+	return 0
+}
+
 type WatchMultipliersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An H3 cell of resolution 3. Left out: every zone.
@@ -1609,7 +2076,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +2088,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +2101,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -1652,7 +2119,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +2131,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +2144,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -1693,7 +2160,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +2172,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +2185,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -1748,7 +2215,7 @@ type ScanHistoryResponse_Record struct {
 
 func (x *ScanHistoryResponse_Record) Reset() {
 	*x = ScanHistoryResponse_Record{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +2227,7 @@ func (x *ScanHistoryResponse_Record) String() string {
 func (*ScanHistoryResponse_Record) ProtoMessage() {}
 
 func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2275,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2287,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2300,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -1867,7 +2334,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2346,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2359,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -1915,7 +2382,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2394,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2407,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -2117,7 +2584,38 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\fwatermark_ms\x18\v \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\apartial\x18\f \x01(\bR\apartial\x12%\n" +
 	"\x0epolicy_version\x18\r \x01(\x04R\rpolicyVersion\x12\x10\n" +
-	"\x03cap\x18\x0e \x01(\tR\x03cap\"-\n" +
+	"\x03cap\x18\x0e \x01(\tR\x03cap\"R\n" +
+	"\x11SendStreamRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
+	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
+	"\x12SendStreamResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
+	"\arefusal\x18\x02 \x01(\v2\x15.twinsurge.v1.RefusalH\x00R\arefusal\x12.\n" +
+	"\x03ack\x18\x03 \x01(\v2\x1a.twinsurge.v1.SendResponseH\x00R\x03ackB\b\n" +
+	"\x06answer\"\xa7\x02\n" +
+	"\x11ReadStreamRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
+	"\x04cell\x18\x02 \x01(\v2\x1c.twinsurge.v1.GetCellRequestH\x00R\x04cell\x126\n" +
+	"\x05cells\x18\x03 \x01(\v2\x1e.twinsurge.v1.ReadCellsRequestH\x00R\x05cells\x12D\n" +
+	"\n" +
+	"multiplier\x18\x04 \x01(\v2\".twinsurge.v1.GetMultiplierRequestH\x00R\n" +
+	"multiplier\x12H\n" +
+	"\vmultipliers\x18\x05 \x01(\v2$.twinsurge.v1.ReadMultipliersRequestH\x00R\vmultipliersB\x06\n" +
+	"\x04read\"\xcb\x02\n" +
+	"\x12ReadStreamResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
+	"\arefusal\x18\x02 \x01(\v2\x15.twinsurge.v1.RefusalH\x00R\arefusal\x12(\n" +
+	"\x04cell\x18\x03 \x01(\v2\x12.twinsurge.v1.CellH\x00R\x04cell\x127\n" +
+	"\x05cells\x18\x04 \x01(\v2\x1f.twinsurge.v1.ReadCellsResponseH\x00R\x05cells\x12:\n" +
+	"\n" +
+	"multiplier\x18\x05 \x01(\v2\x18.twinsurge.v1.MultiplierH\x00R\n" +
+	"multiplier\x12I\n" +
+	"\vmultipliers\x18\x06 \x01(\v2%.twinsurge.v1.ReadMultipliersResponseH\x00R\vmultipliersB\b\n" +
+	"\x06answer\"k\n" +
+	"\aRefusal\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
+	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"-\n" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"\x12\n" +
 	"\x10GetRoutesRequest\"\x95\x03\n" +
@@ -2143,7 +2641,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +
 	"\vDRIVER_BUSY\x10\x02\x12\x10\n" +
 	"\fRIDE_REQUEST\x10\x03\x12\x12\n" +
-	"\x0eTRIP_COMPLETED\x10\x042\xe2\a\n" +
+	"\x0eTRIP_COMPLETED\x10\x042\x8c\t\n" +
 	"\x05Surge\x12T\n" +
 	"\x04Send\x12\x19.twinsurge.v1.SendRequest\x1a\x1a.twinsurge.v1.SendResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
 	"/v1/events\x12U\n" +
@@ -2152,7 +2650,11 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\rGetMultiplier\x12\".twinsurge.v1.GetMultiplierRequest\x1a\x18.twinsurge.v1.Multiplier\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/cells/{cell}/multiplier\x12\x7f\n" +
 	"\x0fReadMultipliers\x12$.twinsurge.v1.ReadMultipliersRequest\x1a%.twinsurge.v1.ReadMultipliersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/multipliers:read\x12\x84\x01\n" +
 	"\x0fListMultipliers\x12$.twinsurge.v1.ListMultipliersRequest\x1a%.twinsurge.v1.ListMultipliersResponse\"$\x82\xd3\xe4\x93\x02\x1e\x12\x1c/v1/cells/{cell}/multipliers\x12z\n" +
-	"\vScanHistory\x12 .twinsurge.v1.ScanHistoryRequest\x1a!.twinsurge.v1.ScanHistoryResponse\"&\x82\xd3\xe4\x93\x02 \x12\x1e/v1/ranges/{range}/multipliers\x12t\n" +
+	"\vScanHistory\x12 .twinsurge.v1.ScanHistoryRequest\x1a!.twinsurge.v1.ScanHistoryResponse\"&\x82\xd3\xe4\x93\x02 \x12\x1e/v1/ranges/{range}/multipliers\x12S\n" +
+	"\n" +
+	"SendStream\x12\x1f.twinsurge.v1.SendStreamRequest\x1a .twinsurge.v1.SendStreamResponse(\x010\x01\x12S\n" +
+	"\n" +
+	"ReadStream\x12\x1f.twinsurge.v1.ReadStreamRequest\x1a .twinsurge.v1.ReadStreamResponse(\x010\x01\x12t\n" +
 	"\x10WatchMultipliers\x12%.twinsurge.v1.WatchMultipliersRequest\x1a\x18.twinsurge.v1.Multiplier\"\x1d\x82\xd3\xe4\x93\x02\x17\x12\x15/v1/multipliers:watch0\x01\x12U\n" +
 	"\tGetRoutes\x12\x1e.twinsurge.v1.GetRoutesRequest\x1a\x14.twinsurge.v1.Routes\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/routesB-Z+github.com/twinsurge/twinsurge/api/v1;apiv1b\x06proto3"
@@ -2170,7 +2672,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -2195,13 +2697,18 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*ReadMultipliersResponse)(nil),    // 20: twinsurge.v1.ReadMultipliersResponse
 	(*Refused)(nil),                    // 21: twinsurge.v1.Refused
 	(*Multiplier)(nil),                 // 22: twinsurge.v1.Multiplier
-	(*WatchMultipliersRequest)(nil),    // 23: twinsurge.v1.WatchMultipliersRequest
-	(*GetRoutesRequest)(nil),           // 24: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 25: twinsurge.v1.Routes
-	(*ScanHistoryResponse_Record)(nil), // 26: twinsurge.v1.ScanHistoryResponse.Record
-	(*Routes_Node)(nil),                // 27: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 28: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 29: twinsurge.v1.Routes.Region
+	(*SendStreamRequest)(nil),          // 23: twinsurge.v1.SendStreamRequest
+	(*SendStreamResponse)(nil),         // 24: twinsurge.v1.SendStreamResponse
+	(*ReadStreamRequest)(nil),          // 25: twinsurge.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 26: twinsurge.v1.ReadStreamResponse
+	(*Refusal)(nil),                    // 27: twinsurge.v1.Refusal
+	(*WatchMultipliersRequest)(nil),    // 28: twinsurge.v1.WatchMultipliersRequest
+	(*GetRoutesRequest)(nil),           // 29: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 30: twinsurge.v1.Routes
+	(*ScanHistoryResponse_Record)(nil), // 31: twinsurge.v1.ScanHistoryResponse.Record
+	(*Routes_Node)(nil),                // 32: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 33: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 34: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
@@ -2218,37 +2725,53 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	9,  // 11: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
 	12, // 12: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
 	22, // 13: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
-	26, // 14: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	31, // 14: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
 	22, // 15: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
 	21, // 16: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	29, // 17: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	22, // 18: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	27, // 19: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	28, // 20: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	28, // 21: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 22: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 23: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	7,  // 24: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	14, // 25: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	19, // 26: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	15, // 27: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	17, // 28: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	23, // 29: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	24, // 30: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 31: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	13, // 32: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	8,  // 33: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	22, // 34: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	20, // 35: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	16, // 36: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	18, // 37: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	22, // 38: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	25, // 39: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 17: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	27, // 18: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 19: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	6,  // 20: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	7,  // 21: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	14, // 22: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	19, // 23: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	27, // 24: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	13, // 25: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	8,  // 26: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	22, // 27: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	20, // 28: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	34, // 29: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	22, // 30: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	32, // 31: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	33, // 32: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	33, // 33: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 34: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 35: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	7,  // 36: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	14, // 37: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	19, // 38: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	15, // 39: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	17, // 40: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	23, // 41: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	25, // 42: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	28, // 43: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	29, // 44: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 45: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	13, // 46: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	8,  // 47: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	22, // 48: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	20, // 49: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	16, // 50: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	18, // 51: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	24, // 52: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	26, // 53: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	22, // 54: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	30, // 55: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	45, // [45:56] is the sub-list for method output_type
+	34, // [34:45] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -2258,13 +2781,30 @@ func file_twinsurge_v1_surge_proto_init() {
 	}
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{
+		(*SendStreamResponse_Refusal)(nil),
+		(*SendStreamResponse_Ack)(nil),
+	}
+	file_twinsurge_v1_surge_proto_msgTypes[24].OneofWrappers = []any{
+		(*ReadStreamRequest_Cell)(nil),
+		(*ReadStreamRequest_Cells)(nil),
+		(*ReadStreamRequest_Multiplier)(nil),
+		(*ReadStreamRequest_Multipliers)(nil),
+	}
+	file_twinsurge_v1_surge_proto_msgTypes[25].OneofWrappers = []any{
+		(*ReadStreamResponse_Refusal)(nil),
+		(*ReadStreamResponse_Cell)(nil),
+		(*ReadStreamResponse_Cells)(nil),
+		(*ReadStreamResponse_Multiplier)(nil),
+		(*ReadStreamResponse_Multipliers)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

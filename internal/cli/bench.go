@@ -65,6 +65,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.Scenario, "scenario", bench.Steady, strings.Join(bench.Scenarios, ", "))
 	flags.StringVar(&f.Shape, "shape", "standard", strings.Join(traffic.Shapes(), ", "))
+	flags.StringVar(&f.Via, "via", bench.ViaGo, "the way in for the load: "+strings.Join(bench.Ways, ", "))
 	flags.Float64Var(&f.Scale, "scale", 0.1, "of the standard load: 2M events and 100k cell reads a second, over 3M cells")
 	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long to measure; a scenario that needs longer takes it")
 	flags.Uint64Var(&f.Seed, "seed", 0, "decides every event (default: a fresh one)")

@@ -41,6 +41,9 @@ const (
 	GetMultiplier
 	ReadMultipliers
 	GetRoutes
+	// These two are served to other nodes, on the peer port.
+	RelayRead
+	RelayQuote
 )
 
 // The outcomes.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
@@ -78,6 +79,21 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 	}
 	p.drop(c)
 	return ctx.Err()
+}
+
+// Prefer returns a method that calls on one of p's connections if any is free, and otherwise over HTTP.
+func Prefer[Req, Res any](p *Pool, method Method, overHTTP func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error) {
+	return func(ctx context.Context, req *connect.Request[Req]) (*connect.Response[Res], error) {
+		res := new(Res)
+		switch err := p.Call(ctx, method, any(req.Msg).(proto.Message), any(res).(proto.Message)); err {
+		case nil:
+			return connect.NewResponse(res), nil
+		case ErrUseHTTP:
+			return overHTTP(ctx, req)
+		default:
+			return nil, err
+		}
+	}
 }
 
 // take returns an idle connection. If there is none, it has one dialled for next time.

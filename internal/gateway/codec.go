@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -21,19 +20,27 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/schema"
+	"github.com/twinsurge/twinsurge/internal/schema/quick"
 )
 
 // Packed events and counters hardly compress, and a small compressed body
 // could claim far more memory than it was charged for.
 var withoutGzip = connect.WithCompression("gzip", nil, nil)
 
-// Both codecs count a SendRequest's events before decoding it. An empty event
+// decoder reads requests for a cluster of one resolution.
+//
+// It counts a SendRequest's events before a library decodes it. An empty event
 // takes two or three bytes on the wire and a hundred in memory, so the limit on
 // bytes alone would let one request claim most of a gigabyte.
-var codecs = connect.WithHandlerOptions(connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec{"json"}),
-	connect.WithCodec(jsonCodec{"json; charset=utf-8"}))
+type decoder struct{ resolution int }
+
+func (d decoder) codecs() connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithCodec(protoCodec{d}), connect.WithCodec(jsonCodec{d, "json"}),
+		connect.WithCodec(jsonCodec{d, "json; charset=utf-8"}))
+}
 
 // decoded is a request, or the reason why it isn't one. The codecs fill it in and
 // never fail, as Connect would pass their errors on without a Twinsurge-Reason.
@@ -50,23 +57,34 @@ type decodable interface {
 	decode(data []byte, by func([]byte, proto.Message) error)
 }
 
-type protoCodec struct{}
+type protoCodec struct{ decoder }
 
 func (protoCodec) Name() string { return "proto" }
 
 func (c protoCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
 
 func (protoCodec) MarshalAppend(dst []byte, m any) ([]byte, error) {
+	if e, ok := m.(*encoded); ok {
+		return e.appendTo(dst)
+	}
 	return proto.MarshalOptions{}.MarshalAppend(dst, m.(proto.Message))
 }
 
-func (protoCodec) Unmarshal(data []byte, into any) error {
-	into.(decodable).decode(data, decodeProto)
+func (c protoCodec) Unmarshal(data []byte, into any) error {
+	if e, ok := into.(*envelope); ok {
+		e.open(data)
+	} else {
+		into.(decodable).decode(data, c.proto)
+	}
 	return nil
 }
 
-func decodeProto(data []byte, m proto.Message) error {
-	if _, isSend := m.(*apiv1.SendRequest); isSend && oversizedProto(data) {
+func (d decoder) proto(data []byte, m proto.Message) error {
+	req, isSend := m.(*apiv1.SendRequest)
+	if isSend && quick.Proto(data, d.resolution, maxEvents, req) {
+		return nil
+	}
+	if isSend && oversizedProto(data) {
 		return errTooManyEvents
 	}
 	if proto.Unmarshal(data, m) != nil {
@@ -105,23 +123,32 @@ func eachField(message []byte, field protowire.Number, visit func([]byte)) {
 }
 
 // jsonCodec writes snake_case and zero values.
-type jsonCodec struct{ name string }
+type jsonCodec struct {
+	decoder
+	name string
+}
 
 func (c jsonCodec) Name() string { return c.name }
 
-func (jsonCodec) Marshal(m any) ([]byte, error) { return appendJSON(nil, m.(proto.Message)) }
+func (jsonCodec) Marshal(m any) ([]byte, error) {
+	if m, ok := m.(proto.Message); ok {
+		return appendJSON(nil, m)
+	}
+	return nil, errNotOneRequest
+}
 
-func (jsonCodec) Unmarshal(data []byte, into any) error {
-	into.(decodable).decode(data, decodeJSON)
+func (c jsonCodec) Unmarshal(data []byte, into any) error {
+	request, ok := into.(decodable)
+	if !ok {
+		return errNotOneRequest
+	}
+	request.decode(data, c.json)
 	return nil
 }
 
 func appendJSON(dst []byte, m proto.Message) ([]byte, error) {
-	switch m := m.(type) {
-	case *apiv1.Cell:
-		return appendCellJSON(slices.Grow(dst, cellJSONBytes), m), nil
-	case *apiv1.ReadCellsResponse:
-		return appendCellsJSON(slices.Grow(dst, len(m.Cells)*cellJSONBytes), m.Cells), nil
+	if dst, ok := quick.AppendJSON(dst, m); ok {
+		return dst, nil
 	}
 	return appendProtoJSON(dst, m)
 }
@@ -138,13 +165,13 @@ func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 	return out.Bytes(), err
 }
 
-func decodeJSON(data []byte, m proto.Message) error {
-	req, isSend := m.(*apiv1.SendRequest)
+func (d decoder) json(data []byte, m proto.Message) error {
+	if len(bytes.TrimSpace(data)) == 0 || quick.JSON(data, d.resolution, maxEvents, m) {
+		return nil
+	}
+	_, isSend := m.(*apiv1.SendRequest)
 	if isSend && oversizedJSON(data) {
 		return errTooManyEvents
-	}
-	if len(bytes.TrimSpace(data)) == 0 || isSend && quickDecode(data, req) {
-		return nil
 	}
 	err := protojson.Unmarshal(data, m)
 	if err == nil {
@@ -159,15 +186,11 @@ func decodeJSON(data []byte, m proto.Message) error {
 	return invalid("body", "%s", complaint(err, true))
 }
 
-// decodeREST fills a request from its body, query and path. The body is JSON
+// rest fills a request from its body, query and path. The body is JSON
 // whatever its content type, as curl calls everything a form.
-func decodeREST(r *http.Request, path map[string]string, req proto.Message) error {
+func (d decoder) rest(r *http.Request, path map[string]string, req proto.Message) error {
 	if r.Method == http.MethodPost || r.Method == http.MethodPut {
-		body, err := io.ReadAll(r.Body)
-		if err != nil {
-			return err
-		}
-		if err := decodeJSON(body, req); err != nil {
+		if err := express.ReadAll(r.Body, func(body []byte) error { return d.json(body, req) }); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,12 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,14 +54,19 @@ func FuzzSendProto(f *testing.F) {
 func FuzzRelay(f *testing.F) {
 	methods := []string{"Append", "Read", "Quote", "Scan"}
 	span := &relaypb.AppendRequest_Span{Source: "a", FirstSeq: 65500, Block: packed("", 0, someEvents(9)).Packed}
-	f.Add(uint8(0), mustMarshal(&relaypb.AppendRequest{Parts: []*relaypb.AppendRequest_Part{{Spans: []*relaypb.AppendRequest_Span{span, span}}}}))
+	request := &relaypb.AppendRequest{Parts: []*relaypb.AppendRequest_Part{{Spans: []*relaypb.AppendRequest_Span{span, span}}}}
+	f.Add(uint8(0), mustMarshal(&relaypb.Appends{Requests: []*relaypb.AppendRequest{request, request}}))
 	f.Add(uint8(1), mustMarshal(&relaypb.ReadRequest{Cells: []uint64{uint64(testCell)}, Ends: []int64{1}}))
 	f.Add(uint8(2), mustMarshal(&relaypb.QuoteRequest{Cells: []uint64{uint64(testCell)}}))
 	f.Add(uint8(3), mustMarshal(&apiv1.ScanRangeRequest{Range: 1, After: testCell.String()}))
 	handler := newWorld(f).nodes[0][1].peerPort.Handler
 	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
 		path := "/east/twinsurge.relay.Relay/" + methods[int(method)%len(methods)]
-		if res := serveBriefly(handler, http.MethodPost, &url.URL{Path: path}, "application/proto", body); res.Code == 500 || res.Code == 404 {
+		contentType := "application/proto"
+		if strings.HasSuffix(path, "Append") {
+			contentType, body = "application/connect+proto", append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
+		}
+		if res := serveBriefly(handler, http.MethodPost, &url.URL{Path: path}, contentType, body); res.Code == 500 || res.Code == 404 || res.Code == 415 {
 			t.Errorf("got %d %s", res.Code, res.Body)
 		}
 	})

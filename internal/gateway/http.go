@@ -9,10 +9,10 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
@@ -69,10 +69,11 @@ func (g *Gateway) clientTLS() *tls.Config {
 func (g *Gateway) Handler() http.Handler { return g.handler }
 
 func (g *Gateway) newHandler() http.Handler {
-	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), express: map[express.Method]expressHandler{}, rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
-		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
-			writeError(w, status, noSuchCall(r))
-		}))}
+	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), decoder: decoder{g.Resolution},
+		framed: map[protoreflect.MethodDescriptor]framedHandler{}, rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
+			runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
+				writeError(w, status, noSuchCall(r))
+			}))}
 	r.mux.Handle("/v1/", r.rest)
 
 	serve(r, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
@@ -83,6 +84,8 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
 	serve(r, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
 	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
+	r.serveStream(surgeMethods.ByName("SendStream"), security.Write)
+	r.serveStream(surgeMethods.ByName("ReadStream"), security.Read)
 	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
 
 	serve(r, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))

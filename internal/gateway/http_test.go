@@ -202,7 +202,11 @@ func TestEveryMethodOfTheSchemaIsServed(t *testing.T) {
 		n := newWorld(t, func(c *Config) { c.Admin = fakeAdmin{} }).nodes[0][0]
 		for _, methods := range []protoreflect.MethodDescriptors{surgeMethods, adminMethods} {
 			for i := range methods.Len() {
-				if res, _ := n.curl(t, procedure(methods.Get(i)), "{}"); res.StatusCode != http.StatusUnsupportedMediaType {
+				want := http.StatusUnsupportedMediaType
+				if methods.Get(i).IsStreamingClient() {
+					want = http.StatusHTTPVersionNotSupported
+				}
+				if res, _ := n.curl(t, procedure(methods.Get(i)), "{}"); res.StatusCode != want {
 					t.Errorf("%s: got %s", procedure(methods.Get(i)), res.Status)
 				}
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
@@ -21,7 +22,7 @@ import (
 const (
 	// Overlapping questions for one peer share calls, which leave this often and hold up to maxBatch.
 	maxBatch         = 4 * maxCells
-	localGap, wanGap = 2 * time.Millisecond, 20 * time.Millisecond
+	localGap, wanGap = 4 * time.Millisecond, 20 * time.Millisecond
 
 	// Each call takes a connection, so a client that waited for one would wait behind a flooder.
 	maxCalls, maxSharedCalls = 512, 256
@@ -60,6 +61,8 @@ type peer struct {
 	transport *http.Transport
 	relay     relaypbconnect.RelayClient
 	oneOff    relaypbconnect.RelayClient // for probes: dials afresh, and so waits behind nothing
+	express   *express.Pool              // for reads and quotes
+	appends   gather.Queue[parcel, struct{}]
 	reads     gather.Queue[query, reading]
 	quotes    gather.Queue[event.Cell, quote]
 
@@ -88,6 +91,12 @@ func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxRelayBytes))
 	}
 	p.relay, p.oneOff = dial(p.transport), dial(fresh)
+	p.express = &express.Pool{URL: url, HTTP: &http.Client{Transport: p.transport}, Life: g.life}
+	p.appends.Gap, p.appends.Max = appendGap, maxSharers
+	p.appends.Call = func(parcels []parcel) ([]struct{}, error) {
+		p.deliver(parcels)
+		return make([]struct{}, len(parcels)), nil
+	}
 	gap := localGap
 	if region != g.Region {
 		gap = wanGap
@@ -109,14 +118,23 @@ func call[Req, Res any](p *peer, limit time.Duration, req *Req,
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	res, err := method(ctx, connect.NewRequest(req))
-	if err != nil {
-		if !connect.IsWireError(err) {
-			p.transport.CloseIdleConnections() // whatever took this one may have taken them
-			p.doubt()
-		}
+	if p.note(err); err != nil {
 		return nil, err
 	}
 	return res.Msg, nil
+}
+
+// note takes the outcome of a call.
+func (p *peer) note(err error) {
+	if err != nil && !connect.IsWireError(err) {
+		p.closeIdle() // whatever took this connection may have taken them
+		p.doubt()
+	}
+}
+
+func (p *peer) closeIdle() {
+	p.transport.CloseIdleConnections()
+	p.express.CloseIdle()
 }
 
 // congested returns the refusal of a client that has too many calls out to the peer.
@@ -149,7 +167,7 @@ func (p *peer) probe() {
 			return
 		}
 		p.standing.Store(unreachable)
-		p.transport.CloseIdleConnections()
+		p.closeIdle()
 		if !sleep(p.life, probeInterval) {
 			return
 		}

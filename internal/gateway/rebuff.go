@@ -97,9 +97,9 @@ func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error))
 			answered(slices.Repeat([]receipt{{refused: to.congested(refused)}}, len(asked)), nil)
 			return
 		}
-		go func() {
-			defer to.calls.Give(client, 1)
-			answered(to.append(asked))
-		}()
+		to.forward(parcel{asked, func(answers []receipt, err error) {
+			to.calls.Give(client, 1)
+			answered(answers, err)
+		}})
 	}
 }

@@ -6,10 +6,12 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -24,6 +26,32 @@ func (g *Gateway) MountPeer(mux *http.ServeMux) {
 	path, handler := relaypbconnect.NewRelayHandler(relay{g}, withoutGzip, connect.WithReadMaxBytes(maxRelayBytes))
 	prefix := relayPrefix(g.Region)
 	mux.Handle(prefix+path, http.StripPrefix(prefix, handler))
+	mux.Handle(prefix+express.Path, &express.Server{Life: g.life, Handle: relay{g}.serveExpress, SlowLimit: slowCallLimit, IdleLimit: idleClientLimit})
+}
+
+func (r relay) serveExpress(ctx context.Context, call *express.Call) {
+	switch {
+	case call.Method == express.RelayRead && call.Size <= maxReadBytes:
+		relayExpress(ctx, call, r.Read)
+	case call.Method == express.RelayQuote && call.Size <= maxReadBytes:
+		relayExpress(ctx, call, r.Quote)
+	default:
+		call.Refuse(refusalOf(errMalformed))
+	}
+}
+
+func relayExpress[Req, Res any](ctx context.Context, call *express.Call, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) {
+	req := new(Req)
+	err := express.ReadAll(call, func(body []byte) error { return proto.Unmarshal(body, any(req).(proto.Message)) })
+	var res *Res
+	if err == nil {
+		res, err = plain(method)(ctx, req)
+	}
+	if err != nil {
+		call.Refuse(refusalOf(err))
+		return
+	}
+	call.Answer(any(res).(proto.Message))
 }
 
 // relay answers other gateways from this node's replicas. It checks what they
@@ -34,42 +62,6 @@ var errMalformed = connectError(refusal.New(refusal.Invalid, "malformed request 
 
 func (relay) Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*connect.Response[relaypb.PingResponse], error) {
 	return connect.NewResponse(&relaypb.PingResponse{}), nil
-}
-
-func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error) {
-	refuse := func(refused *refusal.Error) (*connect.Response[relaypb.AppendResponse], error) {
-		return connect.NewResponse(encodeReceipts(slices.Repeat([]receipt{{refused: refused}}, len(req.Msg.Parts)))), nil
-	}
-	if len(req.Msg.Parts) > r.g.Cluster.Shards {
-		return nil, errMalformed
-	}
-	client := admission.Client(req.Msg.Client)
-	turn, refused := r.g.Admission.CPU.Join(client, admission.Relayed)
-	if refused != nil {
-		return refuse(refused)
-	}
-	if ctx.Err() != nil {
-		turn.End()
-		return nil, ctx.Err()
-	}
-	parts, size, ok := r.parts(req.Msg)
-	if turn.End(); !ok {
-		return nil, errMalformed
-	}
-	if refused := r.g.Admission.Memory.Take(client, size); refused != nil {
-		return refuse(refused)
-	}
-	answered := make(chan []receipt, 1)
-	r.g.appendHere(parts, func(receipts []receipt) {
-		r.g.Admission.Memory.Give(client, size)
-		answered <- receipts
-	})
-	select {
-	case receipts := <-answered:
-		return connect.NewResponse(encodeReceipts(receipts)), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // parts checks and summarizes forwarded spans, and returns about how many bytes they hold.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,24 +21,37 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // router serves each method of the schema twice: through Connect, which speaks
 // gRPC too, and at the REST path that the method is annotated with. The busy ones
-// are also served on express connections.
+// are also served in frames, on streams and express connections.
 type router struct {
 	gateway *Gateway
 	meters  meters
 	mux     *http.ServeMux
 	rest    *runtime.ServeMux
-	express map[express.Method]expressHandler
+	decoder decoder
+	framed  map[protoreflect.MethodDescriptor]framedHandler
 }
 
 var errUndecodable = invalid("body", "it can't be decoded")
 
 // restHandler answers a REST request, or returns the error to answer with.
 type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]string) error
+
+// frame is a request in protobuf that shares its headers with others. Reading it gives its body.
+type frame interface {
+	io.ReadCloser
+	Answer(proto.Message)
+	Refuse(*refusal.Error)
+}
+
+// framedHandler takes a frame through the same door as any other request: its
+// token, its limits, the budget, the queue and the metrics.
+type framedHandler func(ctx context.Context, call frame, remote, authorization string, size int64)
 
 // serve mounts a method that has one answer. Its requests wait for turns, unless
 // their priority is Control: routes and an operator's calls are most wanted in an overload.
@@ -54,24 +69,42 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		v.refused = nil
 		return connect.NewResponse(res), nil
 	}
-	overREST := func(w http.ResponseWriter, r *http.Request, path map[string]string) error {
-		req := new(Req)
-		if err := decodeREST(r, path, any(req).(proto.Message)); err != nil {
+	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
+		v, req := visitOf(hr.Context()), new(Req)
+		if err := r.decoder.rest(hr, path, any(req).(proto.Message)); err != nil {
 			return err
 		}
-		if err := visitOf(r.Context()).awaitTurn(); err != nil {
+		if err := v.awaitTurn(); err != nil {
 			return err
 		}
-		res, err := answer(r.Context(), req)
+		res, err := answer(v, req)
 		if err != nil {
 			return err
 		}
-		return writeJSON(visitOf(r.Context()), any(res).(proto.Message))
+		return writeJSON(v, any(res).(proto.Message))
 	}
 	d := r.newDoor(method, need, priority)
-	r.mount(method, d, connect.NewUnaryHandler(procedure(method), overConnect, connectOptions(method)), overREST)
-	if number, ok := expressMethods[method.Name()]; ok {
-		r.express[number] = overExpress(d, answer)
+	r.mount(method, d, connect.NewUnaryHandler(procedure(method), overConnect, r.connectOptions(method)), overREST)
+	r.framed[method] = func(ctx context.Context, call frame, remote, authorization string, size int64) {
+		v, err := d.enter(ctx, remote, authorization, call, size)
+		defer v.end()
+		req := new(Req)
+		if err == nil {
+			err = express.ReadAll(v, func(body []byte) error { return r.decoder.proto(body, any(req).(proto.Message)) })
+		}
+		var res *Res
+		if err == nil {
+			res, err = answer(v, req)
+		}
+		if err != nil {
+			refused := public(v.refuse(err))
+			refused.Wait = retryAfter(refused)
+			v.release()
+			call.Refuse(refused)
+			return
+		}
+		v.endTurn()
+		call.Answer(any(res).(proto.Message))
 	}
 }
 
@@ -92,14 +125,14 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 		}
 		return connectError(refusalOf(err))
 	}
-	r.mount(method, r.newDoor(method, security.Read, admission.Control), connect.NewServerStreamHandler(procedure(method), overConnect, connectOptions(method)), r.watchOverREST)
+	r.mount(method, r.newDoor(method, security.Read, admission.Control), connect.NewServerStreamHandler(procedure(method), overConnect, r.connectOptions(method)), r.watchOverREST)
 }
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
 // end the stream: a line of another shape would be taken for a publication.
 func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
 	var req apiv1.WatchMultipliersRequest
-	if err := decodeREST(hr, path, &req); err != nil {
+	if err := r.decoder.rest(hr, path, &req); err != nil {
 		return err
 	}
 	started := false
@@ -144,8 +177,8 @@ func procedure(method protoreflect.MethodDescriptor) string {
 	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
 }
 
-func connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, codecs)
+func (r *router) connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, r.decoder.codecs())
 }
 
 func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
@@ -156,11 +189,11 @@ func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Sco
 	return d
 }
 
-func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, overConnect http.Handler, overREST restHandler) {
-	connectDoor := *restDoor
+func (r *router) mountConnect(method protoreflect.MethodDescriptor, d *door, overConnect http.Handler) {
+	connectDoor := *d
 	connectDoor.bodyLimit += envelopeBytes
 
-	errorWriter := connect.NewErrorWriter(codecs)
+	errorWriter := connect.NewErrorWriter(r.decoder.codecs())
 	r.mux.HandleFunc(procedure(method), func(w http.ResponseWriter, hr *http.Request) {
 		v, hr, err := connectDoor.admit(w, hr)
 		defer v.end()
@@ -171,7 +204,10 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 		v.refused = errUndecodable // unless Connect gets as far as calling the method
 		overConnect.ServeHTTP(w, hr)
 	})
+}
 
+func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, overConnect http.Handler, overREST restHandler) {
+	r.mountConnect(method, restDoor, overConnect)
 	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
 	pattern := rule.ProtoReflect().WhichOneof(rule.ProtoReflect().Descriptor().Oneofs().ByName("pattern")) // named for its verb
 	err := r.rest.HandlePath(strings.ToUpper(string(pattern.Name())), rule.ProtoReflect().Get(pattern).String(), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
@@ -190,8 +226,14 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 	}
 }
 
+// answers holds buffers for JSON, of which a read of 300 cells fills 400 KB.
+var answers = sync.Pool{New: func() any { return new([]byte) }}
+
 func writeJSON(v *visit, m proto.Message) error {
-	body, err := appendJSON(nil, m)
+	buffer := answers.Get().(*[]byte)
+	defer answers.Put(buffer)
+	body, err := appendJSON((*buffer)[:0], m)
+	*buffer = body
 	if v.endTurn(); err != nil {
 		return err
 	}

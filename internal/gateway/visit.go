@@ -31,19 +31,19 @@ type visit struct {
 	context.Context
 	io.ReadCloser
 	*door
-	writer        http.ResponseWriter
-	authorization string
-	grant         *security.Grant
-	client        admission.Client
-	start         time.Time
-	held          int
-	bodyBytes     int
-	turn          admission.Turn
-	computed      time.Duration  // in the turns that have ended
-	entered       bool           // the controller counts it as in progress
-	queued        bool           // it has waited for its first turn
-	charged       bool           // for its refusal
-	refused       *refusal.Error // the outcome, for the metrics
+	writer                http.ResponseWriter
+	remote, authorization string
+	grant                 *security.Grant
+	client                admission.Client
+	start                 time.Time
+	held                  int
+	bodyBytes             int
+	turn                  admission.Turn
+	computed              time.Duration  // in the turns that have ended
+	entered               bool           // the controller counts it as in progress
+	queued                bool           // it has waited for its first turn
+	charged               bool           // for its refusal
+	refused               *refusal.Error // the outcome, for the metrics
 }
 
 // door is what all requests for one method, over one protocol, have in common.
@@ -67,7 +67,7 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Requ
 
 // enter is admit for any protocol.
 func (d *door) enter(ctx context.Context, remote, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
-	v := &visit{Context: ctx, ReadCloser: body, door: d, authorization: authorization, start: time.Now()}
+	v := &visit{Context: ctx, ReadCloser: body, door: d, remote: remote, authorization: authorization, start: time.Now()}
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
@@ -195,6 +195,13 @@ func (v *visit) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// nextMessage starts the count of a stream's body anew. It gives back what the last message
+// held, but for kept bytes, which the caller must give back itself.
+func (v *visit) nextMessage(kept int) {
+	v.gateway.Admission.Memory.Give(v.client, v.held-bytesPerVisit-kept)
+	v.held, v.bodyBytes = bytesPerVisit, 0
 }
 
 func (v *visit) tooLarge() *refusal.Error {

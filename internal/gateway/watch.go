@@ -19,7 +19,7 @@ const (
 	maxUnsentBytes = 32 << 10
 )
 
-var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: watch at another")
+var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: go to another")
 
 // watch streams a zone's publications through send, calling it first with none.
 // After each heartbeat of silence it sends none again, so that the receiver can tell quiet from dead.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -18,7 +19,7 @@ import (
 // This file holds each of the relay's calls as its caller sees it, next to the
 // encoding of its answer.
 
-func (p *peer) append(parts []part) ([]receipt, error) {
+func encodeParts(parts []part) *relaypb.AppendRequest {
 	req := &relaypb.AppendRequest{Client: string(parts[0].client)}
 	for _, from := range parts {
 		to := &relaypb.AppendRequest_Part{}
@@ -27,20 +28,20 @@ func (p *peer) append(parts []part) ([]receipt, error) {
 		}
 		req.Parts = append(req.Parts, to)
 	}
-	res, err := call(p, appendPatience, req, p.relay.Append)
-	if err != nil || len(res.Receipts) != len(parts) {
-		return nil, cmp.Or(err, errBadAnswer)
-	}
-	receipts := make([]receipt, len(parts))
+	return req
+}
+
+func decodeReceipts(res *relaypb.AppendResponse) []receipt {
+	receipts := make([]receipt, len(res.Receipts))
 	for i, r := range res.Receipts {
 		ack := shard.Ack{Commit: event.Millis(r.CommitMs), Accepted: int(r.Accepted), Duplicates: int(r.Duplicates), DuplicatesBySpan: r.DuplicatesBySpan}
 		receipts[i] = receipt{ack, decodeRefusal(r.Refusal)}
 	}
-	return receipts, nil
+	return receipts
 }
 
-func encodeReceipts(receipts []receipt) *relaypb.AppendResponse {
-	res := &relaypb.AppendResponse{}
+func encodeReceipts(index int, receipts []receipt) *relaypb.AppendResponse {
+	res := &relaypb.AppendResponse{Index: uint32(index)}
 	for _, r := range receipts {
 		res.Receipts = append(res.Receipts, &relaypb.AppendResponse_Receipt{Refusal: encodeRefusal(r.refused),
 			CommitMs: int64(r.Commit), Accepted: uint32(r.Accepted), Duplicates: uint32(r.Duplicates), DuplicatesBySpan: r.DuplicatesBySpan})
@@ -53,7 +54,7 @@ func (p *peer) read(client admission.Client, queries []query, minWatermark event
 	for i, q := range queries {
 		req.Cells[i], req.Ends[i] = uint64(q.cell), int64(q.end)
 	}
-	res, err := call(p, limit, req, p.relay.Read)
+	res, err := call(p, limit, req, express.Prefer(p.express, express.RelayRead, p.relay.Read))
 	if err != nil || len(res.Numbers) != len(queries)*numbersPerReading {
 		return nil, cmp.Or(err, errBadAnswer)
 	}
@@ -110,7 +111,7 @@ func (p *peer) quote(cells []event.Cell) ([]quote, error) {
 	for i, cell := range cells {
 		req.Cells[i] = uint64(cell)
 	}
-	res, err := call(p, quickCallLimit, req, p.relay.Quote)
+	res, err := call(p, quickCallLimit, req, express.Prefer(p.express, express.RelayQuote, p.relay.Quote))
 	if err != nil || len(res.Quotes) != len(cells) {
 		return nil, cmp.Or(err, errBadAnswer)
 	}

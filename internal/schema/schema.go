@@ -4,6 +4,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -38,12 +39,20 @@ func place(in *apiv1.Event, resolution int) (event.Cell, *refusal.Error) {
 		return Cell("cell", in.Cell, resolution)
 	case in.Lat == nil && in.Lng == nil:
 		return 0, invalid("cell", "it is missing: give an H3 index in hex, or lat and lng")
-	case in.Lat == nil || !(math.Abs(*in.Lat) <= 90):
+	}
+	missing := new(math.NaN())
+	return Place(*cmp.Or(in.Lat, missing), *cmp.Or(in.Lng, missing), resolution)
+}
+
+// Place returns the cell in which a point lies.
+func Place(lat, lng float64, resolution int) (event.Cell, *refusal.Error) {
+	switch {
+	case !(math.Abs(lat) <= 90):
 		return 0, invalid("lat", "give degrees from -90 to 90")
-	case in.Lng == nil || !(math.Abs(*in.Lng) <= 180):
+	case !(math.Abs(lng) <= 180):
 		return 0, invalid("lng", "give degrees from -180 to 180")
 	}
-	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(*in.Lat, *in.Lng), resolution))
+	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(lat, lng), resolution))
 	if !cell.Valid() {
 		return 0, invalid("lat", "no cell of resolution %d lies there", resolution)
 	}

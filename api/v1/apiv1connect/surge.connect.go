@@ -47,6 +47,10 @@ const (
 	SurgeListMultipliersProcedure = "/twinsurge.v1.Surge/ListMultipliers"
 	// SurgeScanHistoryProcedure is the fully-qualified name of the Surge's ScanHistory RPC.
 	SurgeScanHistoryProcedure = "/twinsurge.v1.Surge/ScanHistory"
+	// SurgeSendStreamProcedure is the fully-qualified name of the Surge's SendStream RPC.
+	SurgeSendStreamProcedure = "/twinsurge.v1.Surge/SendStream"
+	// SurgeReadStreamProcedure is the fully-qualified name of the Surge's ReadStream RPC.
+	SurgeReadStreamProcedure = "/twinsurge.v1.Surge/ReadStream"
 	// SurgeWatchMultipliersProcedure is the fully-qualified name of the Surge's WatchMultipliers RPC.
 	SurgeWatchMultipliersProcedure = "/twinsurge.v1.Surge/WatchMultipliers"
 	// SurgeGetRoutesProcedure is the fully-qualified name of the Surge's GetRoutes RPC.
@@ -65,6 +69,12 @@ type SurgeClient interface {
 	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
 	// Pages through the publications of every cell of one range, and goes on as more are made.
 	ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error)
+	// Send for a busy sender: a message costs a node far less than a call. Each is answered
+	// once, in any order, and a refusal doesn't end the stream. If the stream ends, send the
+	// unanswered again. It needs HTTP/2, and has no REST form.
+	SendStream(context.Context) *connect.BidiStreamForClient[v1.SendStreamRequest, v1.SendStreamResponse]
+	// The same for reads.
+	ReadStream(context.Context) *connect.BidiStreamForClient[v1.ReadStreamRequest, v1.ReadStreamResponse]
 	// Streams publications as they happen. Over REST: one JSON object a line.
 	WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest]) (*connect.ServerStreamForClient[v1.Multiplier], error)
 	// Tells a client where things live, so that it can skip a hop.
@@ -124,6 +134,18 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(surgeMethods.ByName("ScanHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		sendStream: connect.NewClient[v1.SendStreamRequest, v1.SendStreamResponse](
+			httpClient,
+			baseURL+SurgeSendStreamProcedure,
+			connect.WithSchema(surgeMethods.ByName("SendStream")),
+			connect.WithClientOptions(opts...),
+		),
+		readStream: connect.NewClient[v1.ReadStreamRequest, v1.ReadStreamResponse](
+			httpClient,
+			baseURL+SurgeReadStreamProcedure,
+			connect.WithSchema(surgeMethods.ByName("ReadStream")),
+			connect.WithClientOptions(opts...),
+		),
 		watchMultipliers: connect.NewClient[v1.WatchMultipliersRequest, v1.Multiplier](
 			httpClient,
 			baseURL+SurgeWatchMultipliersProcedure,
@@ -148,6 +170,8 @@ type surgeClient struct {
 	readMultipliers  *connect.Client[v1.ReadMultipliersRequest, v1.ReadMultipliersResponse]
 	listMultipliers  *connect.Client[v1.ListMultipliersRequest, v1.ListMultipliersResponse]
 	scanHistory      *connect.Client[v1.ScanHistoryRequest, v1.ScanHistoryResponse]
+	sendStream       *connect.Client[v1.SendStreamRequest, v1.SendStreamResponse]
+	readStream       *connect.Client[v1.ReadStreamRequest, v1.ReadStreamResponse]
 	watchMultipliers *connect.Client[v1.WatchMultipliersRequest, v1.Multiplier]
 	getRoutes        *connect.Client[v1.GetRoutesRequest, v1.Routes]
 }
@@ -187,6 +211,16 @@ func (c *surgeClient) ScanHistory(ctx context.Context, req *connect.Request[v1.S
 	return c.scanHistory.CallUnary(ctx, req)
 }
 
+// SendStream calls twinsurge.v1.Surge.SendStream.
+func (c *surgeClient) SendStream(ctx context.Context) *connect.BidiStreamForClient[v1.SendStreamRequest, v1.SendStreamResponse] {
+	return c.sendStream.CallBidiStream(ctx)
+}
+
+// ReadStream calls twinsurge.v1.Surge.ReadStream.
+func (c *surgeClient) ReadStream(ctx context.Context) *connect.BidiStreamForClient[v1.ReadStreamRequest, v1.ReadStreamResponse] {
+	return c.readStream.CallBidiStream(ctx)
+}
+
 // WatchMultipliers calls twinsurge.v1.Surge.WatchMultipliers.
 func (c *surgeClient) WatchMultipliers(ctx context.Context, req *connect.Request[v1.WatchMultipliersRequest]) (*connect.ServerStreamForClient[v1.Multiplier], error) {
 	return c.watchMultipliers.CallServerStream(ctx, req)
@@ -209,6 +243,12 @@ type SurgeHandler interface {
 	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
 	// Pages through the publications of every cell of one range, and goes on as more are made.
 	ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error)
+	// Send for a busy sender: a message costs a node far less than a call. Each is answered
+	// once, in any order, and a refusal doesn't end the stream. If the stream ends, send the
+	// unanswered again. It needs HTTP/2, and has no REST form.
+	SendStream(context.Context, *connect.BidiStream[v1.SendStreamRequest, v1.SendStreamResponse]) error
+	// The same for reads.
+	ReadStream(context.Context, *connect.BidiStream[v1.ReadStreamRequest, v1.ReadStreamResponse]) error
 	// Streams publications as they happen. Over REST: one JSON object a line.
 	WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest], *connect.ServerStream[v1.Multiplier]) error
 	// Tells a client where things live, so that it can skip a hop.
@@ -264,6 +304,18 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(surgeMethods.ByName("ScanHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	surgeSendStreamHandler := connect.NewBidiStreamHandler(
+		SurgeSendStreamProcedure,
+		svc.SendStream,
+		connect.WithSchema(surgeMethods.ByName("SendStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	surgeReadStreamHandler := connect.NewBidiStreamHandler(
+		SurgeReadStreamProcedure,
+		svc.ReadStream,
+		connect.WithSchema(surgeMethods.ByName("ReadStream")),
+		connect.WithHandlerOptions(opts...),
+	)
 	surgeWatchMultipliersHandler := connect.NewServerStreamHandler(
 		SurgeWatchMultipliersProcedure,
 		svc.WatchMultipliers,
@@ -292,6 +344,10 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 			surgeListMultipliersHandler.ServeHTTP(w, r)
 		case SurgeScanHistoryProcedure:
 			surgeScanHistoryHandler.ServeHTTP(w, r)
+		case SurgeSendStreamProcedure:
+			surgeSendStreamHandler.ServeHTTP(w, r)
+		case SurgeReadStreamProcedure:
+			surgeReadStreamHandler.ServeHTTP(w, r)
 		case SurgeWatchMultipliersProcedure:
 			surgeWatchMultipliersHandler.ServeHTTP(w, r)
 		case SurgeGetRoutesProcedure:
@@ -331,6 +387,14 @@ func (UnimplementedSurgeHandler) ListMultipliers(context.Context, *connect.Reque
 
 func (UnimplementedSurgeHandler) ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ScanHistory is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) SendStream(context.Context, *connect.BidiStream[v1.SendStreamRequest, v1.SendStreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.SendStream is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) ReadStream(context.Context, *connect.BidiStream[v1.ReadStreamRequest, v1.ReadStreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ReadStream is not implemented"))
 }
 
 func (UnimplementedSurgeHandler) WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest], *connect.ServerStream[v1.Multiplier]) error {

@@ -171,6 +171,94 @@ func (*PingResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{2}
 }
 
+type Appends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*AppendRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appends) Reset() {
+	*x = Appends{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appends) ProtoMessage() {}
+
+func (x *Appends) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appends.ProtoReflect.Descriptor instead.
+func (*Appends) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Appends) GetRequests() []*AppendRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type Receipts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Responses     []*AppendResponse      `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipts) Reset() {
+	*x = Receipts{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipts) ProtoMessage() {}
+
+func (x *Receipts) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
+func (*Receipts) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Receipts) GetResponses() []*AppendResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts []*AppendRequest_Part  `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -182,7 +270,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[3]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +282,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[3]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +295,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendRequest) GetParts() []*AppendRequest_Part {
@@ -225,15 +313,17 @@ func (x *AppendRequest) GetClient() string {
 }
 
 type AppendResponse struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Receipts      []*AppendResponse_Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	state    protoimpl.MessageState    `protogen:"open.v1"`
+	Receipts []*AppendResponse_Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Of the request that it answers.
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[4]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +335,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[4]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +348,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendResponse) GetReceipts() []*AppendResponse_Receipt {
@@ -266,6 +356,13 @@ func (x *AppendResponse) GetReceipts() []*AppendResponse_Receipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -283,7 +380,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[5]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +392,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[5]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +405,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetCells() []uint64 {
@@ -352,7 +449,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[6]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +461,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[6]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +474,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResponse) GetNumbers() []uint64 {
@@ -403,7 +500,7 @@ type QuoteRequest struct {
 
 func (x *QuoteRequest) Reset() {
 	*x = QuoteRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[7]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +512,7 @@ func (x *QuoteRequest) String() string {
 func (*QuoteRequest) ProtoMessage() {}
 
 func (x *QuoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[7]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +525,7 @@ func (x *QuoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteRequest.ProtoReflect.Descriptor instead.
 func (*QuoteRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuoteRequest) GetCells() []uint64 {
@@ -449,7 +546,7 @@ type Quotes struct {
 
 func (x *Quotes) Reset() {
 	*x = Quotes{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[8]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +558,7 @@ func (x *Quotes) String() string {
 func (*Quotes) ProtoMessage() {}
 
 func (x *Quotes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[8]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +571,7 @@ func (x *Quotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quotes.ProtoReflect.Descriptor instead.
 func (*Quotes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Quotes) GetQuotes() []*Quotes_Quote {
@@ -504,7 +601,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +613,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[9]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +626,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TailRequest) GetShard() uint32 {
@@ -569,7 +666,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +678,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[10]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +691,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TailResponse) GetThrough() int64 {
@@ -642,7 +739,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +751,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +764,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecallRequest) GetQuestion() isRecallRequest_Question {
@@ -745,7 +842,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +854,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +867,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecallResponse) GetRefusal() *Refusal {
@@ -812,7 +909,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +921,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +934,7 @@ func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest_Span.ProtoReflect.Descriptor instead.
 func (*AppendRequest_Span) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{3, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *AppendRequest_Span) GetSource() string {
@@ -871,7 +968,7 @@ type AppendRequest_Part struct {
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +980,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +993,7 @@ func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest_Part.ProtoReflect.Descriptor instead.
 func (*AppendRequest_Part) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{3, 1}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *AppendRequest_Part) GetSpans() []*AppendRequest_Span {
@@ -919,7 +1016,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1028,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1041,7 @@ func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse_Receipt.ProtoReflect.Descriptor instead.
 func (*AppendResponse_Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{4, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *AppendResponse_Receipt) GetRefusal() *Refusal {
@@ -1002,7 +1099,7 @@ type Quotes_Quote struct {
 
 func (x *Quotes_Quote) Reset() {
 	*x = Quotes_Quote{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1111,7 @@ func (x *Quotes_Quote) String() string {
 func (*Quotes_Quote) ProtoMessage() {}
 
 func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1124,7 @@ func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quotes_Quote.ProtoReflect.Descriptor instead.
 func (*Quotes_Quote) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{8, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Quotes_Quote) GetRefusal() *Refusal {
@@ -1126,7 +1223,11 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\ano_room\x18\x04 \x01(\bR\x06noRoom\x12\x1a\n" +
 	"\bresource\x18\x05 \x01(\tR\bresource\"\r\n" +
 	"\vPingRequest\"\x0e\n" +
-	"\fPingResponse\"\xf8\x01\n" +
+	"\fPingResponse\"E\n" +
+	"\aAppends\x12:\n" +
+	"\brequests\x18\x01 \x03(\v2\x1e.twinsurge.relay.AppendRequestR\brequests\"I\n" +
+	"\bReceipts\x12=\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xf8\x01\n" +
 	"\rAppendRequest\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x1aQ\n" +
@@ -1135,9 +1236,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x1aA\n" +
 	"\x04Part\x129\n" +
-	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\"\x9c\x02\n" +
+	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\"\xb2\x02\n" +
 	"\x0eAppendResponse\x12C\n" +
-	"\breceipts\x18\x01 \x03(\v2'.twinsurge.relay.AppendResponse.ReceiptR\breceipts\x1a\xc4\x01\n" +
+	"\breceipts\x18\x01 \x03(\v2'.twinsurge.relay.AppendResponse.ReceiptR\breceipts\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x1a\xc4\x01\n" +
 	"\aReceipt\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x1b\n" +
 	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x1a\n" +
@@ -1196,10 +1298,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12(\n" +
 	"\x02at\x18\x02 \x01(\v2\x18.twinsurge.v1.MultiplierR\x02at\x129\n" +
 	"\x04list\x18\x03 \x01(\v2%.twinsurge.v1.ListMultipliersResponseR\x04list\x125\n" +
-	"\x04scan\x18\x04 \x01(\v2!.twinsurge.v1.ScanHistoryResponseR\x04scan2\xf6\x03\n" +
+	"\x04scan\x18\x04 \x01(\v2!.twinsurge.v1.ScanHistoryResponseR\x04scan2\xec\x03\n" +
 	"\x05Relay\x12C\n" +
-	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12I\n" +
-	"\x06Append\x12\x1e.twinsurge.relay.AppendRequest\x1a\x1f.twinsurge.relay.AppendResponse\x12C\n" +
+	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12?\n" +
+	"\x06Append\x12\x18.twinsurge.relay.Appends\x1a\x19.twinsurge.relay.Receipts0\x01\x12C\n" +
 	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12?\n" +
 	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12C\n" +
 	"\x04Tail\x12\x1c.twinsurge.relay.TailRequest\x1a\x1d.twinsurge.relay.TailResponse\x12G\n" +
@@ -1218,72 +1320,76 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
 	(*PingResponse)(nil),               // 2: twinsurge.relay.PingResponse
-	(*AppendRequest)(nil),              // 3: twinsurge.relay.AppendRequest
-	(*AppendResponse)(nil),             // 4: twinsurge.relay.AppendResponse
-	(*ReadRequest)(nil),                // 5: twinsurge.relay.ReadRequest
-	(*ReadResponse)(nil),               // 6: twinsurge.relay.ReadResponse
-	(*QuoteRequest)(nil),               // 7: twinsurge.relay.QuoteRequest
-	(*Quotes)(nil),                     // 8: twinsurge.relay.Quotes
-	(*TailRequest)(nil),                // 9: twinsurge.relay.TailRequest
-	(*TailResponse)(nil),               // 10: twinsurge.relay.TailResponse
-	(*RecallRequest)(nil),              // 11: twinsurge.relay.RecallRequest
-	(*RecallResponse)(nil),             // 12: twinsurge.relay.RecallResponse
-	(*AppendRequest_Span)(nil),         // 13: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),         // 14: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil),     // 15: twinsurge.relay.AppendResponse.Receipt
-	nil,                                // 16: twinsurge.relay.ReadResponse.RefusalsEntry
-	(*Quotes_Quote)(nil),               // 17: twinsurge.relay.Quotes.Quote
-	(*leasepb.Step)(nil),               // 18: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 19: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 20: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 21: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 22: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 23: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 24: twinsurge.v1.ScanHistoryResponse
-	(*v1.ScanRangeRequest)(nil),        // 25: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 26: twinsurge.v1.ScanRangeResponse
+	(*Appends)(nil),                    // 3: twinsurge.relay.Appends
+	(*Receipts)(nil),                   // 4: twinsurge.relay.Receipts
+	(*AppendRequest)(nil),              // 5: twinsurge.relay.AppendRequest
+	(*AppendResponse)(nil),             // 6: twinsurge.relay.AppendResponse
+	(*ReadRequest)(nil),                // 7: twinsurge.relay.ReadRequest
+	(*ReadResponse)(nil),               // 8: twinsurge.relay.ReadResponse
+	(*QuoteRequest)(nil),               // 9: twinsurge.relay.QuoteRequest
+	(*Quotes)(nil),                     // 10: twinsurge.relay.Quotes
+	(*TailRequest)(nil),                // 11: twinsurge.relay.TailRequest
+	(*TailResponse)(nil),               // 12: twinsurge.relay.TailResponse
+	(*RecallRequest)(nil),              // 13: twinsurge.relay.RecallRequest
+	(*RecallResponse)(nil),             // 14: twinsurge.relay.RecallResponse
+	(*AppendRequest_Span)(nil),         // 15: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),         // 16: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil),     // 17: twinsurge.relay.AppendResponse.Receipt
+	nil,                                // 18: twinsurge.relay.ReadResponse.RefusalsEntry
+	(*Quotes_Quote)(nil),               // 19: twinsurge.relay.Quotes.Quote
+	(*leasepb.Step)(nil),               // 20: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 21: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 22: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 23: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 24: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 25: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 26: twinsurge.v1.ScanHistoryResponse
+	(*v1.ScanRangeRequest)(nil),        // 27: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 28: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
-	14, // 0: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	15, // 1: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	16, // 2: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	17, // 3: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	18, // 4: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	19, // 5: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	20, // 6: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	21, // 7: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 8: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	22, // 9: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	23, // 10: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	24, // 11: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	13, // 12: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 13: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 14: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 15: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
-	1,  // 16: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 17: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.AppendRequest
-	5,  // 18: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	7,  // 19: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	9,  // 20: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	25, // 21: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	11, // 22: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	2,  // 23: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 24: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.AppendResponse
-	6,  // 25: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	8,  // 26: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	10, // 27: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	26, // 28: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	12, // 29: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
+	6,  // 1: twinsurge.relay.Receipts.responses:type_name -> twinsurge.relay.AppendResponse
+	16, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	17, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	18, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	19, // 5: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	20, // 6: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	21, // 7: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	22, // 8: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	23, // 9: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 10: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	24, // 11: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	25, // 12: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	26, // 13: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	15, // 14: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 15: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 16: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 17: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	1,  // 18: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 19: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 20: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 21: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 22: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	27, // 23: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	13, // 24: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	2,  // 25: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 26: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 27: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 28: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 29: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	28, // 30: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	14, // 31: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -1291,7 +1397,7 @@ func file_twinsurge_relay_relay_proto_init() {
 	if File_twinsurge_relay_relay_proto != nil {
 		return
 	}
-	file_twinsurge_relay_relay_proto_msgTypes[11].OneofWrappers = []any{
+	file_twinsurge_relay_relay_proto_msgTypes[13].OneofWrappers = []any{
 		(*RecallRequest_At)(nil),
 		(*RecallRequest_List)(nil),
 		(*RecallRequest_Scan)(nil),
@@ -1302,7 +1408,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,10 +32,22 @@ const (
 // Scenarios lists the scenarios.
 var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode, KillRegion}
 
+// The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
+const (
+	ViaGo    = "go"
+	ViaGRPC  = "grpc"
+	ViaUnary = "grpc-unary"
+	ViaHTTP  = "http"
+)
+
+// Ways lists the ways in.
+var Ways = []string{ViaGo, ViaGRPC, ViaUnary, ViaHTTP}
+
 // Load is what every machine of a run must agree on.
 type Load struct {
 	Scenario string        `json:"scenario"`
 	Shape    string        `json:"shape"`
+	Via      string        `json:"via"` // ViaGo if empty
 	Seed     uint64        `json:"seed,string"`
 	Scale    float64       `json:"scale"`
 	Reads    float64       `json:"reads"`   // as a share of what the scale calls for
@@ -86,6 +98,8 @@ func (c *Config) check() error {
 	switch {
 	case !slices.Contains(Scenarios, c.Scenario):
 		return fmt.Errorf("unknown scenario %q: use one of %v", c.Scenario, Scenarios)
+	case c.Via != "" && !slices.Contains(Ways, c.Via):
+		return fmt.Errorf("unknown way in %q: use one of %v", c.Via, Ways)
 	case c.Duration < time.Second || c.Fill < 0 || c.Fill > 30*time.Minute:
 		return errors.New("the duration must be at least 1s, and the fill at most 30m")
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):

@@ -33,7 +33,7 @@ func (r *run) startProbes(ctx context.Context) {
 // sendProbe queues the n-th probe of a source behind the load. Each has a page
 // to itself, so that probes pass through every shard.
 func (r *run) sendProbe(ctx context.Context, region event.Region, source string, n int64, events []event.Event) {
-	clients, due := r.senders[region], traffic.Time(events[0].Time)
+	clients, due := r.probing[region], traffic.Time(events[0].Time)
 	b := client.Batch{Source: source, FirstSeq: uint64(n) << event.PageBits, Events: events}
 	r.send(ctx, clients[rand.N(len(clients))], b, func(err error) { r.meter.finish(ackPause, due, err) })
 }

@@ -5,17 +5,16 @@ import (
 	"math/rand/v2"
 	"time"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // The reads of the standard load, at scale 1.
 const (
-	singleReadRate = 25_000
-	manyReadRate   = 250
-	manyReadCells  = 300
-	strayReadShare = 0.05 // as with events, some are asked of the region that doesn't own the cell
+	singleReadRate  = 25_000
+	standardReaders = 200 // at any scale; by the Go client, those of a region share one
+	manyReadRate    = 250
+	manyReadCells   = 300
+	strayReadShare  = 0.05 // as with events, some are asked of the region that doesn't own the cell
 
 	readLimit   = 10 * time.Second
 	maxOpenRead = 10_000 // of one kind in one region; beyond it a read counts as failed
@@ -27,10 +26,15 @@ func (r *run) startReaders(ctx context.Context) {
 		return
 	}
 	for _, p := range r.traffic.ProbersOf(r.Part) {
-		c, here, there := r.pinned[p.Region], p.Region, p.Region.Twin()
-		r.arrive(ctx, readTime, share*singleReadRate*(1-strayReadShare), func(ctx context.Context) error { return r.readOne(ctx, c, here) })
-		r.arrive(ctx, strayReadTime, share*singleReadRate*strayReadShare, func(ctx context.Context) error { return r.readOne(ctx, c, there) })
-		r.arrive(ctx, manyReadTime, share*manyReadRate, func(ctx context.Context) error { return r.readMany(ctx, c, here) })
+		here, there := p.Region, p.Region.Twin()
+		readers := make([]way, max(1, standardReaders/max(2, r.Parts)))
+		for i := range readers {
+			readers[i] = r.wayIn(ctx, here, r.pinned[here])
+		}
+		anyone := func() way { return readers[rand.N(len(readers))] }
+		r.arrive(ctx, readTime, share*singleReadRate*(1-strayReadShare), func(ctx context.Context) error { return r.readOne(ctx, anyone(), here) })
+		r.arrive(ctx, strayReadTime, share*singleReadRate*strayReadShare, func(ctx context.Context) error { return r.readOne(ctx, anyone(), there) })
+		r.arrive(ctx, manyReadTime, share*manyReadRate, func(ctx context.Context) error { return r.readMany(ctx, anyone(), here) })
 	}
 }
 
@@ -59,23 +63,22 @@ func (r *run) arrive(ctx context.Context, timing metric, perSecond float64, read
 	})
 }
 
-func (r *run) readOne(ctx context.Context, c *client.Client, owner event.Region) (err error) {
-	if cell := r.traffic.Popular(owner, rand.Uint64()); rand.N(2) == 0 {
-		_, err = c.Cell(ctx, cell, client.ReadOptions{})
-	} else {
-		var m *apiv1.Multiplier
-		if m, err = c.Multiplier(ctx, cell); err == nil {
-			r.meter.record(multiplierAge, time.Now(), time.Since(time.UnixMilli(m.WatermarkMs)))
-		}
+func (r *run) readOne(ctx context.Context, c way, owner event.Region) error {
+	cell := r.traffic.Popular(owner, rand.Uint64())
+	if rand.N(2) == 0 {
+		return c.ReadCell(ctx, cell)
+	}
+	watermarkMs, err := c.ReadMultiplier(ctx, cell)
+	if err == nil {
+		r.meter.record(multiplierAge, time.Now(), time.Since(time.UnixMilli(watermarkMs)))
 	}
 	return err
 }
 
-func (r *run) readMany(ctx context.Context, c *client.Client, owner event.Region) error {
+func (r *run) readMany(ctx context.Context, c way, owner event.Region) error {
 	cells := make([]event.Cell, manyReadCells)
 	for i := range cells {
 		cells[i] = r.traffic.Popular(owner, rand.Uint64())
 	}
-	_, err := c.Cells(ctx, cells, client.ReadOptions{})
-	return err
+	return c.ReadCells(ctx, cells)
 }

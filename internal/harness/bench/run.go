@@ -38,6 +38,9 @@ type run struct {
 
 	senders [2][]*client.Client // as an application would have them: they fail over
 	pinned  [2]*client.Client   // for reads, and for resends that must reach that region
+	probing [2][]way            // what the probes are sent by
+	away    [2]way              // what resends are sent by that must reach that region
+	dialled [2]atomic.Int64     // plain clients, which take the nodes in turn
 
 	tasks       sync.WaitGroup // everything that sends or times
 	filling     sync.WaitGroup // sources that haven't caught up with the clock
@@ -125,6 +128,12 @@ func (r *run) connect(ctx context.Context) (err error) {
 		for range r.Clients {
 			r.senders[p.Region] = append(r.senders[p.Region], dial(p.Region, false))
 		}
+		for _, c := range r.senders[p.Region] {
+			r.probing[p.Region] = append(r.probing[p.Region], r.wayIn(ctx, p.Region, c))
+		}
+	}
+	for region, c := range r.pinned {
+		r.away[region] = r.wayIn(ctx, event.Region(region), c)
 	}
 	return err
 }

@@ -33,7 +33,8 @@ const (
 type sender struct {
 	*run
 	source *traffic.Source
-	client *client.Client
+	client *client.Client // fills the windows, which is not measured
+	way    way
 	tick   int64
 	seq    uint64
 	events []event.Event
@@ -45,6 +46,7 @@ func (r *run) startSources(ctx context.Context) {
 	for _, source := range r.traffic.SourcesOf(r.Part) {
 		clients := r.senders[source.Region]
 		s := &sender{run: r, source: source, client: clients[turn[source.Region]%len(clients)], seq: rand.Uint64N(1 << 40)}
+		s.way = r.wayIn(ctx, source.Region, s.client)
 		turn[source.Region]++
 		r.filling.Add(1)
 		r.tasks.Go(func() {
@@ -90,7 +92,7 @@ func (s *sender) sendTick(ctx context.Context) {
 	}
 	s.events = s.source.Append(s.events[:0], s.tick)
 	for _, b := range s.batches() {
-		s.send(ctx, s.client, b, func(err error) { s.meter.finish(timing, due, err) })
+		s.send(ctx, s.way, b, func(err error) { s.meter.finish(timing, due, err) })
 		if rand.Float64() < resendShare {
 			s.resend(ctx, b)
 		}
@@ -132,9 +134,9 @@ func (s *sender) shed(due time.Time, timing metric) {
 
 // resend sends a batch again a little later, as a sender does that missed the ack.
 func (s *sender) resend(ctx context.Context, b client.Batch) {
-	via := s.client
+	via := s.way
 	if rand.Float64() < resendAwayShare {
-		via = s.pinned[s.source.Region.Twin()]
+		via = s.away[s.source.Region.Twin()]
 	}
 	b.Events = slices.Clone(b.Events)
 	s.tasks.Go(func() {
@@ -148,7 +150,7 @@ func (s *sender) resend(ctx context.Context, b client.Batch) {
 }
 
 // send sends new events without waiting for the ack.
-func (r *run) send(ctx context.Context, c *client.Client, b client.Batch, done func(error)) {
+func (r *run) send(ctx context.Context, c way, b client.Batch, done func(error)) {
 	r.tasks.Add(1)
 	finish := func(_ client.Ack, err error) {
 		defer r.tasks.Done()

@@ -53,7 +53,8 @@ const (
 // RelayClient is a client for the twinsurge.relay.Relay service.
 type RelayClient interface {
 	Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*connect.Response[relaypb.PingResponse], error)
-	Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error)
+	// Its requests alone are answered in any order, each as soon as it can be.
+	Append(context.Context, *connect.Request[relaypb.Appends]) (*connect.ServerStreamForClient[relaypb.Receipts], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
 	// Reads the publications in this node's replica of a log shard.
@@ -79,7 +80,7 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(relayMethods.ByName("Ping")),
 			connect.WithClientOptions(opts...),
 		),
-		append: connect.NewClient[relaypb.AppendRequest, relaypb.AppendResponse](
+		append: connect.NewClient[relaypb.Appends, relaypb.Receipts](
 			httpClient,
 			baseURL+RelayAppendProcedure,
 			connect.WithSchema(relayMethods.ByName("Append")),
@@ -121,7 +122,7 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 // relayClient implements RelayClient.
 type relayClient struct {
 	ping   *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
-	append *connect.Client[relaypb.AppendRequest, relaypb.AppendResponse]
+	append *connect.Client[relaypb.Appends, relaypb.Receipts]
 	read   *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
 	quote  *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
 	tail   *connect.Client[relaypb.TailRequest, relaypb.TailResponse]
@@ -135,8 +136,8 @@ func (c *relayClient) Ping(ctx context.Context, req *connect.Request[relaypb.Pin
 }
 
 // Append calls twinsurge.relay.Relay.Append.
-func (c *relayClient) Append(ctx context.Context, req *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error) {
-	return c.append.CallUnary(ctx, req)
+func (c *relayClient) Append(ctx context.Context, req *connect.Request[relaypb.Appends]) (*connect.ServerStreamForClient[relaypb.Receipts], error) {
+	return c.append.CallServerStream(ctx, req)
 }
 
 // Read calls twinsurge.relay.Relay.Read.
@@ -167,7 +168,8 @@ func (c *relayClient) Recall(ctx context.Context, req *connect.Request[relaypb.R
 // RelayHandler is an implementation of the twinsurge.relay.Relay service.
 type RelayHandler interface {
 	Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*connect.Response[relaypb.PingResponse], error)
-	Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error)
+	// Its requests alone are answered in any order, each as soon as it can be.
+	Append(context.Context, *connect.Request[relaypb.Appends], *connect.ServerStream[relaypb.Receipts]) error
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
 	// Reads the publications in this node's replica of a log shard.
@@ -189,7 +191,7 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(relayMethods.ByName("Ping")),
 		connect.WithHandlerOptions(opts...),
 	)
-	relayAppendHandler := connect.NewUnaryHandler(
+	relayAppendHandler := connect.NewServerStreamHandler(
 		RelayAppendProcedure,
 		svc.Append,
 		connect.WithSchema(relayMethods.ByName("Append")),
@@ -254,8 +256,8 @@ func (UnimplementedRelayHandler) Ping(context.Context, *connect.Request[relaypb.
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Ping is not implemented"))
 }
 
-func (UnimplementedRelayHandler) Append(context.Context, *connect.Request[relaypb.AppendRequest]) (*connect.Response[relaypb.AppendResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Append is not implemented"))
+func (UnimplementedRelayHandler) Append(context.Context, *connect.Request[relaypb.Appends], *connect.ServerStream[relaypb.Receipts]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Append is not implemented"))
 }
 
 func (UnimplementedRelayHandler) Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error) {

@@ -1,0 +1,260 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/security"
+)
+
+const (
+	// maxStreamCalls may be in progress on one stream. Beyond that it isn't read, and so its sender waits.
+	maxStreamCalls = 256
+	// spareWorkers wait on each stream between calls, because growing a fresh stack costs as much as a small read.
+	spareWorkers = 2
+
+	// In every message of a stream, either way, field 1 is the id. In an answer, field 2 is a refusal.
+	idField, refusalField protowire.Number = 1, 2
+)
+
+var (
+	errNotOneRequest = invalid("body", "a message of this stream holds an id and exactly one request, in protobuf's binary form")
+	errStreamStalled = refusal.New(refusal.Unavailable, "the stream has been idle, or in the middle of a message, for too long: open another")
+)
+
+// streamed is a unary method as a stream carries it.
+type streamed struct {
+	serve       framedHandler
+	answerField protowire.Number
+}
+
+// serveStream mounts a method whose messages each wrap a request of a unary method that is
+// already served. Each takes that method's door, so a stream gains no share that calls wouldn't have.
+func (r *router) serveStream(method protoreflect.MethodDescriptor, need security.Scope) {
+	carried := map[protowire.Number]streamed{}
+	for unary, serve := range r.framed {
+		if in := fieldOfType(method.Input(), unary.Input()); in != nil {
+			carried[in.Number()] = streamed{serve, fieldOfType(method.Output(), unary.Output()).Number()}
+		}
+	}
+	handler := connect.NewBidiStreamHandler(procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
+		s := &stream{visit: visitOf(ctx), bidi: bidi, carried: carried,
+			slots: make(chan struct{}, maxStreamCalls), sending: make(chan struct{}, 1), next: make(chan *streamCall)}
+		if refused := s.visit.refuse(s.run()); refused != nil {
+			return connectError(refused)
+		}
+		return nil
+	}, r.connectOptions(method))
+	r.mountConnect(method, r.newDoor(method, need, admission.Control), handler)
+}
+
+func fieldOfType(in, kind protoreflect.MessageDescriptor) protoreflect.FieldDescriptor {
+	for i := range in.Fields().Len() {
+		if field := in.Fields().Get(i); field.Message() == kind {
+			return field
+		}
+	}
+	return nil
+}
+
+// envelope is a message of a stream, with its request still encoded: that is decoded in a turn.
+type envelope struct {
+	id      uint64
+	field   protowire.Number // zero unless there is exactly one besides the id
+	request []byte
+}
+
+// open reads what it can of a message, so that even a bad one is answered under its id.
+func (e *envelope) open(data []byte) {
+	fields := 0
+	for len(data) > 0 {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			fields = 0
+			break
+		}
+		_, _, tagSize := protowire.ConsumeTag(data)
+		switch value := data[tagSize:size]; {
+		case number == idField && kind == protowire.VarintType:
+			e.id, _ = protowire.ConsumeVarint(value)
+		case kind == protowire.BytesType:
+			e.request, _ = protowire.ConsumeBytes(value)
+			e.field, fields = number, fields+1
+		default:
+			fields += 2
+		}
+		data = data[size:]
+	}
+	if e.request = bytes.Clone(e.request); fields != 1 {
+		e.field = 0
+	}
+}
+
+// encoded is an answer in a stream's message.
+type encoded struct {
+	id     uint64
+	field  protowire.Number
+	answer proto.Message
+}
+
+func (e *encoded) appendTo(dst []byte) ([]byte, error) {
+	dst = protowire.AppendVarint(protowire.AppendTag(dst, idField, protowire.VarintType), e.id)
+	dst = protowire.AppendVarint(protowire.AppendTag(dst, e.field, protowire.BytesType), uint64(proto.Size(e.answer)))
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(dst, e.answer)
+}
+
+// stream serves one client's stream of calls.
+type stream struct {
+	visit   *visit // only for the goroutine that receives
+	bidi    *connect.BidiStream[envelope, encoded]
+	carried map[protowire.Number]streamed
+
+	slots   chan struct{} // one for each call in progress
+	next    chan *streamCall
+	spare   atomic.Int32
+	workers sync.WaitGroup
+
+	sending chan struct{} // a lock, for which a call may wait up to twice slowClientLimit
+	// These count messages. They stand in for deadlines, which HTTP/2 makes dear to renew.
+	received, offered, sent atomic.Uint64
+}
+
+// run returns once the client has ended the stream or the node has had to, and every call is answered.
+func (s *stream) run() error {
+	control := http.NewResponseController(s.visit.writer)
+	control.SetReadDeadline(time.Time{})
+	control.SetWriteDeadline(time.Time{})
+	over, cause := make(chan struct{}), make(chan error, 1)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { s.watch(control, over, cause) })
+	err := s.receive()
+	close(s.next)
+	s.workers.Wait()
+	close(over)
+	watcher.Wait()
+	control.SetWriteDeadline(time.Now().Add(slowClientLimit)) // for the trailers
+	select {
+	case err = <-cause:
+	default:
+	}
+	return err
+}
+
+// receive hands each request to a worker, together with the memory that it holds.
+func (s *stream) receive() error {
+	for {
+		s.slots <- struct{}{}
+		in, err := s.bidi.Receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = s.visit.hold(bytesPerVisit / 2) // a call that is refused has no visit, but may still wait to be told
+		}
+		if err != nil {
+			return err
+		}
+		s.received.Add(1)
+		call := &streamCall{stream: s, id: in.id, method: s.carried[in.field], held: len(in.request) + bytesPerVisit/2}
+		call.Reset(in.request)
+		s.visit.nextMessage(call.held)
+		select {
+		case s.next <- call:
+		default:
+			s.workers.Go(func() { s.work(call) })
+		}
+	}
+}
+
+func (s *stream) work(call *streamCall) {
+	from := s.visit // of which only what never changes is used
+	for call != nil {
+		if call.method.serve == nil {
+			call.Refuse(errNotOneRequest)
+		} else {
+			call.method.serve(from.Context, call, from.remote, from.authorization, call.Size())
+		}
+		from.gateway.Admission.Memory.Give(from.client, call.held)
+		<-s.slots
+		if call = nil; s.spare.Add(1) <= spareWorkers {
+			call = <-s.next
+		}
+		s.spare.Add(-1)
+	}
+}
+
+// watch stops the reading when the node is stopping or no message has come for long, and
+// the writing when the client takes no answers. It gives the reason for the first to cause.
+func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, cause chan<- error) {
+	stop := func(why error) {
+		select {
+		case cause <- why:
+			control.SetReadDeadline(time.Now())
+		default:
+		}
+	}
+	tick, life := time.NewTicker(slowClientLimit), s.visit.gateway.life.Done()
+	defer tick.Stop()
+	var received, offered uint64
+	for quiet := time.Duration(0); ; {
+		select {
+		case <-over:
+			return
+		case <-life:
+			life = nil
+			stop(errStopping)
+		case <-tick.C:
+			if quiet += slowClientLimit; s.received.Load() != received {
+				quiet = 0
+			}
+			if quiet >= idleClientLimit {
+				stop(errStreamStalled)
+			}
+			if s.sent.Load() < offered {
+				control.SetWriteDeadline(time.Now())
+			}
+			received, offered = s.received.Load(), s.offered.Load()
+		}
+	}
+}
+
+// streamCall is one request of a stream. Reading it gives its body.
+type streamCall struct {
+	bytes.Reader
+	stream *stream
+	id     uint64
+	method streamed
+	held   int
+}
+
+func (*streamCall) Close() error { return nil }
+
+func (c *streamCall) Answer(m proto.Message) { c.send(c.method.answerField, m) }
+
+func (c *streamCall) Refuse(r *refusal.Error) {
+	c.send(refusalField, &apiv1.Refusal{Reason: string(r.Reason), Message: r.Message, RetryAfterSeconds: uint32(r.Wait / time.Second)})
+}
+
+// send ignores a failure, which ends the receiving too.
+func (c *streamCall) send(field protowire.Number, m proto.Message) {
+	s := c.stream
+	s.offered.Add(1)
+	s.sending <- struct{}{}
+	s.bidi.Send(&encoded{c.id, field, m})
+	s.sent.Add(1)
+	<-s.sending
+}

@@ -1,0 +1,104 @@
+package plain
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+)
+
+type jsonNode struct {
+	url, token string
+	transport  *http.Transport
+}
+
+func dialJSON(life context.Context, url string, cfg Config) node {
+	transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: cfg.TLS.Clone(), MaxIdleConnsPerHost: maxUnanswered}
+	transport.Protocols.SetHTTP1(true)
+	context.AfterFunc(life, transport.CloseIdleConnections)
+	return jsonNode{url, cfg.Token, transport}
+}
+
+// send writes its JSON by hand, since a library would need more cores than the whole cluster does.
+func (n jsonNode) send(ctx context.Context, b client.Batch) (client.Ack, error) {
+	const bytesPerEvent = 110
+	source, _ := json.Marshal(b.Source)
+	body := fmt.Appendf(make([]byte, 0, (len(b.Events)+2)*bytesPerEvent), `{"batches":[{"source":%s,"first_seq":%d,"events":[`, source, b.FirstSeq)
+	for i, e := range b.Events {
+		if i > 0 {
+			body = append(body, ',')
+		}
+		body = strconv.AppendInt(append(body, `{"time_ms":`...), int64(e.Time), 10)
+		body = strconv.AppendUint(append(body, `,"cell":"`...), uint64(e.Cell), 16)
+		body = append(append(body, `","kind":"`...), apiv1.Kind_name[int32(kindOf(e))]...)
+		body = strconv.AppendUint(append(body, `","actor":`...), e.Actor, 10)
+		if e.FareCents != 0 {
+			body = strconv.AppendUint(append(body, `,"fare_cents":`...), uint64(e.FareCents), 10)
+		}
+		body = append(body, '}')
+	}
+	var answer bytes.Buffer
+	if err := n.call(ctx, http.MethodPost, "/v1/events", append(body, "]}]}"...), &answer); err != nil {
+		return client.Ack{}, err
+	}
+	var res apiv1.SendResponse
+	err := protojson.Unmarshal(answer.Bytes(), &res)
+	return ackOf(&res), err
+}
+
+func (n jsonNode) cell(ctx context.Context, cell string) error {
+	return n.call(ctx, http.MethodGet, "/v1/cells/"+cell, nil, io.Discard)
+}
+
+func (n jsonNode) multiplier(ctx context.Context, cell string) (int64, error) {
+	var answer bytes.Buffer
+	if err := n.call(ctx, http.MethodGet, "/v1/cells/"+cell+"/multiplier", nil, &answer); err != nil {
+		return 0, err
+	}
+	var m struct {
+		WatermarkMs int64 `json:"watermark_ms,string"`
+	}
+	err := json.Unmarshal(answer.Bytes(), &m)
+	return m.WatermarkMs, err
+}
+
+func (n jsonNode) cells(ctx context.Context, cells []string) error {
+	body, _ := json.Marshal(map[string][]string{"cells": cells})
+	return n.call(ctx, http.MethodPost, "/v1/cells:read", body, io.Discard)
+}
+
+func (n jsonNode) call(ctx context.Context, method, path string, body []byte, answer io.Writer) error {
+	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	if body != nil {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	if n.token != "" {
+		req.Header.Set("Authorization", "Bearer "+n.token)
+	}
+	res, err := n.transport.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer res.Body.Close()
+	if res.StatusCode == http.StatusOK {
+		_, err = io.Copy(answer, res.Body)
+		return err
+	}
+	var why struct{ Reason, Message string }
+	if json.NewDecoder(res.Body).Decode(&why) != nil || why.Reason == "" {
+		return fmt.Errorf("%s answered %s", n.url, res.Status)
+	}
+	seconds, _ := strconv.Atoi(res.Header.Get("Retry-After"))
+	return refused(why.Reason, why.Message, seconds)
+}

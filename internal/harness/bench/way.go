@@ -1,0 +1,49 @@
+package bench
+
+import (
+	"context"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/bench/plain"
+)
+
+// way is how the load reaches the cluster. Its reads are only timed: those whose
+// answers are checked always go through the Go client.
+type way interface {
+	Send(context.Context, client.Batch) (client.Ack, error)
+	SendAsync(context.Context, client.Batch, func(client.Ack, error)) error
+	ReadCell(context.Context, event.Cell) error
+	ReadMultiplier(context.Context, event.Cell) (watermarkMs int64, _ error)
+	ReadCells(context.Context, []event.Cell) error
+}
+
+var plainProtocols = map[string]plain.Protocol{ViaGRPC: plain.GRPCStreams, ViaUnary: plain.GRPCCalls, ViaHTTP: plain.JSON}
+
+// wayIn returns the way of one source or reader: c itself, or a plain client
+// of its own in that region, which lasts until ctx ends.
+func (r *run) wayIn(ctx context.Context, region event.Region, c *client.Client) way {
+	protocol, ok := plainProtocols[r.Via]
+	if !ok {
+		return library{c}
+	}
+	return plain.New(ctx, plain.Config{Protocol: protocol, URLs: r.URLs[region], First: int(r.dialled[region].Add(1)), Token: r.Token, TLS: r.TLS})
+}
+
+// library is the way through the Go client.
+type library struct{ *client.Client }
+
+func (l library) ReadCell(ctx context.Context, cell event.Cell) error {
+	_, err := l.Cell(ctx, cell, client.ReadOptions{})
+	return err
+}
+
+func (l library) ReadMultiplier(ctx context.Context, cell event.Cell) (int64, error) {
+	m, err := l.Multiplier(ctx, cell)
+	return m.GetWatermarkMs(), err
+}
+
+func (l library) ReadCells(ctx context.Context, cells []event.Cell) error {
+	_, err := l.Cells(ctx, cells, client.ReadOptions{})
+	return err
+}

@@ -1,0 +1,101 @@
+package quick
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// AppendJSON writes the answers that are given most often, with snake_case and zero
+// values. A Cell must have all of its parts. For any other message it reports false.
+func AppendJSON(b []byte, m proto.Message) ([]byte, bool) {
+	switch m := m.(type) {
+	case *apiv1.Cell:
+		return appendCellJSON(slices.Grow(b, cellJSONBytes), m), true
+	case *apiv1.ReadCellsResponse:
+		return appendCellsJSON(slices.Grow(b, len(m.Cells)*cellJSONBytes), m.Cells), true
+	case *apiv1.Multiplier:
+		if needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) {
+			return appendMultiplierJSON(b, m), true
+		}
+	case *apiv1.SendResponse:
+		if m.ByBatch == nil {
+			b = strconv.AppendInt(append(b, `{"commit_ms":"`...), m.CommitMs, 10)
+			b = strconv.AppendUint(append(b, `","accepted":"`...), m.Accepted, 10)
+			b = strconv.AppendUint(append(b, `","duplicates":"`...), m.Duplicates, 10)
+			return append(b, `"}`...), true
+		}
+	}
+	return b, false
+}
+
+func needsNoEscape(s string) bool {
+	return !strings.ContainsFunc(s, func(c rune) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' })
+}
+
+func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
+	b = append(append(b, `{"cell":"`...), m.Cell...)
+	b = strconv.AppendFloat(append(b, `","multiplier":`...), m.Multiplier, 'f', -1, 64)
+	b = strconv.AppendFloat(append(b, `,"previous":`...), m.Previous, 'f', -1, 64)
+	b = strconv.AppendUint(append(b, `,"demand":"`...), m.Demand, 10)
+	b = strconv.AppendUint(append(b, `","supply":"`...), m.Supply, 10)
+	b = strconv.AppendUint(append(b, `","epoch":"`...), m.Epoch, 10)
+	b = strconv.AppendUint(append(b, `","version":"`...), m.Version, 10)
+	b = append(append(b, `","owner_region":"`...), m.OwnerRegion...)
+	b = append(append(b, `","owner_node":"`...), m.OwnerNode...)
+	b = strconv.AppendInt(append(b, `","published_ms":"`...), m.PublishedMs, 10)
+	b = strconv.AppendInt(append(b, `","watermark_ms":"`...), m.WatermarkMs, 10)
+	b = strconv.AppendBool(append(b, `","partial":`...), m.Partial)
+	b = strconv.AppendUint(append(b, `,"policy_version":"`...), m.PolicyVersion, 10)
+	b = append(append(b, `","cap":"`...), m.Cap...)
+	return append(b, `"}`...)
+}
+
+// cellJSONBytes is about the size of a cell's JSON.
+const cellJSONBytes = 1200
+
+func appendCellsJSON(b []byte, cells []*apiv1.Cell) []byte {
+	b = append(b, `{"cells":[`...)
+	for i, c := range cells {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendCellJSON(b, c)
+	}
+	return append(b, "]}"...)
+}
+
+func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
+	b = append(append(b, `{"cell":"`...), c.Cell...)
+	b = strconv.AppendInt(append(b, `","window_end_ms":"`...), c.WindowEndMs, 10)
+	b = strconv.AppendInt(append(b, `","watermark_ms":"`...), c.WatermarkMs, 10)
+	b = strconv.AppendInt(append(b, `","watermarks":{"east":"`...), c.Watermarks.East, 10)
+	b = strconv.AppendInt(append(b, `","west":"`...), c.Watermarks.West, 10)
+	b = strconv.AppendBool(append(b, `"},"partial":`...), c.Partial)
+	before := `,"windows":[{"seconds":`
+	for _, w := range c.Windows {
+		b = strconv.AppendUint(append(b, before...), uint64(w.Seconds), 10)
+		b = appendCountsJSON(append(b, `,"counts":`...), w.Counts)
+		b = strconv.AppendUint(append(b, `,"drivers":"`...), w.Drivers, 10)
+		b = strconv.AppendUint(append(b, `","riders":"`...), w.Riders, 10)
+		before = `"},{"seconds":`
+	}
+	b = appendCountsJSON(append(b, `"}],"totals":`...), c.Totals)
+	b = appendCountsJSON(append(b, `,"shards":{"east":`...), c.Shards.East)
+	b = appendCountsJSON(append(b, `,"west":`...), c.Shards.West)
+	b = appendCountsJSON(append(b, `,"both":`...), c.Shards.Both)
+	return append(b, "}}"...)
+}
+
+func appendCountsJSON(b []byte, c *apiv1.Counts) []byte {
+	b = strconv.AppendUint(append(b, `{"driver_available":"`...), c.DriverAvailable, 10)
+	b = strconv.AppendUint(append(b, `","driver_busy":"`...), c.DriverBusy, 10)
+	b = strconv.AppendUint(append(b, `","ride_request":"`...), c.RideRequest, 10)
+	b = strconv.AppendUint(append(b, `","trip_completed":"`...), c.TripCompleted, 10)
+	b = strconv.AppendUint(append(b, `","fare_cents":"`...), c.FareCents, 10)
+	return append(b, `"}`...)
+}

@@ -1,0 +1,102 @@
+package quick
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// A tag is a field's number and one of these, in one byte.
+const (
+	varint    = byte(protowire.VarintType)
+	fixed64   = byte(protowire.Fixed64Type)
+	delimited = byte(protowire.BytesType)
+)
+
+// Proto fills req, with every batch packed, unless it has over maxEvents events or batches.
+// It keeps no part of data.
+func Proto(data []byte, resolution, maxEvents int, req *apiv1.SendRequest) bool {
+	p := newPacker(resolution, maxEvents)
+	defer packers.Put(p)
+	var batches []*apiv1.Batch
+	for len(data) > 0 {
+		value, size := protowire.ConsumeBytes(data[1:])
+		batch := new(apiv1.Batch)
+		if data[0] != 1<<3|delimited || size < 0 || len(batches) == maxEvents || !p.protoBatch(value, batch) {
+			return false
+		}
+		batches, data = append(batches, batch), data[1+size:]
+	}
+	req.Batches = batches
+	return true
+}
+
+func (p *packer) protoBatch(data []byte, batch *apiv1.Batch) bool {
+	for len(data) > 0 {
+		var value []byte
+		size, ok := -1, true
+		switch data[0] {
+		case 1<<3 | delimited:
+			value, size = protowire.ConsumeBytes(data[1:])
+			batch.Source, ok = string(value), utf8.Valid(value)
+		case 2<<3 | varint:
+			batch.FirstSeq, size = protowire.ConsumeVarint(data[1:])
+		case 3<<3 | delimited:
+			value, size = protowire.ConsumeBytes(data[1:])
+			ok = p.protoEvent(value)
+		case 4<<3 | delimited:
+			value, size = protowire.ConsumeBytes(data[1:])
+			batch.Packed = bytes.Clone(value)
+		}
+		if size < 0 || !ok {
+			return false
+		}
+		data = data[1+size:]
+	}
+	return p.seal(batch)
+}
+
+func (p *packer) protoEvent(data []byte) bool {
+	var d draft
+	for len(data) > 1 {
+		tag, rest := data[0], data[1:]
+		var value uint64
+		size := -1
+		if tag&7 == varint {
+			value, size = protowire.ConsumeVarint(rest)
+		} else if tag&7 == fixed64 && len(rest) >= 8 {
+			value, size = binary.LittleEndian.Uint64(rest), 8
+		}
+		ok := true
+		switch tag {
+		case timeField<<3 | varint:
+			d.Time = event.Millis(value)
+		case cellField<<3 | delimited:
+			size = 1 + cellDigits
+			ok = len(rest) >= size && rest[0] == cellDigits && d.setCell((*[cellDigits]byte)(rest[1:]))
+		case kindField<<3 | varint:
+			ok = d.setKind(value)
+		case actorField<<3 | varint:
+			d.Actor = value
+		case fareField<<3 | varint:
+			d.FareCents, ok = uint32(value), value <= math.MaxUint32
+		case latField<<3 | fixed64:
+			d.lat = math.Float64frombits(value)
+		case lngField<<3 | fixed64:
+			d.lng = math.Float64frombits(value)
+		default:
+			ok = false
+		}
+		if !ok || size < 0 || !d.seen.add(int(tag>>3)) {
+			return false
+		}
+		data = rest[size:]
+	}
+	return len(data) == 0 && p.add(&d)
+}

@@ -1,0 +1,120 @@
+// Package quick is a short cut through the encodings of the busiest messages.
+//
+// The protobuf library defines those, but it makes a message of each event, which
+// costs more than all else that is done with it. Here events go straight into a
+// packed block, so what follows is the same as for a sender that packed them itself.
+//
+// A decoder takes only what is valid and ordinary. On anything else, such as a field
+// that it doesn't know, it reports false, and leaves the request to the library, which
+// has the last word and the error messages. Fuzz tests hold the two to the same results.
+package quick
+
+import (
+	"sync"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/schema"
+)
+
+// The numbers of an Event's fields.
+const (
+	timeField = iota + 1
+	cellField
+	kindField
+	actorField
+	fareField
+	latField
+	lngField
+)
+
+// fieldSet notices a field that is missing or given twice.
+type fieldSet uint32
+
+func (s *fieldSet) add(field int) (fresh bool) {
+	fresh = *s&(1<<field) == 0
+	*s |= 1 << field
+	return fresh
+}
+
+// draft is an event whose fields are being read.
+type draft struct {
+	event.Event
+	lat, lng float64
+	seen     fieldSet
+}
+
+func (d *draft) setKind(kind uint64) bool {
+	d.Kind = event.Kind(kind - uint64(apiv1.Kind_DRIVER_AVAILABLE))
+	return kind >= uint64(apiv1.Kind_DRIVER_AVAILABLE) && kind <= uint64(apiv1.Kind_TRIP_COMPLETED)
+}
+
+// cellDigits is the length of every H3 cell in hex.
+const cellDigits = 15
+
+var hexValues = func() (values [256]byte) {
+	for c := range values {
+		values[c] = 0xff
+	}
+	for v := range byte(16) {
+		values["0123456789abcdef"[v]], values["0123456789ABCDEF"[v]] = v, v
+	}
+	return values
+}()
+
+func (d *draft) setCell(hex *[cellDigits]byte) bool {
+	var cell event.Cell
+	var all byte
+	for _, c := range hex {
+		cell, all = cell<<4|event.Cell(hexValues[c]), all|hexValues[c]
+	}
+	d.Cell = cell
+	return all < 16
+}
+
+// packer collects the events of one request, a batch at a time.
+type packer struct {
+	resolution int
+	room       int // for events
+	events     []event.Event
+}
+
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+func newPacker(resolution, maxEvents int) *packer {
+	p := packers.Get().(*packer)
+	p.resolution, p.room, p.events = resolution, maxEvents, p.events[:0]
+	return p
+}
+
+// add leaves the resolution and the age to whoever unpacks the block.
+func (p *packer) add(d *draft) bool {
+	const required, byCell, byPlace = 1<<timeField | 1<<kindField | 1<<actorField, 1 << cellField, 1<<latField | 1<<lngField
+	switch d.seen &^ (1 << fareField) {
+	case required | byCell:
+		if !d.Cell.Valid() {
+			return false
+		}
+	case required | byPlace:
+		cell, refused := schema.Place(d.lat, d.lng, p.resolution)
+		if d.Cell = cell; refused != nil {
+			return false
+		}
+	default:
+		return false
+	}
+	p.events, p.room = append(p.events, d.Event), p.room-1
+	return d.Time > 0 && p.room >= 0
+}
+
+// seal moves the events that have been added into their batch.
+func (p *packer) seal(batch *apiv1.Batch) bool {
+	if len(p.events) == 0 {
+		return true
+	}
+	const usualBytesPerEvent = 16
+	both := len(batch.Packed) > 0
+	batch.Packed = event.AppendBlock(make([]byte, 0, (len(p.events)+4)*usualBytesPerEvent), p.events)
+	p.events = p.events[:0]
+	return !both
+}

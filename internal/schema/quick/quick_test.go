@@ -1,0 +1,162 @@
+package quick
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/schema"
+)
+
+const (
+	resolution, most = 9, 4
+	good             = `{"time_ms":1798761600123,"cell":"892a100d2c3ffff","kind":"RIDE_REQUEST","actor":42}`
+	placed           = `{"lat": -4.5e1, "lng": 0, "fareCents": 7, "actor": "18446744073709551615", "kind": "TRIP_COMPLETED", "timeMs": "5"}`
+	ordinary         = ` { "batches" : [ {"events": [` + placed + `, ` + good + `], "source": "é", "packed": ""}, {"first_seq": 7, "events": []} ] }` + "\n"
+)
+
+// agree holds what a short cut took to what the library and the schema make of the same input.
+func agree(t *testing.T, got, want *apiv1.SendRequest, err error) {
+	t.Helper()
+	if err != nil || schema.KnownFields(want.ProtoReflect()) != nil || len(want.Batches) > most {
+		t.Fatalf("took %v, but the library gives %v, %v", got, want, err)
+	}
+	total := 0
+	for _, batch := range want.Batches {
+		var events []event.Event
+		for _, in := range batch.Events {
+			own := resolution // which is checked later
+			if cell, err := event.ParseCell(in.Cell); err == nil {
+				own = cell.Resolution()
+			}
+			e, refused := schema.Event(in, own)
+			if total++; refused != nil || total > most || len(batch.Packed) > 0 {
+				t.Fatalf("took %v, of which the schema says %v", want, refused)
+			}
+			events = append(events, e)
+		}
+		if len(events) > 0 {
+			batch.Events, batch.Packed = nil, event.AppendBlock(nil, events)
+		}
+	}
+	if !proto.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func FuzzJSON(f *testing.F) {
+	if !JSON([]byte(ordinary), resolution, most, new(apiv1.SendRequest)) {
+		f.Fatal("an ordinary request misses the short cut")
+	}
+	for _, text := range []string{ordinary, ordinary + "}", ordinary + "\x00", `{"cells":["a", "b\u0061"]}`, `{"cells":["a", "b"]}`, `{"cells":["a",]}`,
+		strings.Replace(ordinary, good, strings.Repeat(good+",", most)+good, 1)} {
+		f.Add(text)
+	}
+	for old, odds := range map[string][]string{
+		"42":            {`042`, `"042"`, `"+4"`, `4e2`, `4.0`, `null`, `4,"actor":4`, `4,`, `4,"\u006cat":1`, `18446744073709551616`, `"4`, `4,"fare_cents":4294967296`, `4,"tip":1`},
+		"-4.5e1":        {`1e999`, `"0x1p2"`, `0x1p2`, `1.`, `91`, `NaN`},
+		"892a":          {`\u0038`, "\xff\t", "892A", "192a"},
+		"1798761600123": {"0", "9223372036854775808"},
+		`,"actor":42`:   {""},
+	} {
+		for _, odd := range odds {
+			f.Add(strings.Replace(ordinary, old, odd, 1))
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var got, want apiv1.SendRequest
+		if JSON([]byte(text), resolution, most, &got) {
+			agree(t, &got, &want, protojson.Unmarshal([]byte(text), &want))
+		}
+		var cells, wanted apiv1.ReadCellsRequest
+		if JSON([]byte(text), resolution, most, &cells) && (protojson.Unmarshal([]byte(text), &wanted) != nil || !proto.Equal(&cells, &wanted)) {
+			t.Errorf("got %v, want %v", &cells, &wanted)
+		}
+	})
+}
+
+func encode(t testing.TB, text string) []byte {
+	var req apiv1.SendRequest
+	if err := protojson.Unmarshal([]byte(text), &req); err != nil {
+		t.Fatal(err)
+	}
+	data, _ := proto.Marshal(&req)
+	return data
+}
+
+func FuzzProto(f *testing.F) {
+	data := encode(f, ordinary)
+	if !Proto(data, resolution, most, new(apiv1.SendRequest)) {
+		f.Fatal("an ordinary request misses the short cut")
+	}
+	f.Add(encode(f, strings.Replace(ordinary, `"packed": ""`, `"packed": "AQ=="`, 1)))
+	for i := range data {
+		f.Add(data[:i+1])
+		f.Add(slices.Replace(slices.Clone(data), i, i+1, data[i]^8))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var got, want apiv1.SendRequest
+		if Proto(data, resolution, most, &got) {
+			agree(t, &got, &want, proto.Unmarshal(data, &want))
+		}
+	})
+}
+
+// fill gives every field a value of its own, so that one that the schema gains can't be left out unnoticed.
+func fill(m protoreflect.Message, n *int) {
+	for i := range m.Descriptor().Fields().Len() {
+		*n++
+		switch field := m.Descriptor().Fields().Get(i); {
+		case field.HasOptionalKeyword():
+		case field.IsList():
+			fill(m.Mutable(field).List().AppendMutable().Message(), n)
+			fill(m.Mutable(field).List().AppendMutable().Message(), n)
+		case field.Message() != nil:
+			fill(m.Mutable(field).Message(), n)
+		default:
+			m.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{protoreflect.BoolKind: *n%2 == 0, protoreflect.StringKind: strings.Repeat("a", *n%20),
+				protoreflect.Int64Kind: int64(*n), protoreflect.Uint64Kind: uint64(*n), protoreflect.Uint32Kind: uint32(*n), protoreflect.DoubleKind: float64(*n) / 10}[field.Kind()]))
+		}
+	}
+}
+
+func TestAnswersAreWrittenAsProtojsonWould(t *testing.T) {
+	filled := []proto.Message{new(apiv1.Cell), new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)}
+	for _, m := range filled {
+		fill(m.ProtoReflect(), new(int))
+	}
+	for _, m := range append(filled, new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)) {
+		var want bytes.Buffer
+		spaced, _ := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m)
+		json.Compact(&want, spaced)
+		if got, _ := AppendJSON(nil, m); string(got) != want.String() {
+			t.Errorf("got  %s\nwant %s", got, &want)
+		}
+	}
+	if got, ok := AppendJSON(nil, &apiv1.Multiplier{OwnerNode: `a"b`}); ok {
+		t.Errorf("wrote %s", got)
+	}
+}
+
+func BenchmarkDecode500(b *testing.B) {
+	text := `{"batches":[{"source":"a","events":[` + strings.Repeat(good+",", 499) + good + `]}]}`
+	asJSON, asProto := []byte(text), encode(b, text)
+	b.Run("JSON", func(b *testing.B) {
+		for b.Loop() {
+			JSON(asJSON, resolution, 500, new(apiv1.SendRequest))
+		}
+	})
+	b.Run("Proto", func(b *testing.B) {
+		for b.Loop() {
+			Proto(asProto, resolution, 500, new(apiv1.SendRequest))
+		}
+	})
+}
