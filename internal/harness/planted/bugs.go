@@ -20,7 +20,7 @@ var Bugs = []Bug{
 	{"no cross-region dedupe", "log/shard/merge.go",
 		"if len(ours) > 0 {", "if false {", "invented:"},
 	{"distinct counts summed", "state/window/distinct.go",
-		"l.record(min(at, last), emptyTally(p.slot)|actorField(role, -1))", "", "(invented|lost): .* (drivers|riders)"},
+		"l.record(min(at, last), actorTally(s.slot, role, -1))", "", "(invented|lost): .* (drivers|riders)"},
 	{"no lease check", "ownership/lease/tenure.go",
 		"h.now().before(t.until)", "true", "went back:"},
 	{"voting on an old disk", "log/quorum/group.go",

@@ -23,7 +23,7 @@ type batch struct {
 	lines   [2 * batchEvents]unsafe.Pointer // of each slot's state
 	fares   int                             // events that have one
 	// sightings is by kind. All kinds are collected, which saves a branch.
-	sightings [event.Kinds]sightBatch
+	sightings [event.Kinds]sightBatches
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -157,14 +157,6 @@ func (r *Range) slotFor(cell event.Cell) Slot {
 	return slot
 }
 
-// oneEvent holds the fields of the tally of one event of each kind.
-var oneEvent = [event.Kinds]tally{
-	event.DriverAvailable: countField(event.DriverAvailable, 1) | actorField(drivers, 1),
-	event.DriverBusy:      countField(event.DriverBusy, 1),
-	event.RideRequest:     countField(event.RideRequest, 1) | actorField(riders, 1),
-	event.TripCompleted:   countField(event.TripCompleted, 1),
-}
-
 // countEvents does all but the distinct counts, for which it collects the sightings.
 func (r *Range) countEvents(b *batch, events []event.Event) {
 	if len(events) == 0 {
@@ -190,7 +182,7 @@ func (r *Range) countEvents(b *batch, events []event.Event) {
 		}
 		state.latest = max(state.latest, at)
 		b.sightings[kind].add(sighting{actor: e.Actor, slot: slot, at: at})
-		t := emptyTally(slot) | oneEvent[kind]
+		t := eventTally(slot, kind)
 		if uint64(l.present-event.Second(at)) >= shortest {
 			l.count(event.Second(at), t)
 			continue
@@ -199,14 +191,15 @@ func (r *Range) countEvents(b *batch, events []event.Event) {
 		short, middle, long := &state.windows[0].counts[kind], &state.windows[1].counts[kind], &state.windows[2].counts[kind]
 		if *short == math.MaxUint32 || *middle == math.MaxUint32 || *long == math.MaxUint32 {
 			for w := range Lengths {
-				l.add(w, t.events(), 1)
+				l.add(slot, w, field(kind), 1)
 			}
 			continue
 		}
 		*short, *middle, *long = *short+1, *middle+1, *long+1
 	}
 	r.unsaved.commit(log)
-	b.sightings[event.DriverBusy].n, b.sightings[event.TripCompleted].n = 0, 0
+	b.sightings[event.DriverBusy].empty()
+	b.sightings[event.TripCompleted].empty()
 }
 
 // countRare does what few events need: a carry out of the low part of the
@@ -222,7 +215,7 @@ func (l *live) countRare(slot Slot, e *event.Event, carry bool) {
 		totals[piece.Both][kind]++
 		totals[piece.Both][piece.Fare] += cents
 	} else if cents != 0 {
-		l.count(event.Second(storedSecond(e.Time.Second())), fareTally(slot, cents))
+		l.count(event.Second(storedSecond(e.Time.Second())), makeTally(slot, fareField, int64(cents)))
 	}
 }
 

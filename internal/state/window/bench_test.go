@@ -25,15 +25,16 @@ import (
 //
 //	go test ./internal/state/window -run - -bench Copy -benchtime 120x -scale 0.1
 var (
-	scale = flag.Float64("scale", 0.01, "share of the standard load")
-	reads = flag.Float64("reads", 0, "cells read a second at scale 1; a copy's share of the standard load is 25000")
-	fill  = flag.Int("fill", 960, "seconds of traffic before measuring")
+	scale       = flag.Float64("scale", 0.01, "share of the standard load")
+	reads       = flag.Float64("reads", 0, "cells read a second at scale 1; a copy's share of the standard load is 25000")
+	benchRanges = flag.Int("ranges", 128, "with 128 times the scale, each is as busy as at the full load")
+	fill        = flag.Int("fill", 960, "seconds of traffic before measuring")
 )
 
 const (
-	benchRanges, benchShards = 128, 4
-	tick                     = 100 // milliseconds between deliveries
-	checkpointEvery          = 15
+	benchShards     = 4
+	tick            = 100 // milliseconds between deliveries
+	checkpointEvery = 15
 )
 
 // hosted is one range, and a disk of its own in memory.
@@ -61,8 +62,8 @@ type stateCopy struct {
 	now     event.Millis
 	present event.Second
 	reading window.Reading
-	ranges  [benchRanges]hosted
-	inbox   [benchShards][benchRanges][]event.Event
+	ranges  []hosted
+	inbox   [benchShards][][]event.Event
 	events  int
 	changes int
 	spent   map[string]time.Duration
@@ -100,6 +101,10 @@ func newStateCopy(b *testing.B, s shape) *stateCopy {
 	runtime.LockOSThread()
 	b.Cleanup(runtime.UnlockOSThread)
 	c := &stateCopy{B: b, traffic: newTraffic(s, *scale), now: 1_798_761_600_000, spent: map[string]time.Duration{}}
+	c.ranges = make([]hosted, *benchRanges)
+	for shard := range c.inbox {
+		c.inbox[shard] = make([][]event.Event, *benchRanges)
+	}
 	for i := range c.ranges {
 		h := &c.ranges[i]
 		h.pieces = map[window.PieceID][]byte{}
@@ -117,7 +122,7 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 	c.timed("generate", func() {
 		for i := range n {
 			e := c.next(sent)
-			inbox := &c.inbox[i%benchShards][e.Cell.Range(benchRanges)]
+			inbox := &c.inbox[i%benchShards][e.Cell.Range(*benchRanges)]
 			*inbox = append(*inbox, e)
 		}
 	})
@@ -155,12 +160,12 @@ func (c *stateCopy) second(behind event.Second) {
 			c.deliver(c.rate/2, c.now-behind.Millis()+event.Millis(900*t))
 		}
 		c.timed("windows", func() { // first, so that the look at changes is timed alone
-			for i := t; i < benchRanges; i += 1000 / tick {
+			for i := t; i < *benchRanges; i += 1000 / tick {
 				c.locked(c.ranges[i].CatchUp)
 			}
 		})
 		c.timed("changes", func() {
-			for i := t; i < benchRanges; i += 1000 / tick {
+			for i := t; i < *benchRanges; i += 1000 / tick {
 				c.locked(func() { c.ranges[i].Changed(func(changes []window.Change) { c.changes += len(changes) }) })
 			}
 		})
@@ -217,7 +222,7 @@ func (c *stateCopy) measure(step func()) {
 }
 
 func (c *stateCopy) read(cell event.Cell, end event.Second) {
-	if finish := c.ranges[cell.Range(benchRanges)].Read(cell, end, &c.reading); finish != nil {
+	if finish := c.ranges[cell.Range(*benchRanges)].Read(cell, end, &c.reading); finish != nil {
 		c.must(finish())
 	}
 }
@@ -237,7 +242,7 @@ func (c *stateCopy) measureReads(name string, n int, offset event.Second) {
 
 func (c *stateCopy) measureLoad() {
 	spent := c.timed("load", func() {
-		for h := range slices.Values(c.ranges[:]) {
+		for h := range slices.Values(c.ranges) {
 			h.Close()
 			r, err := window.Load(h.checkpoint, &h, 900, func() {})
 			c.must(err)

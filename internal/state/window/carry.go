@@ -7,27 +7,31 @@ import "github.com/twinsurge/twinsurge/internal/event"
 
 // counter names one count of one window of one cell.
 type counter struct {
-	slot         Slot
-	window, kind uint8
+	slot   Slot
+	window uint8
+	field  field
 }
 
-// add adds a tally, times sign, to one window of its cell.
-func (l *live) add(w int, t tally, sign int32) {
-	low := &l.cells.state(t.slot()).windows[w]
-	before := low.counts
-	low.add(t, sign)
-	for kind := range before {
-		if (int64(low.counts[kind])-int64(before[kind]))*int64(sign) < 0 {
-			l.carry(counter{t.slot(), uint8(w), uint8(kind)}, sign)
+// add adds an amount, which may have wrapped, to a field of one window of a cell.
+func (l *live) add(slot Slot, w int, f field, amount uint64) {
+	switch low := &l.cells.state(slot).windows[w]; {
+	case f < fareField:
+		sum := uint64(low.counts[f]) + amount
+		if low.counts[f] = uint32(sum); sum>>32 != 0 {
+			l.carry(counter{slot, uint8(w), f}, sum>>32<<32)
 		}
+	case f == fareField:
+		low.fare += amount
+	default:
+		low.distinct[f-actorsField] += uint32(amount)
 	}
 }
 
-func (l *live) carry(c counter, sign int32) {
+func (l *live) carry(c counter, amount uint64) {
 	if l.carries == nil {
 		l.carries = map[counter]uint64{}
 	}
-	if l.carries[c] += uint64(sign) << 32; l.carries[c] == 0 {
+	if l.carries[c] += amount; l.carries[c] == 0 {
 		delete(l.carries, c)
 	}
 }
@@ -35,11 +39,13 @@ func (l *live) carry(c counter, sign int32) {
 // wholeSums returns a cell's windows that end with the present second.
 func (l *live) wholeSums(slot Slot) (whole [len(Lengths)]sums) {
 	for w, low := range &l.cells.state(slot).windows {
-		whole[w].distinct, whole[w].fare = low.distinct, low.fare
-		for kind := range uint8(event.Kinds) {
-			whole[w].counts[kind] = uint64(low.counts[kind])
-			if len(l.carries) > 0 {
-				whole[w].counts[kind] += l.carries[counter{slot, uint8(w), kind}]
+		whole[w][fareField] = low.fare
+		for role, n := range low.distinct {
+			whole[w][int(actorsField)+role] = uint64(n)
+		}
+		for f := range field(event.Kinds) {
+			if whole[w][f] = uint64(low.counts[f]); len(l.carries) > 0 {
+				whole[w][f] += l.carries[counter{slot, uint8(w), f}]
 			}
 		}
 	}

@@ -22,20 +22,13 @@ const (
 	riders
 )
 
-// sumsOf is one window of one cell. Its numbers wrap, so parts of a change may
-// be applied in any order. Distinct actors need no more than 32 bits, as each
-// has a place in memory.
-type sumsOf[Count uint32 | uint64] struct {
-	counts   [event.Kinds]Count
+// lowSums is one window of one cell, less what is in live.carries. Distinct actors
+// need no more than 32 bits, as each has a place in memory.
+type lowSums struct {
+	counts   [event.Kinds]uint32
 	distinct [piece.Roles]uint32
 	fare     uint64
 }
-
-type (
-	sums = sumsOf[uint64]
-	// lowSums is what fits in a cellState. The rest of its counts is in live.carries.
-	lowSums = sumsOf[uint32]
-)
 
 // cellState is all that a usual event touches: two cache lines.
 type cellState struct {
@@ -200,6 +193,8 @@ func (set *slotSet) grow(slots int) {
 
 func (set slotSet) add(s Slot)    { set[s/64] |= 1 << (s % 64) }
 func (set slotSet) remove(s Slot) { set[s/64] &^= 1 << (s % 64) }
+
+func (set slotSet) addIf(s Slot, condition bool) { set[s/64] |= oneIf[uint64](condition) << (s % 64) }
 
 // each calls fn with the members, in order. fn may remove the one it is given.
 func (set slotSet) each(fn func(Slot)) {

@@ -32,39 +32,57 @@ type edge struct {
 	change [len(Lengths)]int8
 }
 
-func applyEdge[Count uint32 | uint64](e edge, windows *[len(Lengths)]sumsOf[Count], sign int32) {
-	for w, n := range e.change {
-		windows[w].distinct[e.role&1] += uint32(sign * int32(n))
-	}
-}
-
-// trail holds two distances back from an actor's latest sighting: to the start
-// of its run (sightings with no gap longer than the shortest window), and to
-// the sighting before the run. Each stops at a limit past which it can't matter.
-type trail uint16
+// stamp holds the low bits of the second of an actor's latest sighting, and one more than
+// the distance back from there to the start of its run: sightings with no gap longer than
+// the shortest window. That stops at maxRun, where the start can't be near any more.
+type stamp uint16
 
 const (
-	runBits = 4
-	maxRun  = 1<<runBits - 1
-	never   = 1<<(16-runBits) - 1
+	runBits = 3
+	maxRun  = 1<<runBits - 2
+	// stampSeconds is more than an entry can stay in a table: kept + near + sweepEvery + 1<<maxPartDepth.
+	stampSeconds = 1 << (16 - runBits)
 )
 
-func makeTrail(run, before event.Second) trail {
-	return trail(min(run, maxRun) | min(before, never)<<runBits)
+func makeStamp(last, run event.Second) stamp { return stamp(last<<runBits | (min(run, maxRun) + 1)) }
+
+func (s stamp) run() event.Second { return event.Second(s%(1<<runBits)) - 1 }
+
+func (s stamp) last(present event.Second) event.Second {
+	return present + near - (present+near-event.Second(s>>runBits))&(stampSeconds-1)
 }
 
-func (t trail) run() event.Second    { return event.Second(t & maxRun) }
-func (t trail) before() event.Second { return event.Second(t >> runBits) }
-
-func (p *presence) lastSeen(present event.Second) event.Second {
-	return present + near - event.Second(uint16(present+near)-p.last)
+// visitor is an actor in a cell.
+type visitor struct {
+	actor uint64
+	slot  Slot
+	role  uint32
 }
+
+// earlierSighting is a visitor's last before its latest run, which began no later than runStart.
+type earlierSighting struct{ at, runStart event.Second }
+
+func (l *live) noteEarlier(role int, s *sighting, e earlierSighting) {
+	if e.runStart <= l.present-near || e.at <= l.present-kept {
+		return
+	}
+	if l.actors.earlier == nil {
+		l.actors.earlier = map[visitor]earlierSighting{}
+	}
+	l.actors.earlier[visitor{s.actor, s.slot, uint32(role)}] = e
+}
+
+// never stands for a sighting too long ago to matter.
+const never event.Second = -2 * kept
 
 func (l *live) edgesAt(at event.Second) *[]edge { return &l.edges[uint64(at)%edgeSeconds] }
 
 // cross applies an edge to the running sums.
 func (l *live) cross(e edge) {
-	applyEdge(e, &l.cells.state(e.slot).windows, 1)
+	windows := &l.cells.state(e.slot).windows
+	for w, n := range e.change {
+		windows[w].distinct[e.role&1] += uint32(n)
+	}
 	l.cells.changed.add(e.slot)
 }
 
@@ -89,81 +107,108 @@ func (b *sightBatch) add(s sighting) {
 	b.n++
 }
 
+// sightBatches is a sightBatch for each width of id.
+type sightBatches [2]sightBatch
+
+func (b *sightBatches) add(s sighting) { b[widthOf(s.actor)].add(s) }
+func (b *sightBatches) empty()         { b[0].n, b[1].n = 0, 0 }
+
 // sight takes in a batch of sightings, of any age, and empties it.
-func (l *live) sight(role int, b *sightBatch) {
+func (l *live) sight(role int, b *sightBatches) {
 	l.aim(role, b)
 	l.sightRegulars(role, b)
 	l.sightOthers(role, b)
 }
 
+func (l *live) aim(role int, b *sightBatches) {
+	l.actors.narrow[role].aim(l, &b[0])
+	l.actors.wide[role].aim(l, &b[1])
+}
+
+func (l *live) sightRegulars(role int, b *sightBatches) {
+	sightRegulars[narrow](l, role, &b[0])
+	sightRegulars[wide](l, role, &b[1])
+}
+
+func (l *live) sightOthers(role int, b *sightBatches) {
+	l.actors.narrow[role].sightOthers(l, role, &b[0])
+	l.actors.wide[role].sightOthers(l, role, &b[1])
+}
+
 // aim starts loading the place where the search for each actor begins.
-func (l *live) aim(role int, b *sightBatch) {
+func (ts *actorTables[ID]) aim(l *live, b *sightBatch) {
 	if b.n == 0 {
 		return
 	}
-	table := &l.actors[role]
-	table.prepare(l.present)
+	ts.prepare(len(l.cells.ids), l.present)
 	for i, s := range b.sightings[:b.n] {
-		b.homes[i] = unsafe.Pointer(table.home(actorHash(s.slot, s.actor)))
+		hash := actorHash(uint16(s.slot), s.actor)
+		entries := &(*ts)[s.slot/tableSlots].part(hash).entries
+		b.homes[i] = unsafe.Pointer(entries.At(place(hash, entries.Len())))
 	}
 	arena.Prefetch(b.homes[:b.n])
 }
 
 // sightRegulars takes in the actors who are found right there, as drivers who
 // keep pinging are. For the others it starts loading the rest of the search.
-func (l *live) sightRegulars(role int, b *sightBatch) {
+func sightRegulars[ID actorID](l *live, role int, b *sightBatch) {
 	all := b.sightings[:b.n]
 	b.n = 0
-	for i, s := range all {
-		p, at := (*presence)(b.homes[i]), event.Second(s.at)
-		switch {
+	for i := range all {
+		s, p := &all[i], (*presence[ID])(b.homes[i])
+		switch at := event.Second(s.at); {
 		case !l.onWheel(at):
 			if at > l.present {
 				w := l.waitingFor(at)
-				w.sightings[role] = append(w.sightings[role], s)
+				w.sightings[role] = append(w.sightings[role], *s)
 			}
-		case p.actor == s.actor && p.slot == s.slot:
-			l.sightAgain(role, p, at)
+		case p.is(s.slot, s.actor):
+			l.sightAgain(role, s, &p.seen)
 		default:
 			arena.PrefetchLines(b.homes[i], searchLines)
-			b.add(s)
+			b.add(*s)
 		}
 	}
 }
 
-func (l *live) sightOthers(role int, b *sightBatch) {
-	for _, s := range b.sightings[:b.n] {
-		at := event.Second(s.at)
-		if p, known := l.actors[role].claim(s.slot, s.actor, l.present); known {
-			l.sightAgain(role, p, at)
+func (ts actorTables[ID]) sightOthers(l *live, role int, b *sightBatch) {
+	for i := range b.sightings[:b.n] {
+		s := &b.sightings[i]
+		if p := ts[s.slot/tableSlots].claim(s.slot, s.actor, l.present); p.seen != 0 {
+			l.sightAgain(role, s, &p.seen)
 		} else {
-			l.sightAfter(role, p, at, at-never)
+			l.sightAfter(role, s, &p.seen, never)
 		}
 	}
 	b.n = 0
 }
 
-func (l *live) sightAgain(role int, p *presence, at event.Second) {
-	last := p.lastSeen(l.present)
+func (l *live) sightAgain(role int, s *sighting, seen *stamp) {
+	at, last := event.Second(s.at), seen.last(l.present)
 	if last > l.present-kept {
-		l.record(min(at, last), emptyTally(p.slot)|actorField(role, -1))
+		l.record(min(at, last), actorTally(s.slot, role, -1))
 	}
-	if at >= last {
-		l.sightAfter(role, p, at, last)
-	} else {
-		l.sightBefore(role, p, at, last)
+	switch {
+	case at < last:
+		l.sightBefore(role, s, seen, last)
+	case last+shortest > max(at, l.present): // the usual ping: the actor is in every window, and stays there
+		*seen = makeStamp(at, seen.run()+at-last)
+	default:
+		l.sightAfter(role, s, seen, last)
 	}
 }
 
 // sightAfter takes in a sighting that no other of that actor follows.
-func (l *live) sightAfter(role int, p *presence, at, last event.Second) {
+func (l *live) sightAfter(role int, s *sighting, seen *stamp, last event.Second) {
+	at := event.Second(s.at)
 	gap := at - last
-	if p.last = uint16(at); gap > shortest {
-		p.trail = makeTrail(0, gap)
-	} else if p.trail = makeTrail(p.trail.run()+gap, p.trail.before()+gap); last+shortest > l.present {
-		return // the usual ping: the actor is in every window, and stays there
+	if gap > shortest {
+		*seen = makeStamp(at, 0)
+		l.noteEarlier(role, s, earlierSighting{last, at})
+	} else {
+		*seen = makeStamp(at, seen.run()+gap)
 	}
-	now := edge{slot: p.slot, role: uint8(role)}
+	now := edge{slot: s.slot, role: uint8(role)}
 	arrival := now
 	for w, length := range Lengths {
 		if max(at, last+length) <= l.present && l.present < at+length {
@@ -172,7 +217,7 @@ func (l *live) sightAfter(role int, p *presence, at, last event.Second) {
 		if gap > length { // the actor did leave this window: make up for the tally taken back
 			arrival.change[w] = 1
 			if last+length > l.present-near {
-				l.note(last+length, oneEdge(p.slot, role, w, -1))
+				l.note(last+length, oneEdge(s.slot, role, w, -1))
 			}
 		}
 	}
@@ -181,9 +226,15 @@ func (l *live) sightAfter(role int, p *presence, at, last event.Second) {
 }
 
 // sightBefore takes in a sighting that was overtaken by a later one.
-func (l *live) sightBefore(role int, p *presence, at, last event.Second) {
-	next, previous := last-p.trail.run(), last-p.trail.before()
-	if next <= l.present-near || at >= next || at <= previous {
+func (l *live) sightBefore(role int, s *sighting, seen *stamp, last event.Second) {
+	at, next, previous := event.Second(s.at), last-seen.run(), never
+	if next <= l.present-near || at >= next {
+		return
+	}
+	if e, ok := l.actors.earlier[visitor{s.actor, s.slot, uint32(role)}]; ok {
+		previous = e.at
+	}
+	if at <= previous {
 		return
 	}
 	for w, length := range Lengths {
@@ -191,16 +242,16 @@ func (l *live) sightBefore(role int, p *presence, at, last event.Second) {
 		if from >= to {
 			continue
 		}
-		l.note(from, oneEdge(p.slot, role, w, 1))
-		l.note(to, oneEdge(p.slot, role, w, -1))
+		l.note(from, oneEdge(s.slot, role, w, 1))
+		l.note(to, oneEdge(s.slot, role, w, -1))
 		if from <= l.present && l.present < to {
-			l.cross(oneEdge(p.slot, role, w, 1))
+			l.cross(oneEdge(s.slot, role, w, 1))
 		}
 	}
 	if next-at <= shortest {
-		p.trail = makeTrail(last-at, p.trail.before())
+		*seen = makeStamp(last, last-at)
 	} else {
-		p.trail = makeTrail(p.trail.run(), last-at)
+		l.noteEarlier(role, s, earlierSighting{at, next})
 	}
 }
 

@@ -35,7 +35,7 @@ const (
 type live struct {
 	present event.Second
 	cells   cellTable
-	actors  [piece.Roles]actorTable
+	actors  actors
 	carries map[counter]uint64 // the multiple of 2^32 in each window count that has one
 
 	wheel      *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
@@ -74,8 +74,8 @@ func (l *live) count(at event.Second, t tally) {
 	case age < kept:
 		l.record(at, t)
 		for w, length := range Lengths {
-			if 0 <= age && age < length {
-				l.add(w, t.events(), 1)
+			if 0 <= age && age < length && t.field() < actorsField {
+				l.add(t.slot(), w, t.field(), t.amount())
 			}
 		}
 	}
@@ -99,8 +99,7 @@ func (l *live) advance(to event.Second) {
 	}
 	if l.present < to { // everything has expired, so the remaining steps would find nothing
 		l.present = to
-		l.actors[drivers].close()
-		l.actors[riders].close()
+		l.actors.close()
 	}
 	l.spare = nil
 	var due []event.Second
@@ -123,10 +122,12 @@ func (l *live) release(at event.Second) {
 	for _, t := range w.tallies {
 		l.count(at, t)
 	}
-	var batch sightBatch
+	var batch sightBatches
 	for role, sightings := range w.sightings {
 		for part := range slices.Chunk(sightings, batchEvents) {
-			batch.n = copy(batch.sightings[:], part)
+			for _, s := range part {
+				batch.add(s)
+			}
 			l.sight(role, &batch)
 		}
 		w.sightings[role] = sightings[:0]
@@ -137,16 +138,7 @@ func (l *live) release(at event.Second) {
 // step moves the present by a second. shift does the same to a copy of one cell.
 func (l *live) step() {
 	l.present++
-	for tallies := range l.sheet(l.present).tallies.From(0) {
-		for _, t := range tallies {
-			arena.PrefetchLines(unsafe.Pointer(l.cells.state(t.slot())), 2)
-		}
-		for _, t := range tallies {
-			for w := range Lengths {
-				l.add(w, t.events(), 1)
-			}
-		}
-	}
+	l.enter(l.sheet(l.present))
 	for _, e := range *l.edgesAt(l.present) {
 		l.cross(e)
 	}
@@ -154,44 +146,103 @@ func (l *live) step() {
 		l.expire(w, l.sheet(l.present-length))
 	}
 	l.discard(l.present - kept)
-	*l.edgesAt(l.present + near) = (*l.edgesAt(l.present + near))[:0]
-	l.actors[drivers].tick(l.present)
-	l.actors[riders].tick(l.present)
+	*l.edgesAt(l.present + near) = emptied(*l.edgesAt(l.present + near))
+	l.actors.tick(l.present)
 }
 
-func enter(windows *[len(Lengths)]sums, t tally, sign int32) {
-	for w := range windows {
-		windows[w].add(t.events(), sign)
+// emptied keeps a slice's memory for use again, unless a rush has left it far too large.
+func emptied[T any](s []T) []T {
+	if cap(s) > 4*len(s)+256 {
+		return nil
 	}
+	return s[:0]
 }
 
-// expire takes a sheet off one window. While one block of tallies is taken off,
-// the cells of the next are loading.
+// enter adds the events on a sheet to every window. Its actors enter by their edges.
+func (l *live) enter(s *sheet) {
+	for tallies := range s.loose.All {
+		for _, t := range tallies {
+			arena.PrefetchLines(unsafe.Pointer(l.cells.state(t.slot())), 2)
+		}
+		for _, t := range tallies {
+			for w := 0; w < len(Lengths) && t.field() < actorsField; w++ {
+				l.add(t.slot(), w, t.field(), t.amount())
+			}
+		}
+	}
+	l.eachBlock(s, 0, func(r *rows) {
+		for w := range Lengths {
+			l.addRows(r, w, actorsField, 1)
+		}
+	})
+}
+
+// expire takes a sheet off one window.
 func (l *live) expire(w int, s *sheet) {
-	var targets [2][arena.BlockWords]unsafe.Pointer
-	var aimed []tally
-	now, next := &targets[0], &targets[1]
-	for tallies := range s.tallies.From(0) {
-		for i, t := range tallies {
-			next[i] = unsafe.Pointer(&l.cells.state(t.slot()).windows[w])
+	for tallies := range s.loose.All {
+		for _, t := range tallies {
+			arena.PrefetchLines(unsafe.Pointer(&l.cells.state(t.slot()).windows[w]), 1)
 		}
-		arena.Prefetch(next[:len(tallies)])
-		l.takeOff(w, aimed, now)
-		aimed, now, next = tallies, next, now
+		for _, t := range tallies {
+			l.add(t.slot(), w, t.field(), -t.amount())
+			if t&sighted != 0 {
+				l.add(t.slot(), w, actorsField+t.field()/2, ^uint64(0))
+			}
+			l.cells.changed.addIf(t.slot(), t&sighted != 0 || t.field() >= actorsField)
+		}
 	}
-	l.takeOff(w, aimed, now)
+	l.eachBlock(s, w, func(r *rows) {
+		if len(l.carries) > 0 {
+			l.addRows(r, w, fields, -1)
+		} else { // there is nothing to borrow
+			for i, row := range r.sums[:r.n] {
+				(*lowSums)(r.targets[i]).takeOff(row)
+			}
+		}
+		for i, row := range r.sums[:r.n] {
+			l.cells.changed.addIf(r.slots[i], row[actorsField+drivers]|row[actorsField+riders] != 0)
+		}
+	})
 }
 
-func (l *live) takeOff(w int, tallies []tally, targets *[arena.BlockWords]unsafe.Pointer) {
-	changed := l.cells.changed
-	for i, t := range tallies {
-		if len(l.carries) == 0 { // so there is nothing to borrow
-			(*lowSums)(targets[i]).add(t, -1)
-		} else {
-			l.add(w, t, -1)
+func (s *lowSums) takeOff(row *sums) {
+	s.counts[0] -= uint32(row[0])
+	s.counts[1] -= uint32(row[1])
+	s.counts[2] -= uint32(row[2])
+	s.counts[3] -= uint32(row[3])
+	s.distinct[drivers] -= uint32(row[actorsField+drivers])
+	s.distinct[riders] -= uint32(row[actorsField+riders])
+	s.fare -= row[fareField]
+}
+
+// addRows adds the first n fields of some rows, times sign, to one window.
+func (l *live) addRows(r *rows, w int, n field, sign int64) {
+	for i, row := range r.sums[:r.n] {
+		for f := range n {
+			l.add(r.slots[i], w, f, uint64(sign)*row[f])
 		}
-		changed[t.slot()/64] |= oneIf[uint64](t&actorFields != 0) << (t.slot() % 64)
 	}
+}
+
+// eachBlock passes fn a sheet's rows, aimed at one window. While it has one
+// block, the cells of the next are loading.
+func (l *live) eachBlock(s *sheet, w int, fn func(*rows)) {
+	if s.packed.Len() == 0 {
+		return
+	}
+	c := scratches.Get().(*scratch)
+	defer scratches.Put(c)
+	for i := range s.packed.Len() {
+		next := &c.rows[i%2]
+		next.unpack(s.packed.Read(i))
+		for j, slot := range next.slots[:next.n] {
+			next.targets[j] = unsafe.Pointer(&l.cells.state(slot).windows[w])
+		}
+		if arena.Prefetch(next.targets[:next.n]); i > 0 {
+			fn(&c.rows[(i-1)%2])
+		}
+	}
+	fn(&c.rows[(s.packed.Len()-1)%2])
 }
 
 // oneIf stands in for a branch that the processor couldn't predict.
@@ -224,18 +275,22 @@ func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
 
 // shift does to one cell's windows what the step to a second does, or with a
 // sign of -1 undoes it.
-func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int32) {
+func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int64) {
 	if at <= l.present+near {
-		l.search(at, slot, func(t tally) { enter(windows, t, sign) })
+		entering := l.search(at, slot)
+		for w := range windows {
+			windows[w].addAll(&entering, actorsField, sign)
+		}
 		for _, e := range *l.edgesAt(at) {
-			if e.slot == slot {
-				applyEdge(e, windows, sign)
+			for w := 0; e.slot == slot && w < len(windows); w++ {
+				windows[w][actorsField+field(e.role)] += uint64(sign * int64(e.change[w]))
 			}
 		}
 	}
 	for w, length := range Lengths {
 		if at-length <= l.present+near {
-			l.search(at-length, slot, func(t tally) { windows[w].add(t, -sign) })
+			leaving := l.search(at-length, slot)
+			windows[w].addAll(&leaving, fields, -sign)
 		}
 	}
 }
@@ -244,7 +299,7 @@ func (l *live) bytes() int64 {
 	if l.wheel == nil {
 		return 0
 	}
-	total := l.cells.bytes() + l.actors[drivers].bytes() + l.actors[riders].bytes() + int64(unsafe.Sizeof(*l.wheel))
+	total := l.cells.bytes() + l.actors.bytes() + int64(unsafe.Sizeof(*l.wheel))
 	total += l.sheetBytes
 	for _, edges := range l.edges {
 		total += int64(cap(edges)) * int64(unsafe.Sizeof(edge{}))
@@ -259,11 +314,10 @@ func (l *live) bytes() int64 {
 func (l *live) close() {
 	if l.wheel != nil {
 		for i := range l.wheel {
-			l.wheel[i].tallies.Free()
+			l.wheel[i].free()
 		}
 	}
 	l.cells.close()
-	l.actors[drivers].close()
-	l.actors[riders].close()
+	l.actors.close()
 	*l = live{}
 }

@@ -83,7 +83,7 @@ type loader struct {
 	sum       *digest.Sum
 	records   [loadRecords]piece.Record
 	slots     [loadRecords]Slot
-	sightings [piece.Roles]sightBatch
+	sightings [piece.Roles]sightBatches
 }
 
 // load counts a piece in the windows, and if the base lacks it, in the totals.
@@ -143,12 +143,10 @@ func (l *loader) digest(cell event.Cell, totals *piece.Totals) {
 func (l *loader) count(slot Slot, second *piece.Second) {
 	state := l.live.cells.state(slot)
 	state.latest = max(state.latest, uint32(second.At))
-	rest := sums{counts: [event.Kinds]uint64(second.Counts[:piece.Fare])}
-	for !rest.onlyFare() {
-		l.live.count(second.At, rest.takeTally(slot))
-	}
-	for fare := second.Counts[piece.Fare]; fare > 0; fare -= min(fare, maxCents) {
-		l.live.count(second.At, fareTally(slot, min(fare, maxCents)))
+	for f, rest := range second.Counts {
+		for ; rest > 0; rest -= min(rest, maxAmount) {
+			l.live.count(second.At, makeTally(slot, field(f), int64(min(rest, maxAmount))))
+		}
 	}
 }
 
@@ -159,7 +157,7 @@ func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
 		if run.Last > l.live.present-near {
 			batch.add(sighting{run.Actor, slot, uint32(run.First)})
 		}
-		if batch.n >= batchEvents-1 {
+		if batch[0].n+batch[1].n >= batchEvents-1 {
 			l.flush(role)
 		}
 	}
@@ -167,11 +165,9 @@ func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
 
 func (l *loader) flush(role int) {
 	batch := &l.sightings[role]
-	for _, s := range batch.sightings[:batch.n] {
-		if at, t := event.Second(s.at), emptyTally(s.slot)|actorField(role, 1); l.live.onWheel(at) {
-			l.live.record(at, t)
-		} else {
-			l.live.count(at, t)
+	for width := range batch {
+		for _, s := range batch[width].sightings[:batch[width].n] {
+			l.live.count(event.Second(s.at), actorTally(s.slot, role, 1))
 		}
 	}
 	l.live.sight(role, batch)

@@ -364,7 +364,7 @@ func runModel(t *testing.T, seed uint64, reached map[string]int, extra ...func(*
 	m.finishReads()
 	counted := m.r.live.sheetBytes
 	for i := 0; m.r.live.wheel != nil && i < wheelSeconds; i++ {
-		counted -= m.r.live.wheel[i].tallies.Bytes()
+		counted -= m.r.live.wheel[i].bytes()
 	}
 	if counted != 0 {
 		t.Errorf("the count of the sheets' memory is off by %d", counted)

@@ -14,9 +14,12 @@ import (
 
 func TestLayouts(t *testing.T) {
 	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Offsetof(cellState{}.windows), unsafe.Sizeof(wideTotals{}),
-		unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(presence{}), unsafe.Sizeof(logEntry{})}
-	if want := []uintptr{128, 32, 128, 16, 16, 16}; !reflect.DeepEqual(got, want) {
-		t.Errorf("sizes are %v, want %v: arenas need powers of two", got, want)
+		unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(presence[narrow]{}), unsafe.Sizeof(presence[wide]{}), unsafe.Sizeof(logEntry{})}
+	if want := []uintptr{128, 32, 128, 16, 8, 12, 16}; !reflect.DeepEqual(got, want) {
+		t.Errorf("sizes are %v, want %v", got, want)
+	}
+	if kept+near+sweepEvery+1<<maxPartDepth >= stampSeconds || maxRun < 2*near {
+		t.Error("a stamp is too short")
 	}
 	if Lengths[0] != shortest || Lengths[len(Lengths)-1] != longest || piece.MaxRun > shortest {
 		t.Error("the constants disagree with Lengths")
@@ -67,11 +70,32 @@ func TestCrowd(t *testing.T) {
 		mustSave(t, r, disk)
 		checkCells(t, r, events, 2, now+1)
 	}
-	if r.live.actors[drivers].depth == 0 || r.live.cells.wide.At(uint32(r.Slot(testCell(0)))).Totals[0][0] == 0 {
+	if r.live.actors.wide[drivers][0].depth == 0 || r.live.cells.wide.At(uint32(r.Slot(testCell(0)))).Totals[0][0] == 0 {
 		t.Error("the crowd was too small to split a table and carry a total")
 	}
 	checkCells(t, r, events, 2, now, now+2, now-600)
 	checkCells(t, mustLoad(t, mustSave(t, r, disk), disk), events, 2, now+1, now-600)
+}
+
+// An entry holds only the low bits of a slot, and of a narrow id.
+func TestActorsAreToldApartByAllOfSlotAndID(t *testing.T) {
+	r := mustLoad(t, nil, newMemoryDisk())
+	r.Advance(testStart, testStart)
+	var events []event.Event
+	for n := range tableSlots + 3 {
+		for _, actor := range []uint64{0, 1 << 32, 2 << 32, 0} {
+			events = append(events, event.Event{Time: testStart.Millis(), Cell: testCell(n), Actor: actor})
+		}
+	}
+	r.Apply(events)
+	for _, present := range []event.Second{testStart, testStart + 70} {
+		r.Advance(present, present)
+		for _, n := range []int{0, 1, tableSlots - 2, tableSlots - 1, tableSlots, tableSlots + 1} {
+			if got, want := mustRead(t, r, testCell(n), present+1), bruteForce(events, testCell(n), present+1); got != want {
+				t.Fatalf("cell %d:\n got %+v\nwant %+v", n, got, want)
+			}
+		}
+	}
 }
 
 func TestLongLogIsSplitIntoPieces(t *testing.T) {

@@ -51,13 +51,8 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	return rest.finish
 }
 
-func (s *sumsOf[Count]) window() Window {
-	w := Window{Drivers: uint64(s.distinct[drivers]), Riders: uint64(s.distinct[riders])}
-	for kind, n := range s.counts {
-		w.ByKind[kind] = uint64(n)
-	}
-	w.FareCents = s.fare
-	return w
+func (s *sums) window() Window {
+	return Window{Counts: countsOf((*piece.Counts)(s[:])), Drivers: s[actorsField+drivers], Riders: s[actorsField+riders]}
 }
 
 func countsOf(c *piece.Counts) Counts {

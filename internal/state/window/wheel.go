@@ -12,6 +12,8 @@ const (
 	// settle is the age at which a second's tallies are combined. By then most
 	// drivers seen in it have been seen again, which cancels their tallies.
 	settle = 8
+	// minLoose tallies are too few to combine a sheet again for.
+	minLoose = 64
 	// maxLoose bounds the work of combining a busy second.
 	maxLoose = 32 << 10
 	// lateSettle is how long an old sheet is left alone once late tallies have
@@ -43,10 +45,10 @@ func (l *live) record(at event.Second, t tally) {
 
 func (l *live) put(at event.Second, t tally) {
 	s := l.sheet(at)
-	if s.tallies.Full() {
+	if s.loose.Full() {
 		l.extend(at)
 	}
-	s.tallies.Put(t)
+	s.loose.Put(t)
 }
 
 // putLate writes to old sheets, which are surely not in the cache.
@@ -57,7 +59,7 @@ func (l *live) putLate(late []lateTally) {
 	}
 	arena.Prefetch(addresses[:len(late)])
 	for i := range late {
-		addresses[i] = l.sheet(late[i].at).tallies.Next()
+		addresses[i] = l.sheet(late[i].at).loose.Next()
 	}
 	arena.Prefetch(addresses[:len(late)])
 	for _, t := range late {
@@ -73,14 +75,14 @@ type stirring struct{ at, due event.Second }
 // are very many, and otherwise when the rest have had time to come.
 func (l *live) extend(at event.Second) {
 	s := l.sheet(at)
-	switch excess := s.tallies.Len() - s.combined - (arena.BlockWords + s.combined/2); {
+	switch excess := s.loose.Len() - minLoose - int(s.packed.Bytes()/8); {
 	case excess >= maxLoose:
 		l.loose = append(l.loose, at)
 	case excess >= 0 && at <= l.settled && !s.stirred:
 		s.stirred, l.stirred = true, append(l.stirred, stirring{at, l.present + lateSettle})
 	}
-	s.tallies.Extend()
-	l.sheetBytes += 8 * arena.BlockWords
+	s.loose.Extend()
+	l.sheetBytes += arena.BlockBytes
 }
 
 // resettle combines a few of the stirred sheets that are due. Reads never call it.
@@ -88,7 +90,7 @@ func (l *live) resettle() {
 	for work := 0; work < resettleTallies && len(l.stirred) > 0 && l.stirred[0].due <= l.present; l.stirred = l.stirred[1:] {
 		if at := l.stirred[0].at; l.onWheel(at) {
 			s := l.sheet(at)
-			s.stirred, work = false, work+s.tallies.Len()
+			s.stirred, work = false, work+s.work()
 			l.combine(at)
 		}
 	}
@@ -96,15 +98,15 @@ func (l *live) resettle() {
 
 func (l *live) combine(at event.Second) {
 	s := l.sheet(at)
-	l.sheetBytes -= s.tallies.Bytes()
+	l.sheetBytes -= s.bytes()
 	s.combine(len(l.cells.ids))
-	l.sheetBytes += s.tallies.Bytes()
+	l.sheetBytes += s.bytes()
 }
 
 func (l *live) discard(at event.Second) {
 	s := l.sheet(at)
-	l.sheetBytes -= s.tallies.Bytes()
-	s.tallies.Free()
+	l.sheetBytes -= s.bytes()
+	s.free()
 	*s = sheet{}
 }
 
@@ -112,14 +114,17 @@ func (l *live) discard(at event.Second) {
 // takes to combine one.
 const combineCost = 4
 
-// search passes fn one cell's tallies of a second. It first combines the sheet
+// work is about how many tallies and rows the sheet has.
+func (s *sheet) work() int { return s.loose.Len() + int(s.packed.Bytes()/2) }
+
+// search returns what one cell had in a second. It first combines the sheet
 // if searches have already cost as much as that would.
-func (l *live) search(at event.Second, slot Slot, fn func(tally)) {
+func (l *live) search(at event.Second, slot Slot) sums {
 	s := l.sheet(at)
-	if s.searched += s.tallies.Len() - s.combined; s.searched > combineCost*s.tallies.Len() {
+	if s.searched += s.loose.Len(); s.searched > combineCost*s.work() {
 		l.combine(at)
 	}
-	s.each(slot, fn)
+	return s.find(slot)
 }
 
 // tidy ends a round of count and sight. It finishes their records, and

@@ -3,7 +3,8 @@
 // The windows are gigabytes of pointer-free tables. On the Go heap they would
 // take twice their size between collections, and each random access would miss
 // the TLB as well as the cache. Here they lie in huge pages that all ranges
-// share, cut into just two sizes so that nothing fragments.
+// share, cut into just two sizes. What is soon freed lies apart from what lasts,
+// so that a rush leaves no half-empty huge pages behind.
 //
 // Memory must be freed exactly once, and never used after that.
 package arena
@@ -15,17 +16,18 @@ import (
 )
 
 const (
-	blockBytes  = 1 << 10 // what a List grows by, and the unit of a ref
-	pageShift   = 4
-	pageBytes   = blockBytes << pageShift // what an Array grows by
+	// BlockBytes is what a List or a Shelf grows by, and the unit of a ref.
+	BlockBytes  = 256
+	pageShift   = 6
+	pageBytes   = BlockBytes << pageShift // what an Array grows by
 	slabBytes   = 2 << 20                 // a huge page: it holds one size, and returns to the system whole
 	regionBytes = 64 << 20                // mapped at once
 
-	slabUnits   = slabBytes / blockBytes
-	regionUnits = regionBytes / blockBytes
+	slabUnits   = slabBytes / BlockBytes
+	regionUnits = regionBytes / BlockBytes
 )
 
-// ref is an address in units of blockBytes. Unlike a pointer, a slice of them
+// ref is an address in units of BlockBytes. Unlike a pointer, a slice of them
 // costs the collector nothing.
 type ref uint32
 
@@ -33,13 +35,14 @@ type ref uint32
 var regions [1 << 32 / regionUnits]unsafe.Pointer
 
 func (r ref) pointer() unsafe.Pointer {
-	return unsafe.Add(regions[r/regionUnits], uintptr(r%regionUnits)*blockBytes)
+	return unsafe.Add(regions[r/regionUnits], uintptr(r%regionUnits)*BlockBytes)
 }
 
 // slab is cut into parts of one size. They are handed out lowest first, so
 // that parts taken together lie together.
 type slab struct {
 	start ref
+	pool  *pool
 	taken [slabUnits / 64]uint64 // a bit for each part
 	first int                    // no earlier word of taken has a zero
 	used  int
@@ -53,9 +56,8 @@ type pool struct {
 }
 
 var (
-	blocks   = pool{}
-	pages    = pool{shift: pageShift}
-	padPages = pool{shift: pageShift}
+	blocks, briefBlocks pool
+	pages, padPages     = pool{shift: pageShift}, pool{shift: pageShift}
 )
 
 // take returns memory with any contents.
@@ -77,7 +79,7 @@ func (p *pool) take() ref {
 	return s.start + ref(64*s.first+bit)<<p.shift
 }
 
-func (p *pool) free(refs []ref) {
+func free(refs []ref) {
 	if len(refs) == 0 {
 		return
 	}
@@ -85,6 +87,7 @@ func (p *pool) free(refs []ref) {
 	defer heap.Unlock()
 	for _, r := range refs {
 		s := heap.slabs[r/slabUnits]
+		p := s.pool
 		if p.full(s) {
 			p.add(s)
 		}
@@ -101,7 +104,7 @@ func (p *pool) free(refs []ref) {
 func (p *pool) full(s *slab) bool { return s.used<<p.shift == slabUnits }
 
 func (p *pool) add(s *slab) {
-	s.place = len(p.open)
+	s.pool, s.place = p, len(p.open)
 	p.open = append(p.open, s)
 }
 

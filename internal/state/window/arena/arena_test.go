@@ -27,12 +27,10 @@ func (p *pair) grow(t *testing.T, random *rand.Rand) {
 	}
 }
 
-func (p *pair) checkAndFree(t *testing.T, random *rand.Rand) {
-	from := random.IntN(len(p.want) + 1)
-	listed := slices.Concat(slices.Collect(p.list.From(from))...)
+func (p *pair) checkAndFree(t *testing.T) {
+	listed := slices.Concat(slices.Collect(p.list.All)...)
 	paged := slices.Concat(slices.Collect(p.array.Pages())...)
-	if !slices.Equal(listed, p.want[from:]) || !slices.Equal(paged[:len(p.want)], p.want) ||
-		from < len(p.want) && p.list.At(from) != p.want[from] {
+	if !slices.Equal(listed, p.want) || !slices.Equal(paged[:len(p.want)], p.want) {
 		t.Error("a container's contents changed")
 	}
 	p.list.Free()
@@ -47,13 +45,13 @@ func TestContainersKeepTheirContentsAndReturnTheirMemory(t *testing.T) {
 			random, pairs := rand.New(rand.NewPCG(seed, 0)), make([]pair, 10)
 			for range 100 {
 				if p := &pairs[random.IntN(len(pairs))]; random.IntN(4) == 0 {
-					p.checkAndFree(t, random)
+					p.checkAndFree(t)
 				} else {
 					p.grow(t, random)
 				}
 			}
 			for i := range pairs {
-				pairs[i].checkAndFree(t, random)
+				pairs[i].checkAndFree(t)
 			}
 		})
 	}

@@ -5,15 +5,22 @@ import (
 	"unsafe"
 )
 
-// Array is a growable array whose elements never move. T holds no pointers,
-// and its size is a power of two. The zero Array is empty.
+// Array is a growable array whose elements never move. T holds no pointers.
+// The zero Array is empty.
 type Array[T any] struct{ pages []ref }
 
 // At returns element i, which is below Len.
 func (a *Array[T]) At(i uint32) *T {
 	var element T
-	offset := uintptr(i) * unsafe.Sizeof(element)
-	return (*T)(unsafe.Add(a.pages[offset/pageBytes].pointer(), offset%pageBytes))
+	perPage := uint32(pageBytes / unsafe.Sizeof(element))
+	return (*T)(unsafe.Add(a.pages[i/perPage].pointer(), uintptr(i%perPage)*unsafe.Sizeof(element)))
+}
+
+// Run returns the elements from i to the end of its page.
+func (a *Array[T]) Run(i uint32) []T {
+	var element T
+	perPage := uint32(pageBytes / unsafe.Sizeof(element))
+	return unsafe.Slice(a.At(i), perPage-i%perPage)
 }
 
 // Len returns the number of elements.
@@ -53,7 +60,7 @@ func (a *Array[T]) Bytes() int64 { return int64(len(a.pages)) * pageBytes }
 
 // Free empties the Array.
 func (a *Array[T]) Free() {
-	pages.free(a.pages)
+	free(a.pages)
 	a.pages = nil
 }
 
@@ -73,15 +80,63 @@ func (p *Pad[T]) Bytes() int64 { return int64(len(p.pages)) * pageBytes }
 
 // Free empties the Pad.
 func (p *Pad[T]) Free() {
-	padPages.free(p.pages)
+	free(p.pages)
 	p.pages = nil
 }
 
 // BlockWords is the number of words by which a List grows.
-const BlockWords = blockBytes / 8
+const BlockWords = BlockBytes / 8
 
-// readAhead is how many blocks of a List are asked for before they are needed.
-const readAhead = 3
+const (
+	// readAhead is how many blocks are asked for before they are needed.
+	readAhead = 8
+	// lastingBlocks is how long a List can be and still be expected to last.
+	lastingBlocks = 16
+)
+
+// Block is bytes with any contents.
+type Block [BlockBytes]byte
+
+// Shelf is a sequence of blocks that last. The zero Shelf is empty.
+type Shelf struct{ blocks []ref }
+
+// Add returns one more block.
+func (s *Shelf) Add() *Block {
+	s.blocks = append(s.blocks, blocks.take())
+	return s.At(len(s.blocks) - 1)
+}
+
+// Len returns the number of blocks.
+func (s *Shelf) Len() int { return len(s.blocks) }
+
+// At returns block i, which is below Len.
+func (s *Shelf) At(i int) *Block { return (*Block)(s.blocks[i].pointer()) }
+
+// Read is At for one who goes through the blocks in order.
+func (s *Shelf) Read(i int) *Block {
+	lookAhead(s.blocks, i)
+	return s.At(i)
+}
+
+func lookAhead(blocks []ref, i int) {
+	if i == 0 {
+		for _, block := range blocks[:min(readAhead, len(blocks))] {
+			block.prefetch()
+		}
+	}
+	if i+readAhead < len(blocks) {
+		blocks[i+readAhead].prefetch()
+	}
+}
+
+// Bytes returns the memory held.
+func (s *Shelf) Bytes() int64 { return int64(len(s.blocks)) * BlockBytes }
+
+// Free empties the Shelf.
+func (s *Shelf) Free() {
+	free(s.blocks)
+	s.blocks = nil
+}
 
 // List is a sequence of words that grows in small steps. The zero List is empty.
 type List[T ~uint64] struct {
@@ -106,7 +161,11 @@ func (l *List[T]) Append(word T) {
 
 // Extend makes room in a List that is Full. A Put must follow.
 func (l *List[T]) Extend() {
-	block := blocks.take()
+	from := &blocks
+	if len(l.blocks) >= lastingBlocks {
+		from = &briefBlocks
+	}
+	block := from.take()
 	block.prefetch()
 	l.blocks, l.tail = append(l.blocks, block), block.pointer()
 }
@@ -117,37 +176,26 @@ func (l *List[T]) Put(word T) {
 	l.n++
 }
 
-// At returns word i, which is below Len.
-func (l *List[T]) At(i int) T {
-	return *(*T)(unsafe.Add(l.blocks[i/BlockWords].pointer(), i%BlockWords*8))
-}
-
-// From yields the words from i on, a stretch of at most BlockWords at a time.
-func (l *List[T]) From(i int) iter.Seq[[]T] {
-	return func(yield func([]T) bool) {
-		for fetched := i / BlockWords; i < l.Len(); {
-			for ; fetched < min(i/BlockWords+readAhead, len(l.blocks)); fetched++ {
-				l.blocks[fetched].prefetch()
-			}
-			block := (*[BlockWords]T)(l.blocks[i/BlockWords].pointer())
-			words := block[i%BlockWords : min(BlockWords, i%BlockWords+l.Len()-i)]
-			if i += len(words); !yield(words) {
-				return
-			}
+// All yields the words, a stretch of at most BlockWords at a time.
+func (l *List[T]) All(yield func([]T) bool) {
+	for i, block := range l.blocks {
+		lookAhead(l.blocks, i)
+		if !yield((*[BlockWords]T)(block.pointer())[:min(BlockWords, l.Len()-i*BlockWords)]) {
+			return
 		}
 	}
 }
 
 // Bytes returns the memory held.
-func (l *List[T]) Bytes() int64 { return int64(len(l.blocks)) * blockBytes }
+func (l *List[T]) Bytes() int64 { return int64(len(l.blocks)) * BlockBytes }
 
 // Free empties the List.
 func (l *List[T]) Free() {
-	blocks.free(l.blocks)
+	free(l.blocks)
 	*l = List[T]{}
 }
 
-func (r ref) prefetch() { prefetchBytes(r.pointer(), blockBytes) }
+func (r ref) prefetch() { prefetchBytes(r.pointer(), BlockBytes) }
 
 // Next returns the address that Put will write, for Prefetch.
 func (l *List[T]) Next() unsafe.Pointer { return unsafe.Add(l.tail, l.n%BlockWords*8) }
