@@ -20,9 +20,8 @@ import (
 type Board struct {
 	cluster *settings.Cluster
 
-	entries []entry
-	index   map[event.Cell]uint32 // into entries
-	bases   []Basis               // few, so that an entry needs only a place in it
+	table
+	bases []Basis // few, so that an entry needs only a place in it
 
 	zones  zone.Table // the terms that have been claimed
 	claims int
@@ -42,22 +41,22 @@ type last struct {
 
 // New returns a Board on which no cell has published.
 func New(cluster *settings.Cluster) *Board {
-	return &Board{cluster: cluster, index: map[event.Cell]uint32{}}
+	return &Board{cluster: cluster}
 }
 
 // Quote returns a cell's latest quote. One that has none is at par, and its Published is zero.
 func (b *Board) Quote(cell event.Cell) Quote {
-	if i, ok := b.index[cell]; ok {
-		return b.at(int(i))
+	if e := b.find(cell); e != nil {
+		return b.quote(e)
 	}
 	return Quote{numbers: numbers{Cell: cell, Version: b.floor, Value: rule.Par, Previous: rule.Par}}
 }
 
-func (b *Board) at(i int) Quote { return Quote{b.entries[i].numbers, b.bases[b.entries[i].basis]} }
+func (b *Board) quote(e *entry) Quote { return Quote{e.numbers, b.bases[e.basis]} }
 
 // All yields every quote, in an order that depends only on the steps.
 func (b *Board) All(yield func(Quote) bool) {
-	for i := 0; i < len(b.entries) && yield(b.at(i)); i++ {
+	for i := 0; i < len(b.entries) && yield(b.quote(&b.entries[i])); i++ {
 	}
 }
 
@@ -89,6 +88,7 @@ func (b *Board) Apply(s *Step) {
 	var z event.Cell
 	var term zone.Term
 	for _, list := range [][]Dated{s.Carried, s.Restated, s.Published} {
+		b.Prefetch(len(list), func(i int) event.Cell { return list[i].Cell })
 		for i := range list {
 			q := &list[i]
 			if q.Cell.Zone() != z {
@@ -114,12 +114,7 @@ func (b *Board) put(q *Quote) {
 			basis, b.bases = len(b.bases), append(b.bases, q.Basis)
 		}
 	}
-	i, known := b.index[q.Cell]
-	if !known {
-		i = uint32(len(b.entries))
-		b.index[q.Cell], b.entries = i, append(b.entries, entry{})
-	}
-	b.entries[i] = entry{q.numbers, uint32(basis)}
+	b.set(entry{q.numbers, uint32(basis)})
 }
 
 // Forget drops the quotes that have rested at par since before that time, and raises the version
@@ -133,14 +128,4 @@ func (b *Board) Forget(before event.Millis) {
 		}
 		return rested
 	})
-}
-
-func (b *Board) drop(unwanted func(*entry) bool) {
-	for i := len(b.entries) - 1; i >= 0; i-- {
-		if e, end := &b.entries[i], len(b.entries)-1; unwanted(e) {
-			b.index[b.entries[end].Cell] = uint32(i)
-			delete(b.index, e.Cell)
-			*e, b.entries = b.entries[end], b.entries[:end]
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -23,7 +24,6 @@ type priced struct {
 	history *history.History
 	region  event.Region
 	logger  *slog.Logger
-	parsed  board.Step // for its memory
 
 	load   uint64 // its name in bids; zero until the first tick
 	lateAt time.Duration
@@ -82,23 +82,28 @@ func Loader(cluster *settings.Cluster, region event.Region, share *history.Share
 	}
 }
 
+// spareSteps keeps the memory of parsed steps, which so stays in the cache from one range to the next.
+var spareSteps = sync.Pool{New: func() any { return new(board.Step) }}
+
 // Apply implements replica.Prices.
 func (r *priced) Apply(step *leasepb.Step) {
 	if step.Region > uint32(event.West) || r.Has(event.Region(step.Region), event.Millis(step.CommitMs)) {
 		return
 	}
-	if err := r.parsed.Parse(step); err != nil { // every replica passes over it alike
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
+	if err := parsed.Parse(step); err != nil { // every replica passes over it alike
 		r.logger.Error("passing over a step in the log", "range", step.Range, "commit_ms", step.CommitMs, "error", err)
 		return
 	}
-	r.Board.Apply(&r.parsed)
-	r.history.Add(step, &r.parsed)
-	if r.parsed.Region == r.region {
-		if r.checkedAt = r.parsed.Watermark; step.Term == r.term {
+	r.Board.Apply(parsed)
+	r.history.Add(step, parsed)
+	if parsed.Region == r.region {
+		if r.checkedAt = parsed.Watermark; step.Term == r.term {
 			r.applied, r.checked = step.Seq, true
 		}
 	}
-	r.parsed.Restated, r.parsed.Carried = nil, nil
+	parsed.Restated, parsed.Carried = nil, nil
 }
 
 // confirm takes the holder's own step from the leader, a round of the feed before it would come from the log.

@@ -62,7 +62,9 @@ type Publisher struct {
 	candidacy   lease.Candidacy // as last sent
 	candidacyAt time.Duration
 
-	step board.Step // for its memory
+	// These are kept for their memory.
+	step board.Step
+	aims []aim
 }
 
 // New returns a Publisher that starts with its first view.

@@ -75,41 +75,61 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
 	now := max(p.env.Now(), tenure.Stamp)
 	windows.Changed(func(changes []window.Change) {
-		for len(r.settled) <= int(changes[len(changes)-1].Slot) {
-			r.settled = append(r.settled, unsettled)
-		}
-		for i := range changes {
-			c := &changes[i]
-			cell := windows.Cell(c.Slot)
-			terms := r.premises.book.For(cell)
-			demand, supply := terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers)
-			target, heldBy := terms.Target(demand, supply)
-			was := r.settled[c.Slot]
-			if was == target {
+		aims := p.aim(r, changes, tenure)
+		r.Prefetch(len(aims), func(i int) event.Cell { return aims[i].cell })
+		for i := range aims {
+			a := &aims[i]
+			q := r.Quote(a.cell)
+			if q.Value == a.target && (r.settled[a.slot] != unsettled || !r.inFlight()) { // or the step in flight may yet move it
+				r.settled[a.slot] = a.target
 				continue
 			}
-			zoneTerm, owned := p.owns(cell.Zone(), tenure)
-			if !owned {
-				r.settled[c.Slot] = target
-				continue
-			}
-			q := r.Quote(cell)
-			if q.Value == target && (was != unsettled || !r.inFlight()) { // or the step in flight may yet move it
-				r.settled[c.Slot] = target
-				continue
-			}
-			r.settled[c.Slot] = unsettled
-			windows.Repeat(c.Slot)
-			if next, moved := q.Toward(target, terms, now); moved {
-				next.Demand, next.Supply, next.Policy = demand, supply, r.premises.book.Version
-				if next.Value == terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
-					next.Cap = terms.Cap
+			r.settled[a.slot] = unsettled
+			windows.Repeat(a.slot)
+			if next, moved := q.Toward(a.target, a.terms, now); moved {
+				next.Demand, next.Supply, next.Policy = a.demand, a.supply, r.premises.book.Version
+				if next.Value == a.terms.Ceiling && (a.capped || q.Value > next.Value) {
+					next.Cap = a.terms.Cap
 				}
-				s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: zoneTerm})
+				s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm})
 			}
 		}
 	})
 	slices.SortFunc(s.Published, byCell)
+}
+
+// aim is the target of an owned cell, and its reasons.
+type aim struct {
+	slot           window.Slot
+	cell           event.Cell
+	zoneTerm       zone.Term
+	terms          rule.Terms
+	demand, supply uint64
+	target         rule.Tenths
+	capped         bool
+}
+
+// aim returns the changed cells that may need a step. They are valid until the next call.
+func (p *Publisher) aim(r *priced, changes []window.Change, tenure lease.Tenure) []aim {
+	for len(r.settled) <= int(changes[len(changes)-1].Slot) {
+		r.settled = append(r.settled, unsettled)
+	}
+	p.aims = p.aims[:0]
+	for i := range changes {
+		c := &changes[i]
+		terms := r.premises.book.For(c.Cell)
+		demand, supply := terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers)
+		target, heldBy := terms.Target(demand, supply)
+		if r.settled[c.Slot] == target {
+			continue
+		}
+		if zoneTerm, owned := p.owns(c.Cell.Zone(), tenure); owned {
+			p.aims = append(p.aims, aim{c.Slot, c.Cell, zoneTerm, terms, demand, supply, target, heldBy != 0})
+		} else {
+			r.settled[c.Slot] = target
+		}
+	}
+	return p.aims
 }
 
 func byCell(a, b board.Dated) int { return cmp.Compare(a.Cell, b.Cell) }

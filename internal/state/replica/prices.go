@@ -15,6 +15,7 @@ type Prices interface {
 	Apply(*leasepb.Step)
 	// Cut is called under the range's lock, and must be quick.
 	Cut(watermark event.Millis) PricesCut
+	MemoryBytes() int64
 }
 
 // PricesCut is the Prices' part of a checkpoint in the making.

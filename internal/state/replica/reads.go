@@ -150,7 +150,7 @@ func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if loaded = !r.stopped; loaded {
-			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.windows.MemoryBytes())
+			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.memoryBytes())
 		}
 		if level = loaded && r.serving; level {
 			marks := r.watermarks(h.region)

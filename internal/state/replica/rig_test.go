@@ -184,5 +184,6 @@ func loadNoPrices([]window.Piece, window.Disk) (Prices, error) { return noPrices
 func (noPrices) Apply(*leasepb.Step)        {}
 func (noPrices) Cut(event.Millis) PricesCut { return noPrices{} }
 func (noPrices) End(bool)                   {}
+func (noPrices) MemoryBytes() int64         { return 0 }
 
 func (noPrices) Encode(func([]byte) (window.PieceID, error)) ([]window.Piece, error) { return nil, nil }

@@ -14,7 +14,7 @@ func (s *sink) Room() *feedpb.Room {
 	var cells, bytes int64
 	for _, r := range s.running {
 		r.mu.Lock()
-		cells, bytes = cells+int64(r.windows.CellCount()), bytes+r.windows.MemoryBytes()
+		cells, bytes = cells+int64(r.windows.CellCount()), bytes+r.memoryBytes()
 		r.mu.Unlock()
 	}
 	scaled := func(room budget.Room) (used, free int64) {

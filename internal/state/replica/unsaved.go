@@ -71,11 +71,14 @@ func (h *Host) boundUnsaved() {
 func (h *Host) memoryBytes() (total int64) {
 	for _, r := range h.running {
 		r.mu.Lock()
-		total += r.windows.MemoryBytes()
+		total += r.memoryBytes()
 		r.mu.Unlock()
 	}
 	return total
 }
+
+// memoryBytes needs the lock.
+func (r *running) memoryBytes() int64 { return r.windows.MemoryBytes() + r.prices.MemoryBytes() }
 
 func (r *running) unsavedBytes() int64 {
 	r.mu.Lock()

@@ -2,6 +2,7 @@ package window
 
 import (
 	"runtime"
+	"sync"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -80,6 +81,7 @@ type Distinct struct {
 // Change is a cell's Distinct in the windows that end with the present second.
 type Change struct {
 	Slot Slot
+	Cell event.Cell
 	Distinct
 }
 
@@ -91,7 +93,9 @@ func (r *Range) Changed(fn func([]Change)) {
 	r.catchUp()
 	r.live.resettle()
 	cells := &r.live.cells
-	changes := make([]Change, 0, min(batchEvents, len(cells.ids)))
+	space := changeSpaces.Get().(*[batchEvents]Change)
+	defer changeSpaces.Put(space)
+	changes := space[:0]
 	cells.changed.each(func(slot Slot) {
 		cells.changed.remove(slot)
 		if changes = append(changes, Change{Slot: slot}); len(changes) == batchEvents {
@@ -104,6 +108,8 @@ func (r *Range) Changed(fn func([]Change)) {
 	}
 }
 
+var changeSpaces = sync.Pool{New: func() any { return new([batchEvents]Change) }}
+
 func (t *cellTable) describe(changes []Change) []Change {
 	var lines [2 * batchEvents]unsafe.Pointer
 	for i := range changes {
@@ -112,7 +118,7 @@ func (t *cellTable) describe(changes []Change) []Change {
 	}
 	arena.Prefetch(lines[:2*len(changes)])
 	for i := range changes {
-		changes[i].Distinct = (*cellState)(lines[2*i]).distinct()
+		changes[i].Cell, changes[i].Distinct = t.ids[changes[i].Slot], (*cellState)(lines[2*i]).distinct()
 	}
 	return changes
 }

@@ -1,0 +1,119 @@
+package board
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"unsafe"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+)
+
+// table holds entries in the order in which they were added, and finds them by cell.
+//
+// A map would take three cache misses for each quote, one after another, and cost more
+// than all the rest of pricing. Here the misses of many quotes can be taken together.
+type table struct {
+	entries []entry
+	// index has open addressing, and is at most half full. An element's low bits, as many
+	// as number the elements, are one more than a place in entries. The rest are of the cell's hash.
+	index []uint32
+}
+
+// scatter decides only where things lie in an index. It is random so that a sender can't aim cells at one place.
+var scatter = rand.Uint64() | 1
+
+func hashOf(cell event.Cell) uint32 {
+	x := uint64(cell) * 0x9e3779b97f4a7c15
+	return uint32((x ^ x>>32) * scatter >> 32)
+}
+
+// probe returns the element of the index that a cell has, or the empty one where it belongs.
+func (t *table) probe(cell event.Cell) (element *uint32, e *entry) {
+	hash, mask := hashOf(cell), uint32(len(t.index)-1)
+	for i := hash; ; i++ {
+		if element = &t.index[i&mask]; *element == 0 {
+			return element, nil
+		}
+		if (*element^hash)&^mask == 0 && t.entries[*element&mask-1].Cell == cell {
+			return element, &t.entries[*element&mask-1]
+		}
+	}
+}
+
+// find returns a cell's entry, or nil.
+func (t *table) find(cell event.Cell) (e *entry) {
+	if len(t.entries) > 0 {
+		_, e = t.probe(cell)
+	}
+	return e
+}
+
+func (t *table) set(e entry) {
+	if old := t.find(e.Cell); old != nil {
+		*old = e
+	} else if t.entries = append(t.entries, e); 2*len(t.entries) > len(t.index) {
+		t.reindex()
+	} else {
+		t.enter(len(t.entries) - 1)
+	}
+}
+
+func (t *table) enter(i int) {
+	element, _ := t.probe(t.entries[i].Cell)
+	*element = hashOf(t.entries[i].Cell)&^uint32(len(t.index)-1) | uint32(i+1)
+}
+
+func (t *table) reindex() {
+	t.index = make([]uint32, 2<<bits.Len(uint(len(t.entries))))
+	for i := range t.entries {
+		t.enter(i)
+	}
+}
+
+func (t *table) drop(unwanted func(*entry) bool) {
+	kept := t.entries[:0]
+	for i := range t.entries {
+		if !unwanted(&t.entries[i]) {
+			kept = append(kept, t.entries[i])
+		}
+	}
+	if len(kept) < len(t.entries) {
+		if t.entries = kept; len(kept) < cap(kept)/2 {
+			t.entries = append([]entry(nil), kept...)
+		}
+		t.reindex()
+	}
+}
+
+// prefetchCells is how many cells' misses are taken together.
+const prefetchCells = 128
+
+// Prefetch starts loading the quotes of n cells, which makes a look at each much cheaper.
+func (t *table) Prefetch(n int, cell func(i int) event.Cell) {
+	var hashes [prefetchCells]uint32
+	var lines [2 * prefetchCells]unsafe.Pointer
+	mask := uint32(len(t.index) - 1)
+	for from := 0; from < n && len(t.entries) > 0; from += prefetchCells {
+		hashes := hashes[:min(n-from, prefetchCells)]
+		for i := range hashes {
+			hashes[i] = hashOf(cell(from + i))
+			lines[i] = unsafe.Pointer(&t.index[hashes[i]&mask])
+		}
+		arena.Prefetch(lines[:len(hashes)])
+		for i, hash := range hashes {
+			at := hash
+			for t.index[at&mask] != 0 && (t.index[at&mask]^hash)&^mask != 0 {
+				at++
+			}
+			e := &t.entries[max(t.index[at&mask]&mask, 1)-1]
+			lines[2*i], lines[2*i+1] = unsafe.Pointer(e), unsafe.Pointer(&e.basis)
+		}
+		arena.Prefetch(lines[:2*len(hashes)])
+	}
+}
+
+// MemoryBytes returns about how much memory the quotes take.
+func (t *table) MemoryBytes() int64 {
+	return int64(cap(t.entries))*int64(unsafe.Sizeof(entry{})) + 4*int64(len(t.index))
+}
