@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"unsafe"
 )
 
 // A block packs events column by column, each column as offsets from its least
@@ -104,35 +105,50 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 	return dst[:len(dst)+n], nil
 }
 
-// SiftBlock is DecodeBlock for only the events whose ranges are wanted, at a
-// fraction of the cost if those are few. The block must have been checked.
-func SiftBlock(dst []Event, block []byte, wanted []bool) ([]Event, error) {
+// AppendRanges appends the range, out of so many, of each of a block's events. The block must have been checked.
+func AppendRanges(dst []Range, block []byte, ranges int) ([]Range, error) {
+	loan := bytePool.Get().(*[]byte)
+	defer bytePool.Put(loan)
+	n, r := openBlock(block, loan)
+	_, cells := r.next(n), r.next(n)
+	if r.bad {
+		return dst, ErrBadBlock
+	}
+	dst = slices.Grow(dst, n)
+	out := dst[len(dst) : len(dst)+n]
+	for i := range out {
+		out[i] = Cell(cells.at(i)).Range(ranges)
+	}
+	return dst[:len(dst)+n], nil
+}
+
+// ScatterBlock unpacks event i of a checked block into dst[places[i]], with origin added to its
+// own, and passes over those whose places are not in dst. It returns the rest of places.
+func ScatterBlock(dst []Event, places []uint32, block []byte, origin Origin) ([]uint32, error) {
 	loan := bytePool.Get().(*[]byte)
 	defer bytePool.Put(loan)
 	n, r := openBlock(block, loan)
 	times, cells, tags, actors := r.next(n), r.next(n), r.next(n), r.next(n)
 	if r.bad {
-		return dst, ErrBadBlock
+		return places, ErrBadBlock
 	}
-	start, withFare := len(dst), uint32(0)
-	for i := range n {
-		cell, tag := Cell(cells.at(i)), tags.at(i)
-		hasFare := uint32(tag / tagHasFare & 1)
-		if withFare += hasFare; wanted[cell.Range(len(wanted))] {
-			// For now FareCents is the fare's place in its column, from 1.
-			dst = append(dst, Event{Millis(times.at(i)), cell, actors.at(i), hasFare * withFare, Kind(tag & tagKind), Origin(tag >> tagOriginShift)})
-		}
-	}
-	fares := r.next(int(withFare))
+	fares, withFare := r.next(tags.countOf(tagHasFare, n)), 0
 	if r.bad {
-		return dst[:start], ErrBadBlock
+		return places, ErrBadBlock
 	}
-	for i := start; i < len(dst); i++ {
-		if e := &dst[i]; e.FareCents != 0 {
-			e.FareCents = uint32(fares.at(int(e.FareCents - 1)))
+	for i, place := range places[:n] {
+		tag := tags.at(i)
+		if withFare += int(tag / tagHasFare & 1); int(place) >= len(dst) {
+			continue
+		}
+		e := &dst[place]
+		e.Time, e.Cell, e.Actor = Millis(times.at(i)), Cell(cells.at(i)), actors.at(i)
+		e.FareCents, e.Kind, e.Origin = 0, Kind(tag&tagKind), Origin(tag>>tagOriginShift)|origin
+		if tag&tagHasFare != 0 {
+			e.FareCents = uint32(fares.at(withFare - 1))
 		}
 	}
-	return dst, nil
+	return places[n:], nil
 }
 
 // openBlock returns a block's length and its columns. It reads them from a copy
@@ -188,19 +204,30 @@ func appendColumn(dst []byte, values []uint64) []byte {
 const overread = 9
 
 type column struct {
-	data              []byte
+	data              unsafe.Pointer
 	base, scale, mask uint64
 	width             uint
 }
 
+// at returns value i, which must be one of those that the column was opened for. It checks
+// no bounds, which would be half its cost: columnReader.next has done that for all of them.
 func (c *column) at(i int) uint64 {
 	bit := uint(i) * c.width
-	bytes := (*[overread]byte)(c.data[bit/8:])
+	bytes := (*[overread]byte)(unsafe.Add(c.data, bit/8))
 	v := binary.LittleEndian.Uint64(bytes[:]) >> (bit % 8)
 	if c.width > 56 {
 		v |= uint64(bytes[8]) << (64 - bit%8)
 	}
 	return c.base + v&c.mask*c.scale
+}
+
+// countOf returns how many of the first n values have a bit set.
+func (c *column) countOf(bit uint64, n int) int {
+	var sum uint64
+	for i := range n {
+		sum += c.at(i) & bit
+	}
+	return int(sum / bit)
 }
 
 // columnReader reads bytes that have overread more in their capacity.
@@ -224,5 +251,5 @@ func (r *columnReader) next(n int) column {
 		return column{}
 	}
 	r.rest = data[size:]
-	return column{data[:size+overread], base, 1 << shift, 1<<width - 1, width}
+	return column{unsafe.Pointer(&data[:size+overread][0]), base, 1 << shift, 1<<width - 1, width}
 }

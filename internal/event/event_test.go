@@ -66,17 +66,29 @@ func TestBlocksRoundTripAtEveryWidth(t *testing.T) {
 			if err != nil || !slices.Equal(got, events) {
 				t.Fatalf("width %d, %d events: error %v", width, n, err)
 			}
-			checkSift(t, AppendBlock(nil, events), events)
+			checkScatter(t, AppendBlock(nil, events), events)
 		}
 	}
 }
 
-func checkSift(t *testing.T, block []byte, all []Event) {
+func checkScatter(t *testing.T, block []byte, all []Event) {
 	t.Helper()
-	wanted, before := []bool{true, false, false, true, false}, []Event{{FareCents: 9}}
-	want := slices.DeleteFunc(slices.Clone(all), func(e Event) bool { return !wanted[e.Cell.Range(len(wanted))] })
-	if got, err := SiftBlock(slices.Clone(before), block, wanted); err != nil || !slices.Equal(got, slices.Concat(before, want)) {
-		t.Fatalf("sifting gave %v, not %v: error %v", got, want, err)
+	ranges, err := AppendRanges([]Range{7}, block, 5)
+	if err != nil || len(ranges) != 1+len(all) {
+		t.Fatalf("%d events gave %d ranges: error %v", len(all), len(ranges)-1, err)
+	}
+	got, want, places := make([]Event, len(all)), make([]Event, len(all)), make([]uint32, len(all)+1)
+	for i, e := range all { // backwards, and without range 0
+		if ranges[1+i] != e.Cell.Range(5) {
+			t.Fatalf("%v is not in range %d", e.Cell, ranges[1+i])
+		}
+		if places[i] = uint32(len(all)); ranges[1+i] != 0 {
+			places[i], e.Origin = uint32(len(all)-1-i), e.Origin|1
+			got[places[i]].FareCents, want[places[i]] = 9, e
+		}
+	}
+	if rest, err := ScatterBlock(got, places, block, 1); err != nil || len(rest) != 1 || !slices.Equal(got, want) {
+		t.Fatalf("scattering gave %v, not %v: error %v", got, want, err)
 	}
 }
 
@@ -95,10 +107,11 @@ func FuzzDecodeBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		events, err := DecodeBlock(nil, block)
 		if err != nil {
-			SiftBlock(nil, block, []bool{true})
+			_, _ = AppendRanges(nil, block, 1)
+			_, _ = ScatterBlock(make([]Event, 1), make([]uint32, MaxBlockEvents), block, 0)
 			return
 		}
-		checkSift(t, block, events)
+		checkScatter(t, block, events)
 		if again, err := DecodeBlock(nil, AppendBlock(nil, events)); err != nil || !slices.Equal(again, events) {
 			t.Fatal("what was decoded doesn't survive a round trip")
 		}

@@ -82,15 +82,14 @@ type split struct {
 // spareSplits holds the splits that no cache has, and that their readers have finished with.
 var spareSplits spares[split]
 
-// unsorted is an entry's events on their way into a split.
-type unsorted struct {
-	events []event.Event
+// sorting is the range of each of an entry's events, and its place in a split.
+type sorting struct {
 	ranges []event.Range
-	order  []uint32
+	places []uint32
 }
 
-// spareUnsorted is shared by a node's Servers, which run one after another and so find it in the cache.
-var spareUnsorted spares[unsorted]
+// spareSortings is shared by a node's Servers, which run one after another and so find it in the cache.
+var spareSortings spares[sorting]
 
 // Server is the actor that answers Pulls from one log replica. It is apart from
 // the replica's own actor so that reading old entries delays no heartbeat.
@@ -165,7 +164,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	for i := range readers {
 		readers[i].Events = shares[usualEntries*i:][:0:usualEntries]
 	}
-	few := s.few(readers)
+	wanted := s.wanted(readers)
 	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
 	for entries, events := 0, 0; entries < maxStretchEntries && events < maxStretchEvents; entries++ {
 		next, ok := s.log.Next(max(from, answer.through.Closed))
@@ -176,16 +175,18 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 			answer.through, events = next, events+s.deal(s.cache[i], readers)
 			continue
 		}
-		var only []bool
-		if next.Closed < extent.Head.Closed-behindBy {
-			only = few
+		// A range that has just been loaded replays many seconds of every log, which no
+		// other node wants. To unpack all of that for it would fill every follower's machine.
+		only := wanted
+		if keep && (next.Closed >= extent.Head.Closed-behindBy || 4*len(readers) > s.cluster.Ranges) {
+			only = nil
 		}
-		entry, err := s.read(next.Closed, keep && only == nil, only)
+		entry, err := s.read(next.Closed, only == nil, only)
 		if err != nil {
 			s.env.Logger().Debug("cannot read the log for a range", "error", err)
 			break
 		}
-		if keep && only == nil {
+		if only == nil {
 			s.keep(entry)
 		} else {
 			answer.borrowed = append(answer.borrowed, entry)
@@ -222,13 +223,8 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) []r
 	return readers
 }
 
-// few marks the readers' ranges, if they are few enough to be worth sifting for.
-// A range that has just been loaded replays many seconds of every log, which no
-// other node wants. To unpack all of that for it would fill every follower's machine.
-func (s *Server) few(readers []reader) []bool {
-	if 4*len(readers) > s.cluster.Ranges {
-		return nil
-	}
+// wanted marks the readers' ranges.
+func (s *Server) wanted(readers []reader) []bool {
 	wanted := make([]bool, s.cluster.Ranges)
 	for _, r := range readers {
 		wanted[r.Range] = true
@@ -297,43 +293,44 @@ func (s *Server) read(closed event.Millis, keep bool, only []bool) (*split, erro
 // split unpacks batches and sorts their events by range, by counting. It fills and returns entry.
 // Unless only is nil, it leaves out the ranges that are not marked there.
 func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
-	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+2)...)}
-	loan := spareUnsorted.take()
-	defer spareUnsorted.give(loan)
-	decoded, ranges, starts := loan.events[:0], loan.ranges[:0], entry.starts
+	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+1)...)}
+	loan := spareSortings.take()
+	defer spareSortings.give(loan)
+	var err error
+	ranges, starts := loan.ranges[:0], entry.starts
 	for _, b := range batches {
-		start := len(decoded)
-		var err error
-		if only == nil {
-			decoded, err = event.DecodeBlock(decoded, b.Block)
-		} else {
-			all, _ := event.BlockLen(b.Block)
-			decoded, err = event.SiftBlock(decoded, b.Block, only)
-			entry.skipped += all - (len(decoded) - start)
-		}
-		if err != nil {
-			panic("feed: a committed block is malformed") // it was checked on the way in, and has been checksummed since
-		}
-		for i := start; i < len(decoded); i++ {
-			r := decoded[i].Cell.Range(s.cluster.Ranges)
-			decoded[i].Origin, ranges = decoded[i].Origin|b.Origin, append(ranges, r)
-			starts[r+2]++
-		}
+		ranges, err = event.AppendRanges(ranges, b.Block, s.cluster.Ranges)
+		mustBeSound(err)
 		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
 	}
-	for r := 2; r < len(starts); r++ {
-		starts[r] += starts[r-1]
+	next := make([]uint32, s.cluster.Ranges)
+	for _, r := range ranges {
+		next[r]++
 	}
-	// The events' new home is cold, so it is written in order, and only their numbers are scattered.
-	order := slices.Grow(loan.order[:0], len(decoded))[:len(decoded)]
+	for r, n := range next {
+		if only == nil || only[r] {
+			next[r], starts[r+1] = starts[r], starts[r]+n
+		} else {
+			next[r], starts[r+1] = uint32(len(ranges)), starts[r] // past the end, and so passed over
+		}
+	}
+	places := slices.Grow(loan.places[:0], len(ranges))[:len(ranges)]
 	for i, r := range ranges {
-		order[starts[r+1]] = uint32(i)
-		starts[r+1]++
+		places[i] = next[r]
+		next[r]++
 	}
-	events := slices.Grow(entry.events[:0], len(decoded))[:len(decoded)]
-	for place, i := range order {
-		events[place] = decoded[i]
+	*loan = sorting{ranges, places}
+	wanted := int(starts[len(next)])
+	entry.events, entry.skipped = slices.Grow(entry.events[:0], wanted)[:wanted], len(ranges)-wanted
+	for _, b := range batches {
+		places, err = event.ScatterBlock(entry.events, places, b.Block, b.Origin)
+		mustBeSound(err)
 	}
-	entry.events, *loan = events, unsorted{decoded, ranges, order}
 	return entry
+}
+
+func mustBeSound(err error) {
+	if err != nil {
+		panic("feed: a committed block is malformed") // it was checked on the way in, and has been checksummed since
+	}
 }
