@@ -15,6 +15,7 @@ type Shape struct {
 	hotSpot       odds    // the share of events in one cell that keeps changing
 	dominant      float64 // the share of a region's events that its first source sends
 	sparseIDs     bool
+	stay          time.Duration // a driver keeps its cell and status for about this long
 
 	sourceEvents int // unless zero, every so many events are sent under a new source
 }
@@ -30,10 +31,11 @@ var shapes = map[string]Shape{
 	"tiny-sources": standard(func(s *Shape) { s.sourceEvents = 10 }),
 	"late":         standard(func(s *Shape) { s.late, s.lateBy = chance(0.5), 10*time.Minute }),
 	"sparse-ids":   standard(func(s *Shape) { s.sparseIDs = true }),
+	"harsh":        standard(func(s *Shape) { s.skew, s.sparseIDs, s.stay, s.sourceEvents = 0, true, 20*time.Second, 100 }),
 }
 
 func standard(change func(*Shape)) Shape {
-	s := Shape{skew: 1, late: chance(0.01), lateBy: time.Minute}
+	s := Shape{skew: 1, late: chance(0.01), lateBy: time.Minute, stay: time.Minute}
 	change(&s)
 	return s
 }

@@ -11,12 +11,7 @@ import (
 // Tick is how often a source sends.
 const Tick = 50 * time.Millisecond
 
-const (
-	crowdRate = 50_000
-	// A driver stays in a cell, with one status, for 45 to 75 s.
-	shortestStay = 45_000
-	staySpread   = 30_000
-)
+const crowdRate = 50_000
 
 var (
 	strayOdds     = chance(0.05) // of entering at the region that doesn't own the cell
@@ -166,7 +161,8 @@ func draft(home event.Region, random uint64) event.Cell { return event.Cell(rand
 func (s *Source) ping(e *event.Event, home event.Region, driver uint64) {
 	e.Actor = s.drivers.id(home, driver)
 	habit := hash(s.t.Seed, e.Actor)
-	stay := hash(habit, (uint64(e.Time)+habit&0xffffff)/(shortestStay+below(habit, staySpread)))
+	mean := uint64(s.t.shape.stay.Milliseconds())
+	stay := hash(habit, (uint64(e.Time)+habit&0xffffff)/(mean*3/4+below(habit, mean/2)))
 	e.Cell, e.Kind = draft(home, stay), event.DriverBusy
 	if availableOdds.hit(stay >> 1) {
 		e.Kind = event.DriverAvailable
