@@ -2,6 +2,7 @@ package board
 
 import (
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,21 +12,26 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
+var spareEntries = sync.Pool{New: func() any { return new([]entry) }}
+
 // Snapshot quickly copies the Board, and returns what encodes that copy without the lock.
 func (b *Board) Snapshot() (encode func() []byte) {
-	entries, bases := slices.Clone(b.entries), slices.Clone(b.bases)
+	loan := spareEntries.Get().(*[]entry)
+	*loan = append((*loan)[:0], b.entries...)
+	entries, bases := *loan, slices.Clone(b.bases)
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor}
 	for _, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
 	}
-	return func() []byte {
+	return sync.OnceValue(func() []byte {
+		defer spareEntries.Put(loan)
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) { return &entries[i].numbers, group{Basis: bases[entries[i].basis]} })
 		saved, err := proto.Marshal(pb)
 		if err != nil {
 			panic(err)
 		}
 		return saved
-	}
+	})
 }
 
 // Restore returns the Board that a Snapshot encoded.

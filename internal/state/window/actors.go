@@ -3,7 +3,6 @@ package window
 import (
 	"maps"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -52,6 +51,7 @@ type actorTable[ID actorID] struct {
 	parts []*actorPart[ID] // by the top bits of the hash; a part may appear several times
 	depth uint             // the number of those bits
 	sweep int
+	bytes int64
 }
 
 // actorPart is a table with linear probing. An entry that is used moves to the
@@ -128,6 +128,10 @@ func (t *actorTable[ID]) rebuild(hash uint64, present event.Second) {
 		lower := old.partition(live)
 		halves = [2]*actorPart[ID]{old.refill(0, lower, old.depth+1, present), old.refill(lower, live, old.depth+1, present)}
 	}
+	t.bytes += halves[0].entries.Bytes() - old.entries.Bytes()
+	if halves[1] != halves[0] {
+		t.bytes += halves[1].entries.Bytes()
+	}
 	old.entries.Free()
 	if halves[0].depth > t.depth {
 		t.double()
@@ -200,7 +204,8 @@ type actorTables[ID actorID] []actorTable[ID]
 // prepare makes the tables ready for slots less than that.
 func (ts *actorTables[ID]) prepare(slots int, present event.Second) {
 	for len(*ts)*tableSlots < slots {
-		*ts = append(*ts, actorTable[ID]{parts: []*actorPart[ID]{new(actorPart[ID]).refill(0, 0, 0, present)}})
+		p := new(actorPart[ID]).refill(0, 0, 0, present)
+		*ts = append(*ts, actorTable[ID]{parts: []*actorPart[ID]{p}, bytes: p.entries.Bytes()})
 	}
 }
 
@@ -214,26 +219,31 @@ func (ts actorTables[ID]) tick(present event.Second) {
 	}
 }
 
-func (ts actorTables[ID]) parts(yield func(*actorPart[ID]) bool) {
+// warm starts loading the way to every entry, unless that is more than so many events will need.
+// Otherwise each batch would wait for three misses, one after another, to find its few riders' parts.
+func (ts actorTables[ID]) warm(events int) {
+	const eventsPerPart = 8
 	for i := range ts {
-		for _, p := range slices.Compact(slices.Clone(ts[i].parts)) {
-			if !yield(p) {
-				return
+		if parts := ts[i].parts; len(parts)*eventsPerPart <= events {
+			for _, p := range parts {
+				p.entries.Warm()
 			}
 		}
 	}
 }
 
 func (ts actorTables[ID]) bytes() (total int64) {
-	for p := range ts.parts {
-		total += p.entries.Bytes()
+	for i := range ts {
+		total += ts[i].bytes
 	}
 	return total
 }
 
 func (ts *actorTables[ID]) close() {
-	for p := range ts.parts {
-		p.entries.Free()
+	for _, t := range *ts {
+		for _, p := range t.parts {
+			p.entries.Free()
+		}
 	}
 	*ts = nil
 }
@@ -255,6 +265,13 @@ func (a *actors) tick(present event.Second) {
 	maps.DeleteFunc(a.earlier, func(_ visitor, e earlierSighting) bool { return e.runStart <= present-near })
 	if len(a.earlier) == 0 {
 		a.earlier = nil // a map never shrinks
+	}
+}
+
+func (a *actors) warm(events int) {
+	for role := range piece.Roles {
+		a.narrow[role].warm(events)
+		a.wide[role].warm(events)
 	}
 }
 

@@ -90,6 +90,10 @@ func (r *Range) count(events []event.Event) {
 	pings, requests := &b.sightings[event.DriverAvailable], &b.sightings[event.RideRequest]
 	l.cells.index.Grow(1)
 	arena.PrefetchAll(events[:min(2*batchEvents, len(events))])
+	if len(events) > maxPending {
+		l.cells.warm()
+		l.actors.warm(len(events))
+	}
 	r.aimAtIndex(b, part(0))
 	for i := -1; i*batchEvents < len(events); i++ {
 		r.countEvents(b, part(i))

@@ -150,9 +150,11 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 // seconds merges meanwhile, at ten times its original half of the rate.
 func (c *stateCopy) second(behind event.Second) {
 	c.present = c.now.Second()
-	for i := range c.ranges {
-		c.ranges[i].Advance(c.present, c.present)
-	}
+	c.timed("windows", func() {
+		for i := range c.ranges {
+			c.locked(func() { c.ranges[i].Advance(c.present, c.present) })
+		}
+	})
 	for t := range 1000 / tick {
 		c.now += tick
 		c.deliver((c.rate+c.crowd)*tick/1000, c.now)

@@ -83,6 +83,14 @@ func place(hash uint64, n uint32) uint32 {
 
 func (t *cellTable) state(s Slot) *cellState { return t.states.At(uint32(s)) }
 
+// warm starts loading the way to every cell.
+func (t *cellTable) warm() {
+	t.index.Warm()
+	t.states.Warm()
+	t.wide.Warm()
+	arena.PrefetchAll(t.changed)
+}
+
 // home returns where in the index the search for a cell starts.
 func (t *cellTable) home(cell event.Cell) uint32 { return place(spread(uint64(cell)), t.index.Len()) }
 

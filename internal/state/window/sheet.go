@@ -148,7 +148,7 @@ func (p *packer) flush(to *arena.Shelf) {
 type scratch struct {
 	touched slotSet  // empty between uses
 	before  []uint32 // for each word of touched, the members in earlier words
-	sums    []sums   // of the members of touched, in order; zero between uses
+	sums    []sums   // of the members of touched, in order
 	rows    [2]rows
 	packer  packer
 }
@@ -196,7 +196,6 @@ func (s *sheet) combine(slots int) {
 	c.packer.flush(&s.packed)
 	old.Free()
 	clear(touched)
-	clear(c.sums[:len(c.sums)-len(sums)])
 }
 
 // addUp fills in c.sums, and returns whose they are. They lie close together,
@@ -214,9 +213,8 @@ func (c *scratch) addUp(loose *arena.List[tally], slots int) slotSet {
 	for i, word := range touched {
 		before[i], n = uint32(n), n+bits.OnesCount64(word)
 	}
-	if len(c.sums) < n {
-		c.sums = make([]sums, n+n/4)
-	}
+	c.sums = resized(c.sums, n)
+	clear(c.sums) // only now, so that they are in the cache
 	sums := c.sums
 	for tallies := range loose.All {
 		for _, t := range tallies {

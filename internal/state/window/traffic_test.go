@@ -13,6 +13,7 @@ type shape struct {
 	flat      bool // all cells are equally popular
 	moving    bool // the popular cells change every minute
 	sparseIDs bool
+	restless  bool    // drivers move three times as often
 	crowd     int     // further events a second in one cell, each from a new person
 	lateShare float64 // of events, each up to lateBy seconds late
 	lateBy    int
@@ -24,6 +25,7 @@ var shapes = []shape{
 	{name: "flat", lateShare: 0.01, lateBy: 60, flat: true},
 	{name: "moving", lateShare: 0.01, lateBy: 60, moving: true},
 	{name: "sparse", lateShare: 0.01, lateBy: 60, sparseIDs: true},
+	{name: "harsh", lateShare: 0.01, lateBy: 60, flat: true, sparseIDs: true, restless: true},
 	{name: "concert", lateShare: 0.01, lateBy: 60, crowd: 50_000},
 	{name: "late", lateShare: 0.5, lateBy: 1200},
 	{name: "early", lateShare: 0.01, lateBy: 60, ahead: 30_000},
@@ -97,7 +99,7 @@ func (t *traffic) next(now event.Millis) event.Event {
 		e.Cell, e.Kind, e.Actor = cellID(uint32(t.cells)), event.RideRequest, 1<<32+t.strangers
 	case share < 90:
 		id := t.random.IntN(len(t.drivers))
-		if t.random.IntN(36) == 0 {
+		if n := t.random.IntN(36); n == 0 || t.restless && n < 3 {
 			t.drivers[id] = t.placeDriver(now)
 		}
 		e.Cell, e.Kind, e.Actor = cellID(t.drivers[id].cell), t.drivers[id].kind, uint64(id)

@@ -16,6 +16,9 @@ func (a *Array[T]) At(i uint32) *T {
 	return (*T)(unsafe.Add(a.pages[i/perPage].pointer(), uintptr(i%perPage)*unsafe.Sizeof(element)))
 }
 
+// Warm starts loading what At needs to find an element.
+func (a *Array[T]) Warm() { PrefetchAll(a.pages) }
+
 // Run returns the elements from i to the end of its page.
 func (a *Array[T]) Run(i uint32) []T {
 	var element T
@@ -89,7 +92,7 @@ const BlockWords = BlockBytes / 8
 
 const (
 	// readAhead is how many blocks are asked for before they are needed.
-	readAhead = 8
+	readAhead = 16
 	// lastingBlocks is how long a List can be and still be expected to last.
 	lastingBlocks = 16
 )
