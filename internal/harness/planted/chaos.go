@@ -56,5 +56,5 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a restart forgets the history", "pricing/publisher/priced.go",
 		"history.Load(segments,", "history.Load(segments[:0],", "history_lacks"}, "region_power_loss"},
 	{Bug{"each region keeps only its own publications", "pricing/publisher/priced.go",
-		"r.history.Add(step, &r.parsed)", "if r.parsed.Region == r.region { r.history.Add(step, &r.parsed) }", "history_diverged"}, "cut"},
+		"r.history.Add(step, parsed)", "if parsed.Region == r.region { r.history.Add(step, parsed) }", "history_diverged"}, "cut"},
 }
