@@ -6,7 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 )
 
 // warnShare of its allowance is where a client is named. The alert TwinsurgeBudgetRunningOut has the same.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 )
 
 // checkWitness leaves a region healthy only if a dead one would be taken over, unless the witness is still being brought in.
@@ -23,10 +22,10 @@ func (a *assessment) checkWitness() {
 		severity       severity
 		what, nextStep string
 	}{
-		{witness.Unreachable, degraded, "the witness doesn't answer, so a takeover needs an operator", "start it, and check --witness and its certificate"},
-		{witness.Waiting, degraded, "the witness has yet to hear both regions, so a takeover may need an operator", fmt.Sprintf("that takes a second once %s reaches both this region and the witness", twin)},
-		{witness.OneSided, notice, fmt.Sprintf("%s has not been told of the witness, so a takeover needs an operator", twin), "give --witness to every node"},
-		{witness.Ready, notice, "", ""},
+		{apiv1.WitnessUnreachable, degraded, "the witness doesn't answer, so a takeover needs an operator", "start it, and check --witness and its certificate"},
+		{apiv1.WitnessWaiting, degraded, "the witness has yet to hear both regions, so a takeover may need an operator", fmt.Sprintf("that takes a second once %s reaches both this region and the witness", twin)},
+		{apiv1.WitnessOneSided, notice, fmt.Sprintf("%s has not been told of the witness, so a takeover needs an operator", twin), "give --witness to every node"},
+		{apiv1.WitnessReady, notice, "", ""},
 	} {
 		shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Witness == state.name })
 		if shards != nil && a.status.Witness == "" {
@@ -37,7 +36,7 @@ func (a *assessment) checkWitness() {
 		}
 	}
 	if without, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Pairing == "paired" && s.Witness == "" }); without != nil && a.status.Witness != "" {
-		a.status.Witness = witness.OneSided
+		a.status.Witness = apiv1.WitnessOneSided
 		a.add(notice, named+": the leader has not been told of the witness, so a takeover needs an operator", "give --witness to every node")
 	}
 }

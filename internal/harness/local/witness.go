@@ -6,9 +6,9 @@ import (
 	"net"
 	"slices"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/link"
-	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 )
 
 // WitnessName is the name by which the witness is started, killed and frozen, as a node is.
@@ -92,7 +92,7 @@ func (s Status) witnessAwaited(ctx context.Context) (string, error) {
 		return err.Error(), nil
 	}
 	for _, region := range statuses {
-		if region.Witness != witness.Ready {
+		if region.Witness != apiv1.WitnessReady {
 			return fmt.Sprintf("%s has the witness as %q", region.Region, region.Witness), nil
 		}
 	}

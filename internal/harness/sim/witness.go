@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
@@ -100,7 +101,7 @@ func freezeRegion(g *region, d time.Duration) func() {
 func (r *run) unwitnessed() error {
 	for _, n := range r.nodes() {
 		for _, s := range n.shards() {
-			if r.thirdSite != nil && s.Role == "leader" && (s.Witness != witness.Ready || s.BorrowedZones) {
+			if r.thirdSite != nil && s.Role == "leader" && (s.Witness != apiv1.WitnessReady || s.BorrowedZones) {
 				return fmt.Errorf("%s leads shard %d with the witness %s, and borrowed zones: %t", n.Name, s.Shard, s.Witness, s.BorrowedZones)
 			}
 		}

@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"

@@ -82,7 +82,7 @@ func (l *leader) twinCanPrice() bool {
 func (l *leader) settled(msg *shardpb.Order) bool {
 	if z, ok := msg.What.(*shardpb.Order_HandOver); ok {
 		table := l.ledger.ownership
-		return table.Owner(event.Cell(z.HandOver)) != l.ledger.region && table.ZonesDigest() == l.theirZones
+		return !table.Keeps(event.Cell(z.HandOver)) && table.ZonesDigest() == l.theirZones
 	}
 	return true
 }

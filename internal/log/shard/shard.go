@@ -23,9 +23,9 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"

@@ -4,8 +4,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/budget"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )

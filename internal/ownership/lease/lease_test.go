@@ -223,3 +223,15 @@ func TestOnlyTheHoldersNextStepIsAccepted(t *testing.T) {
 	try("a deposed holder's", 1, 3, table.digest, false)
 	try("its successor's", 2, 1, table.digest, true)
 }
+
+// A rebuild renews each zone that has a term of its own, and that used to keep the zone from going home with the rest.
+func TestHandingOverAHomeTakesEveryZoneOfIt(t *testing.T) {
+	cluster := settings.Default()
+	cluster.ZoneHomes = map[event.Cell]event.Region{someZone: event.West}
+	table := NewTable(event.East, &cluster, &leasepb.Table{Zones: EncodeZones(zone.Table{someZone: 4})})
+	table.Apply(&leasepb.Change{TakeOver: true}, 0)
+	table.Apply(&leasepb.Change{TwinRebuilt: true}, 0)
+	if table.Apply(&leasepb.Change{HandOver: []uint64{uint64(zone.AllOf(event.West))}}, 0); table.Owner(someZone) != event.West || table.Keeps(zone.AllOf(event.West)) {
+		t.Fatal(table.Zones())
+	}
+}

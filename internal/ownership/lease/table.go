@@ -116,6 +116,18 @@ func (t *Table) ZonesDigest() uint64 { return t.zonesDigest }
 // Owner returns the region that owns a zone, or zone.AllOf a home.
 func (t *Table) Owner(z event.Cell) event.Region { return t.zones.Term(z, t.home(z)).Owner() }
 
+// Keeps reports whether this region owns a zone, or any zone that zone.AllOf a home stands for.
+func (t *Table) Keeps(z event.Cell) bool {
+	return slices.ContainsFunc(t.named(z), func(z event.Cell) bool { return t.Owner(z) == t.region })
+}
+
+// named returns z and, if it is zone.AllOf a home, the zones of that home whose own terms are higher.
+func (t *Table) named(z event.Cell) []event.Cell {
+	return append(slices.DeleteFunc(t.zones.Zones(), func(other event.Cell) bool {
+		return zone.AllOf(t.home(other)) != z || t.zones[other] <= t.zones[z]
+	}), z)
+}
+
 func (t *Table) home(z event.Cell) event.Region { return homeOf(t.cluster, z) }
 
 func homeOf(cluster *settings.Cluster, z event.Cell) event.Region {
@@ -240,7 +252,9 @@ func (t *Table) applyZones(c *leasepb.Change) {
 		t.setZones(t.zones.Merge(DecodeZones(c.Learned)), t.leaving)
 	}
 	for _, z := range c.HandOver {
-		t.setZones(t.zones, t.leaving.Merge(t.zones.Give(event.Cell(z), t.home(event.Cell(z)), t.region.Twin())))
+		for _, z := range t.named(event.Cell(z)) {
+			t.setZones(t.zones, t.leaving.Merge(t.zones.Give(z, t.home(z), t.region.Twin())))
+		}
 	}
 	if c.TakeOver || c.Borrow {
 		t.setZones(t.zones.Merge(t.leaving).Seize(t.region, event.Millis(c.NowMs)), nil)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -208,26 +209,18 @@ func (s *Support) HeldDown(now time.Duration) bool {
 	return now-s.steadySince > holdDownPeriods*s.Period
 }
 
-// What a leader can say of the witness, as status shows it.
-const (
-	Ready       = "ready"       // either region would take the other over
-	Waiting     = "waiting"     // it answers, but has yet to hear that both regions are bound
-	OneSided    = "one_sided"   // the twin's leader has not been told of it
-	Unreachable = "unreachable" // it doesn't answer
-)
-
-// State returns one of those, or "" for a leader without a witness.
+// State returns one of the apiv1.Witness states, or "" for a leader without a witness.
 func (s *Support) State(committed *lease.Table, now time.Duration) string {
 	switch stance := committed.Stance(); {
 	case !s.HasWitness:
 		return ""
 	case now-s.witnessHeardAt > s.Period/2:
-		return Unreachable
+		return apiv1.WitnessUnreachable
 	case s.has(s.twin, now) && !s.twinHasWitness:
-		return OneSided
+		return apiv1.WitnessOneSided
 	case s.has(s.twin, now) && s.has(s.witness, now) && bound(stance) && bound(committed.TwinStance()) &&
 		s.twin.stance == stance.SinceMs && s.witness.stance == stance.SinceMs:
-		return Ready
+		return apiv1.WitnessReady
 	}
-	return Waiting
+	return apiv1.WitnessWaiting
 }

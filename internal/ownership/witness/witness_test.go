@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -37,7 +38,7 @@ func newSites(t *testing.T) *sites {
 			s.hear(r, s.ask(r))
 		}
 	}
-	if state := s.leaders[event.West].State(s.tables[event.West], s.now); state != Ready {
+	if state := s.leaders[event.West].State(s.tables[event.West], s.now); state != apiv1.WitnessReady {
 		t.Fatalf("the witness is %s", state)
 	}
 	return s

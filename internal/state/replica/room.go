@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/twinsurge/twinsurge/internal/log/budget"
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
