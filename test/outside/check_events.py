@@ -1,0 +1,106 @@
+"""Acks, refusals, windows and watermarks."""
+
+import collections
+
+from evidence import *
+from recount import COUNTS
+from world import *
+
+STATUS = dict(invalid=400, too_old=400, too_new=400, identity_reused=409, conflict=409, too_large=413, overloaded=429, disk_full=429, unavailable=503, not_owner=503)
+
+
+def figures(counts):
+    return [int(counts[name]) for name in COUNTS]
+
+
+def check_partial(tally, t0, t1, watermark, partial, *evidence):
+    holds = t1 - watermark >= 2000 - SKEW_MS if partial else t0 - watermark < 2000 + SKEW_MS
+    tally.check("partial", holds and watermark <= t1 + SKEW_MS, t1, *evidence)
+
+
+def check_windows(record, tally, name, cell):
+    for row, answer in record.reads[name]:
+        t0, t1, end = row["t0"], row["t1"], int(answer["window_end_ms"])
+        marks, watermark = {region: int(answer["watermarks"][region]) for region in REGIONS}, int(answer["watermark_ms"])
+        where = (name, "at", row["node"], "asked", clock(t0), "end", end, "watermarks", marks)
+
+        def between(what, least, got, most):
+            tally.check("lost", all(g >= n for g, n in zip(got, least)), t1, *where, what, got, "but at least", least)
+            tally.check("invented", all(g <= n for g, n in zip(got, most)), t1, *where, what, got, "but at most", most)
+
+        def recount(events):
+            return cell.counts(events) + [cell.distinct(events, AVAILABLE), cell.distinct(events, REQUEST)]
+
+        must, may = cell.must(marks[EAST], marks[WEST]), cell.may(t1)
+        for window in answer["windows"]:
+            span = cell.window(end, window["seconds"])
+            between(window["seconds"], recount(must & span), figures(window["counts"]) + [int(window["drivers"]), int(window["riders"])], recount(may & span))
+        totals, (east, west, both) = figures(answer["totals"]), (figures(answer["shards"][origin]) for origin in (EAST, WEST, "both"))
+        between("totals", cell.counts(must), totals, cell.counts(may))
+        taken, sent = [cell.accepted[r](marks[r]) for r in REGIONS], [cell.sent[r](t1) for r in REGIONS]
+        between("east", cell.counts(taken[0]), east, cell.counts(sent[0]))
+        between("west", cell.counts(taken[1]), west, cell.counts(sent[1]))
+        between("both", cell.counts(taken[0] & taken[1]), both, cell.counts(sent[0] & sent[1]))
+        tally.check("shard_sum", totals == [e + w - b for e, w, b in zip(east, west, both)], t1, *where, totals, east, west, both)
+
+        right_end = end == row["window_end_ms"] if "window_end_ms" in row else end % 1000 == 0 and t0 - SKEW_MS < end <= t1 + 1000 + SKEW_MS
+        tally.check("window_end", right_end and tuple(w["seconds"] for w in answer["windows"]) == WINDOWS, t1, *where)
+        tally.check("watermark", watermark == min(marks.values()), t1, *where, watermark)
+        check_partial(tally, t0, t1, watermark, answer["partial"], *where, "partial", answer["partial"])
+        if "min_watermark_ms" in row:
+            tally.check("min_watermark", watermark >= row["min_watermark_ms"] or t1 - t0 >= 1900, t1, *where, "wanted", row["min_watermark_ms"])
+
+
+def check_acks(record, tally):
+    known = {}
+    for row in sorted(record.answered["send"] + record.answered["bulk"], key=lambda row: row["t1"]):
+        size, each = (len(row["events"]), 1) if row["op"] == "send" else (1, len(BLOCKS[row["block"]]))
+        keys = [(row["region"], row["source"], row["seq"] + i) for i in range(size)]
+        accepted, duplicates = int(row["body"]["accepted"]), int(row["body"]["duplicates"])
+        resent = each * sum(known.get(key, row["t0"]) < row["t0"] for key in keys)
+        tally.check("ack", accepted + duplicates == size * each and duplicates >= resent, row["t1"], row["node"], keys[0], "size", size * each, "resent", resent, row["body"])
+        if record.owed(row):
+            for key in keys:
+                known.setdefault(key, row["t1"])
+
+
+def check_refusals(record, tally):
+    for row in record.answered["bad"] + record.failed["bad"]:
+        if row["status"] not in (0, 429, 503):
+            tally.check("refusal", row.get("reason") == row["expect"] and row["names"] in row["body"].get("message", ""), row["t1"], row)
+    for op, rows in record.failed.items():
+        for row in rows:
+            if row["status"] and (op, row["status"]) != ("history", 404):
+                whole = row["body"].get("message") and (row["status"] != 429 or row["retry_after"])
+                tally.check("error_form", STATUS.get(row["reason"]) == row["status"] and whole, row["t1"], op, row["node"], row["status"], row["reason"], row["body"])
+                # A region doesn't know a cap that has yet to cross the link.
+                lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) in (("policy", "conflict"), ("lift", "invalid"))
+                tally.check("good_request", lawful, row["t1"], op, row["node"], row["body"])
+    for row in record.answered["cells"]:
+        got = [answer["cell"] for answer in row["body"].get("cells", [row["body"]])]
+        tally.check("good_request", got == row["cells"], row["t1"], "asked for", row["cells"], "and got", got)
+
+
+def check_end(record, tally):
+    """Every node answers at the end, and all alike."""
+    end, finals, reached = record.run["end"], collections.defaultdict(dict), collections.Counter()
+    for row in record.answered["cells"] + record.answered["block"]:
+        if row.get("final") and all(int(answer["watermark_ms"]) > end for answer in row["body"]["cells"]):
+            for answer in row["body"]["cells"]:
+                finals[answer["cell"]][row["node"]] = [answer[part] for part in ("windows", "totals", "shards")]
+    for name, answers in finals.items():
+        reached.update(answers.keys())
+        first = next(iter(answers.values()))
+        tally.check("diverged", all(answer == first for answer in answers.values()), end, name, answers)
+    verdicts = {row["node"]: row["body"] for row in record.answered["status"]}
+    for node in record.run["nodes"]:
+        status = verdicts.get(node["name"], {})
+        tally.check("stuck", reached[node["name"]] and status.get("verdict") == "healthy", end, node["name"], "ended as", status.get("verdict"), status.get("problems"))
+    tally.check("stuck", {node["region"] for node in record.run["nodes"]} == set(REGIONS), end, "a region lists no nodes")
+    for number, block in enumerate(BLOCKS):
+        batches = [batch for batch in record.bulk.values() if batch.cell == number]
+        for name in block:
+            tally.check("stuck", len(finals[name]) == 2, end, name, "wasn't read in both regions")
+            for node, (_, totals, _) in finals[name].items():
+                got = int(totals["driver_available"])
+                tally.check("bulk", sum(bool(batch.acked) for batch in batches) <= got <= len(batches), end, name, node, got, "of", len(batches))

@@ -1,0 +1,134 @@
+"""Multipliers: their owners, their order, their steps and their history."""
+
+import bisect
+import itertools
+
+from check_events import check_partial
+from check_steering import DEFAULT_RULE
+from evidence import *
+from world import *
+
+
+def stamp(price):
+    return price.epoch, price.version
+
+
+def identity(price):
+    """What stays the same when a new owner gives a publication again."""
+    return price.published, price.value, price.previous, price.demand, price.supply
+
+
+def target(rule, demand, supply):
+    return max(10, min(rule.max, 10 * (demand + rule.cushion) // (supply + rule.cushion)))
+
+
+def check_order(record, tally, name):
+    owners, values, streams = {}, {}, {}
+    for p in record.prices[name]:
+        if p.via != "price_at" or p.published:
+            first = owners.setdefault(p.epoch, p)
+            tally.check("two_owners", (first.owner, first.owner_node) == (p.owner, p.owner_node), p.t1, name, first, p)
+            first = values.setdefault(stamp(p), p)
+            tally.check("two_values", identity(first) == identity(p) if p.published or first.published else p.value == 10, p.t1, name, first, p)
+        if p.via == "stream":
+            before = streams.get((p.node, p.t0))
+            tally.check("stream_order", not before or stamp(before) < stamp(p), p.t1, name, before, p)
+            streams[p.node, p.t0] = p
+    reads = sorted((p for p in record.prices[name] if p.via == "prices"), key=lambda p: p.t1)
+    returned, highest = [p.t1 for p in reads], list(itertools.accumulate(reads, lambda a, b: max(a, b, key=stamp)))
+    for p in reads:
+        if earlier := bisect.bisect_left(returned, p.t0):
+            tally.check("went_back", stamp(p) >= stamp(highest[earlier - 1]), p.t1, name, highest[earlier - 1], "and then", p)
+        check_partial(tally, p.t0, p.t1, p.watermark, p.partial, name, p)
+        if record.within("severed", p.t0 - 1000, p.t1):
+            tally.check("across_cut", p.owner == p.region, p.t1, name, p)
+
+
+def first_sights(prices):
+    """The earliest sight of each (epoch, version), in their order."""
+    ordered = sorted((p for p in prices if p.via != "price_at" or p.published), key=lambda p: (stamp(p), p.t1))
+    return [next(sights) for _, sights in itertools.groupby(ordered, stamp)]
+
+
+def check_steps(record, tally, name, steering):
+    sights = first_sights(record.prices[name])
+    listed = {int(m["published_ms"]) for row in record.answered["history"] if row.get("final") and row["cell"] == name for m in row["body"]["publications"]}
+    recent = []  # the publications of the last second, each with how far it moved by steps and the step of its rule
+    for i, p in enumerate(sights):
+        before = sights[i - 1] if i else None
+        if before and before.owner != p.owner and (faults := record.may_take_over(before.owner, p.t1) or record.may_take_over(before.owner, p.published)):
+            # A takeover may miss publications, though none that its region had when it took over.
+            crossed = record.crossed(before.owner, faults[0]["start_ms"])
+            had = max((q.published for q in sights[:i] if q.t1 + SKEW_MS <= crossed), default=0)
+            tally.check("takeover_price", p.published >= had, p.t1, name, "the twin had that of", had, "but gave", p)
+            before, recent = None, []
+        if before and (identity(before) == identity(p) or not before.published and not p.published):
+            continue
+        if before:
+            adjacent = p.version == before.version + 1 or {before.published, p.published} <= listed
+            follows = p.published > before.published and (not adjacent or p.previous == before.value)
+            tally.check("previous", follows, p.t1, name, before, "and then", p)
+        if not p.published:
+            continue
+        rule = steering.rule(name, p.policy)
+        tally.check("named", rule and (not p.cap or steering.cap_covers(p.cap, name)), p.t1, name, p)
+        if not rule:
+            continue
+        ceiling = min([rule.max] + steering.caps_possible(name, p.published, p.t1))
+        goal = target(rule, p.demand, p.supply)
+        goal = min(goal, steering.caps[p.cap].max) if p.cap in steering.caps else goal
+        forced = p.previous > ceiling and p.value < p.previous
+        toward = p.previous < p.value <= goal or goal <= p.value < p.previous or forced and ceiling <= p.value
+        tally.check("step", toward and (not forced or p.value >= min(ceiling, p.previous - rule.step)), p.t1, name, "target", goal, rule, p)
+        recent = [r for r in recent if p.published - r[0].published < 1000] + [(p, 0 if forced else abs(p.value - p.previous), rule.step)]
+        tally.check("rate", len(recent) <= 4 and sum(r[1] for r in recent) <= max(r[2] for r in recent), p.t1, name, [(r[0].published, r[0].previous, r[0].value) for r in recent], rule, p)
+
+
+def check_inputs(record, tally, name, cell, steering):
+    made = {}
+    for p in first_sights(record.prices[name]):
+        made.setdefault(identity(p), p)
+    marks = {stamp(p): p.watermark for p in record.prices[name] if p.via == "stream" and p.t1 - p.published < 1000 and p.watermark <= p.published}
+    for p in made.values():
+        if p.published and (rule := steering.rule(name, p.policy)):
+            # Only a stream is sure to carry the watermark that a publication was made with.
+            must, may = cell.must(*[marks.get(stamp(p), 0)] * 2), cell.may(p.t1)
+            for kind, got in (REQUEST, p.demand), (AVAILABLE, p.supply):
+                least, most = (cell.weighed(events, kind, rule.weights, p.published - 1000, p.published + 1000) for events in (must, may))
+                tally.check("inputs", min(least) <= got <= max(most), p.t1, name, KINDS[kind], least, most, p)
+    # A price that has stood for over a second has no step left to take.
+    resting = {p.watermark // 1000: p for p in record.prices[name] if name in PLAIN and p.via == "prices" and not p.partial and p.watermark > p.published + 1250}
+    for p in resting.values():
+        must, may = cell.must(p.watermark, p.watermark), cell.may(p.t1)
+        low_demand, low_supply, high_demand, high_supply = (cell.weighed(events, kind, DEFAULT_RULE.weights, p.watermark, p.t1 + SKEW_MS) for events in (must, may) for kind in (REQUEST, AVAILABLE))
+        least, most = target(DEFAULT_RULE, min(low_demand), max(high_supply)), target(DEFAULT_RULE, max(high_demand), min(low_supply))
+        tally.check("still_right", least <= p.value <= most, p.t1, name, "the target is from", least, "to", most, p)
+
+
+def check_history(record, tally, name):
+    made = {}
+    for p in first_sights(record.prices[name]):
+        if p.published:
+            made.setdefault(identity(p), p)
+    losses = [f for f in record.faults if f["kind"] == "region_loss"]
+    kept = [p for p in made.values() if not any(f["region"] == p.owner and f["start_ms"] - 3000 < p.published < f["start_ms"] + 1000 for f in losses)]
+    finals = {}
+    for row in record.answered["history"]:
+        if row["cell"] == name:
+            listed = [price_of(row, m) for m in row["body"]["publications"]]
+            inside = all(row["from_ms"] <= p.published <= row["to_ms"] for p in listed)
+            tally.check("history_order", inside and all(a.published <= b.published for a, b in zip(listed, listed[1:])), row["t1"], name, row["node"], [p.published for p in listed])
+            if not row["body"]["partial"]:
+                have = set(map(identity, listed))
+                missing = [p for p in kept if row["from_ms"] <= p.published <= row["to_ms"] and p.t1 < row["t0"] and identity(p) not in have]
+                tally.check("history_whole", not missing, row["t1"], name, row["node"], "asked", clock(row["t0"]), "lacks", len(missing), missing[:1])
+                if row.get("final"):
+                    finals[row["region"]] = [(stamp(p), identity(p)) for p in listed]
+    if record.answered["history"]:
+        tally.check("history_same", len(finals) == 2 and finals[EAST] == finals[WEST], record.run["end"], name, list(finals), set(finals.get(EAST, ())) ^ set(finals.get(WEST, ())))
+    for row in record.answered["price_at"]:
+        if row["cell"] == name and not row["body"]["partial"]:
+            p = price_of(row, row["body"])
+            newer = [q for q in kept if q.published <= row["at_ms"] and q.t1 < row["t0"] and stamp(q) > stamp(p) and identity(q) != identity(p)]
+            if not any(record.may_take_over(region, row["at_ms"]) for region in REGIONS):
+                tally.check("history_at", p.published <= row["at_ms"] and not newer, row["t1"], name, "at", row["at_ms"], p, "but", newer[-1:])

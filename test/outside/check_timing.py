@@ -1,0 +1,53 @@
+"""The promises about time, which a machine that is short of CPU can break by itself."""
+
+from check_prices import first_sights
+from evidence import *
+from world import *
+
+RESCALE, CUT, ONE_NODE = {"rescale"}, {"cut", "one_way_cut", "severed"}, {"kill", "freeze", "wipe", "rollback", "flip", "power_loss"}
+HARMLESS = RESCALE | {"witness_kill"}
+
+
+def check_gaps(record, tally, what, where, times, node_limit=None):
+    start, stop = record.run["t0"] + 3000, record.run["t1"] - 500
+    times = [start] + sorted(t for t in times if start < t < stop) + [stop]
+    for a, b in zip(times, times[1:]):
+        kinds = record.kinds(a, b)
+        if kinds <= HARMLESS | CUT:
+            tally.check("paused", b - a <= 5000, a, "no", what, where, "for", round(b - a), "ms")
+        elif node_limit and kinds <= ONE_NODE:
+            tally.check("failover", b - a <= node_limit, a, "no", what, where, "for", round(b - a), "ms")
+        else:
+            continue
+        tally.measure("gap in %s, %s" % (what, "rescale" if kinds & RESCALE else "cut" if kinds & CUT else "a node down" if kinds & ONE_NODE else "calm"), b - a)
+
+
+def check_service(record, tally):
+    for region in REGIONS:
+        check_gaps(record, tally, "acks", region, [row["t1"] for row in record.answered["send"] if row["region"] == region])
+
+
+def check_cell_timing(record, tally, name):
+    prices = [p for p in record.prices[name] if p.via == "prices"]
+    reads = [(row, answer) for row, answer in record.reads[name] if not row.get("final")]
+    check_gaps(record, tally, "multipliers", name, [p.t1 for p in prices], node_limit=3000 + 300)  # and the time between two polls
+    for region in REGIONS:
+        check_gaps(record, tally, "reads", (name, region), [row["t1"] for row, _ in reads if row["region"] == region])
+    answers = [(p.t0, p.t1, p.watermark, p.partial, "multiplier", p.node) for p in prices]
+    answers += [(row["t0"], row["t1"], int(answer["watermark_ms"]), answer["partial"], "read", row["node"]) for row, answer in reads]
+    for t0, t1, watermark, partial, what, node in answers:
+        if record.kinds(t0, t1) <= HARMLESS:
+            tally.check("fresh", not partial, t1, "a", what, "of", name, "at", node, "was", round(t1 - watermark), "ms behind")
+            tally.measure("age of a watermark, calm or rescale", t0 - watermark)
+    sights = first_sights(prices)
+    for before, p in zip(sights, sights[1:]):
+        if before.epoch != p.epoch:
+            tally.check("moved", before.owner == p.owner or record.kinds(before.t1, p.t1) & (REGION_FAULTS | {"zone_move"}), p.t1, name, before, p)
+    for fault in record.faults:
+        if fault["kind"] == "silent":
+            took = min((p.t1 for p in prices if p.t0 > fault["start_ms"] and p.owner != fault["region"]), default=record.run["t1"]) - fault["start_ms"]
+            tally.check("takeover_in_time", took <= 10_000, fault["start_ms"], name, "after", round(took), "ms")
+            tally.measure("takeover by the witness", took)
+    if prices:
+        last = max(prices, key=lambda p: p.t1)
+        tally.check("home", last.owner == HOMES[zone_of(name)], last.t1, name, last)

@@ -1,0 +1,378 @@
+#!/usr/bin/env python3
+"""Loads a cluster over HTTP, and writes every request and answer to DIR/*.jsonl.
+
+It runs until SIGTERM or for --seconds. Then it resends whatever has no answer, and reads everything once more at every node.
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import multiprocessing
+import os
+import random
+import signal
+import threading
+import time
+import urllib.parse
+
+from world import *
+
+TIMEOUT_S = 15  # longer than most freezes, so that what a node says on waking is recorded
+PATIENCE_S = 180  # for the cluster to settle at the end
+EPOCH = time.time() - time.monotonic()
+
+
+def now():
+    """Unix milliseconds, on one clock for all processes, which never steps back."""
+    return (EPOCH + time.monotonic()) * 1000
+
+
+class Client:
+    def __init__(self, directory, name):
+        self.file = open(os.path.join(directory, name + ".jsonl"), "w")
+        self.lock = threading.Lock()
+        self.local = threading.local()
+
+    def write(self, row):
+        line = json.dumps(row, separators=(",", ":")) + "\n"
+        with self.lock:
+            self.file.write(line)
+            self.file.flush()
+
+    def call(self, op, node, method, path, body=None, timeout=TIMEOUT_S, **notes):
+        """Makes one attempt, and records it unless op is None. A status of 0 means that no answer came."""
+        connections = vars(self.local)
+        row = dict(op=op, node=node["name"], region=node["region"], t0=now(), status=0, **notes)
+        try:
+            if node["url"] not in connections:
+                connections[node["url"]] = connect(node, timeout)
+            connection = connections[node["url"]]
+            connection.request(method, path, body if body is None or isinstance(body, str) else json.dumps(body))
+            response = connection.getresponse()
+            text = response.read()
+            row["status"] = response.status
+            if response.status != 200:
+                row.update(reason=response.getheader("Twinsurge-Reason"), retry_after=response.getheader("Retry-After"))
+            try:
+                row["body"] = json.loads(text)
+            except ValueError:
+                row["body"] = {"text": text[:200].decode(errors="replace")}
+        except (OSError, http.client.HTTPException):
+            connections.pop(node["url"]).close()
+        row["t1"] = now()
+        if op:
+            self.write(row)
+        return row
+
+
+def connect(node, timeout):
+    return http.client.HTTPConnection(urllib.parse.urlsplit(node["url"]).netloc, timeout=timeout)
+
+
+def spawn(work, *args):
+    thread = threading.Thread(target=work, args=args, daemon=True)
+    thread.start()
+    return thread
+
+
+def members(client, nodes):
+    """The nodes that one node of each region lists."""
+    found = {}
+    for node in random.sample(nodes, len(nodes)):
+        if node["region"] not in found:
+            row = client.call(None, node, "GET", "/v1/status", timeout=2)
+            if row["status"] == 200 and row["body"]["nodes"]:
+                region = row["body"]["region"]
+                found[region] = [dict(name=n["name"], url=n["url"], region=region) for n in row["body"]["nodes"] if n["url"]]
+    return [node for region in found.values() for node in region]
+
+
+def pick(nodes, region=None):
+    return random.choice([node for node in nodes if region in (None, node["region"])])
+
+
+class Load:
+    """Senders and operators."""
+
+    def __init__(self, client, nodes, stop):
+        self.client, self.nodes, self.stop = client, nodes, stop
+        self.give_up = threading.Event()
+
+    def insist(self, region, attempt):
+        """Tries twice in the region and then anywhere, until there is an answer that a resend can't change."""
+        for tries in itertools.count():
+            row = attempt(pick(self.nodes, region if tries < 2 else None))
+            if row["status"] not in (0, 429, 503) or self.give_up.is_set():
+                return row
+            time.sleep(0.02 * min(tries, 10))
+
+    def send(self, region, source, seq, events):
+        body = {"batches": [{"source": source, "first_seq": str(seq), "events": [
+            dict(time_ms=t, cell=cell, kind=KINDS[kind], actor=str(actor), fare_cents=fare) for t, cell, kind, actor, fare in events]}]}
+        self.insist(region, lambda node: self.client.call("send", node, "POST", "/v1/events", body, 4, source=source, seq=seq, events=events))
+
+    def sender(self, region):
+        source, seq, sent = "%s-%x" % (region, random.getrandbits(64)), random.getrandbits(63), []
+        while not self.stop.wait(0.1):
+            events = [ordinary_event() for _ in range(random.randint(1, 8))]
+            if random.random() < 0.1:
+                events += surge()
+            self.send(region, source, seq + len(sent), events)
+            sent += events
+            if random.random() < 0.15:
+                # A resend with other bounds, to either region: mostly of recent events, and otherwise of any.
+                first = random.randrange(max(0, len(sent) - 30) if random.random() < 0.7 else 0, len(sent))
+                again = sent[first:first + random.randint(1, 30)]
+                if all(event[0] > now() - 3_000_000 for event in again):
+                    self.send(random.choice(REGIONS), source, seq + first, again)
+
+    def bulk_sender(self, region, rate):
+        source = "bulk-%x" % random.getrandbits(64)
+        for number in itertools.count():
+            began, block = now(), number % len(BLOCKS)
+            size = len(BLOCKS[block])
+            event = '{"time_ms":%d,"cell":"%%s","kind":"DRIVER_AVAILABLE","actor":%d}' % (began, number % 1000)
+            body = '{"batches":[{"source":"%s","first_seq":%d,"events":[%s]}]}' % (source, number * size, ",".join(event % c for c in BLOCKS[block]))
+            for to in [region] + [random.choice(REGIONS)] * (random.random() < 0.05):
+                self.insist(to, lambda node: self.client.call("bulk", node, "POST", "/v1/events", body, 4, source=source, seq=number, block=block))
+            if self.stop.wait(max(0, size / rate - (now() - began) / 1000)):
+                return
+
+    def capper(self, region):
+        while not self.stop.wait(random.uniform(1, 5)):
+            cap = dict(id="%016x" % (random.getrandbits(63) | 1), max=random.choice((1.0, 1.2, 1.5)), areas=random.sample(STEERED_AREAS, 2))
+            if random.random() < 0.3:
+                cap["until_ms"] = int(now()) + 6000
+            row = self.insist(region, lambda node: self.client.call("cap", node, "POST", "/v1/caps", cap, 4, cap=cap))
+            if "until_ms" not in cap:
+                self.stop.wait(random.uniform(2, 6))
+                self.insist(row["region"], lambda node: self.client.call("lift", node, "DELETE", "/v1/caps/" + cap["id"], None, 4, id=cap["id"]))
+
+    def policy_maker(self, region):
+        while not self.stop.wait(random.uniform(2, 8)):
+            node = pick(self.nodes, region)
+            seen = self.client.call(None, node, "GET", "/v1/policy", timeout=4)
+            if seen["status"] != 200:
+                continue
+            for _ in range(2):  # the second has a stale if_version
+                rules = [dict(areas=random.sample(STEERED_AREAS, 2), max=random.choice((1.4, 2.0, 4.0)), step=random.choice((0.2, 0.5, 1.0))),
+                         dict(areas=random.sample(STEERED_AREAS, 2), weights=random.choice(([1, 1, 2], [4, 0, 1])), cushion=random.choice((10, 50)))]
+                policy = dict(if_version=seen["body"]["version"], request_id=str(random.getrandbits(63) | 1), rules=rules)
+                self.client.call("policy", node, "PUT", "/v1/policy", policy, 4, policy=policy)
+
+    def offender(self):
+        """Makes requests that must be refused."""
+        while not self.stop.wait(0.3):
+            node, source, t = pick(self.nodes), "bad-%x" % random.getrandbits(64), int(now())
+            good = dict(time_ms=t, cell=REFUSED, kind="RIDE_REQUEST", actor=1)
+
+            def events(*events, source=source):
+                return "POST", "/v1/events", {"batches": [{"source": source, "first_seq": 1, "events": events}]}
+
+            without = random.choice(("time_ms", "kind", "actor"))
+            reason, names, request = random.choice((
+                ("too_old", "events[1]", events(good, dict(good, time_ms=t - 3_700_000))),
+                ("too_new", "events[1]", events(good, dict(good, time_ms=t + 150_000))),
+                ("invalid", "events[1]", events(good, {k: v for k, v in good.items() if k != without})),
+                ("invalid", "events[1]", events(good, dict(good, fare=1))),
+                ("invalid", "events[1]", events(good, dict(good, cell=STEERED_AREAS[0]))),
+                ("invalid", "source", events(good, source="s" * 129)),
+                ("invalid", "colour", ("GET", "/v1/cells/%s?colour=1" % REFUSED)),
+                ("too_large", "", ("POST", "/v1/cells:read", {"cells": [REFUSED] * 1001})),
+                ("identity_reused", "", events(good)),
+            ))
+            if reason != "identity_reused" or self.client.call(None, node, *events(dict(good, cell=SCRATCH)), timeout=4)["status"] == 200:
+                self.client.call("bad", node, *request, timeout=4, expect=reason, names=names)
+
+
+def ordinary_event():
+    cell, kind = random.choice(WATCHED), random.randrange(4)
+    late = random.choice((0,) * 12 + (random.randrange(70_000), random.randrange(1_200_000), -random.randrange(20_000)))
+    actor = random.getrandbits(random.choice((9, 64))) if cell in CROWDED else random.randrange(8)
+    fare = random.choice((1, 1999, 2**32 - 1)) if kind == TRIP else 0
+    return [int(now()) - late, cell, kind, actor, fare]
+
+
+def surge():
+    """Riders who are about to leave the longest window. They lift a price for seconds, so prices never come to rest."""
+    cell, t = random.choice(WATCHED), int(now())
+    return [[t - random.randrange(893_000, 897_000), cell, REQUEST, random.randrange(100, 400), 0] for _ in range(random.randint(20, 120))]
+
+
+def read_cells(client, node, cells, **options):
+    if len(cells) == 1:
+        client.call("cells", node, "GET", "/v1/cells/%s?%s" % (cells[0], urllib.parse.urlencode(options)), cells=cells, **options)
+    else:
+        client.call("cells", node, "POST", "/v1/cells:read", dict(cells=cells, **options), cells=cells, **options)
+
+
+def read_windows(client, node, stop):
+    cells = itertools.cycle(random.sample(WATCHED, len(WATCHED)))
+    while not stop.wait(0.1):
+        read_cells(client, node, list(itertools.islice(cells, random.choice((1, 1, 6)))))
+
+
+def read_with_options(client, node, stop):
+    while not stop.wait(0.2):
+        t = int(now())
+        option = dict(window_end_ms=(t // 1000 - random.randrange(800)) * 1000) if random.random() < 0.7 else dict(min_watermark_ms=t)
+        read_cells(client, node, random.sample(WATCHED, random.choice((1, 3))), **option)
+
+
+def read_prices(client, node, stop):
+    while not stop.wait(0.3):
+        client.call("prices", node, "POST", "/v1/multipliers:read", dict(cells=WATCHED, patience_ms=500))
+
+
+def read_price(client, node, stop):
+    while not stop.wait(0.04):
+        # All nodes ask for one cell at a time, so that their answers are close together.
+        cell = WATCHED[int(now() / 700) * 7 % len(WATCHED)]
+        if client.call("prices", node, "GET", "/v1/cells/%s/multiplier" % cell)["status"] != 200:
+            stop.wait(0.2)
+
+
+def history(client, node, cell, start, end, **notes):
+    path = "/v1/cells/%s/multipliers?from_ms=%d&to_ms=%d" % (cell, start, end)
+    return client.call("history", node, "GET", path, cell=cell, from_ms=start, to_ms=end, **notes)
+
+
+def read_history(client, node, stop):
+    began = int(now())
+    while not stop.wait(1):
+        cell, t = random.choice(WATCHED), int(now())
+        at = random.randint(random.choice((began, max(began, t - 5000))), t)
+        if history(client, node, cell, max(began, at - 15_000), at)["status"] == 404:
+            return
+        client.call("price_at", node, "GET", "/v1/cells/%s/multiplier?at_ms=%d" % (cell, at), cell=cell, at_ms=at)
+
+
+def watch(client, node, stop, zone):
+    watched = set(WATCHED)
+    while not stop.wait(0.3):
+        connection, opened = connect(node, 30), now()
+        try:
+            connection.request("GET", "/v1/multipliers:watch?zone=" + zone)
+            for line in connection.getresponse():
+                body = json.loads(line)
+                if body.get("cell") in watched:
+                    client.write(dict(op="stream", node=node["name"], region=node["region"], t0=opened, t1=now(), status=200, body=body))
+        except (OSError, ValueError, http.client.HTTPException):
+            pass
+        connection.close()
+
+
+def run_readers(directory, node, stop):
+    client = Client(directory, "read-" + node["name"])
+    for zone in HOMES:
+        spawn(watch, client, node, stop, zone)
+    for thread in [spawn(reader, client, node, stop) for reader in (read_windows, read_with_options, read_prices, read_price, read_history)]:
+        thread.join()
+    client.lock.acquire()  # so that no stream is left with half a line written
+
+
+def run_bulk(directory, nodes, stop, region, rate):
+    load = Load(Client(directory, "bulk-" + region), nodes, stop)
+    finish(load, [spawn(load.bulk_sender, region, rate / 8) for _ in range(8)])
+
+
+def finish(load, threads):
+    load.stop.wait()
+    deadline = time.monotonic() + PATIENCE_S
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+    load.give_up.set()
+    for thread in threads:
+        thread.join()
+
+
+def read_everything(client, nodes, began):
+    ended = int(now())
+    end, deadline = (ended // 1000 + 1) * 1000, ended + PATIENCE_S * 1000
+    time.sleep(3)
+
+    def until_level(attempt):
+        while now() < deadline:
+            row = attempt()
+            if row["status"] == 200 and not row["body"].get("partial") and all(int(c["watermark_ms"]) > end for c in row["body"].get("cells", ())):
+                return
+            if row["status"] == 404:
+                return
+            time.sleep(0.5)
+
+    def read(node):
+        for op, cells in [("cells", WATCHED + [REFUSED])] + [("block", block) for block in BLOCKS if node is first[node["region"]]]:
+            body = dict(cells=cells, window_end_ms=end)
+            until_level(lambda: client.call(op, node, "POST", "/v1/cells:read", body, final=True, **body))
+        until_level(lambda: client.call("caps", node, "GET", "/v1/caps?all=true", final=True))
+        until_level(lambda: client.call("policies", node, "GET", "/v1/policy/versions", final=True))
+        if node is first[node["region"]]:
+            for cell in WATCHED:
+                until_level(lambda: history(client, node, cell, began, ended, final=True))
+        while now() < deadline and client.call("status", node, "GET", "/v1/status").get("body", {}).get("verdict") != "healthy":
+            time.sleep(1)
+
+    first = {node["region"]: node for node in nodes}
+    for thread in [spawn(read, node) for node in nodes]:
+        thread.join()
+    client.write(dict(op="run", t0=began, t1=ended, status=200, nodes=nodes, end=end))
+
+
+class Stop:
+    """An event that forked processes can poll without sharing a lock."""
+
+    def __init__(self):
+        self.flag = multiprocessing.RawValue("b")
+
+    def set(self, *_):
+        self.flag.value = 1
+
+    def wait(self, seconds=float("inf")):
+        deadline = time.monotonic() + seconds
+        while not self.flag.value and (left := deadline - time.monotonic()) > 0:
+            time.sleep(min(left, 0.2))
+        return bool(self.flag.value)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dir")
+    parser.add_argument("urls", nargs="+", help="a node or more of each region of a new cluster; the others are found")
+    parser.add_argument("--seconds", type=float, default=float("inf"))
+    parser.add_argument("--rate", type=int, default=10_000, help="bulk events a second")
+    args = parser.parse_args()
+    os.makedirs(args.dir, exist_ok=True)
+    client, stop, began = Client(args.dir, "load"), Stop(), int(now())
+    signal.signal(signal.SIGTERM, stop.set)
+    signal.signal(signal.SIGINT, stop.set)
+    nodes = members(client, [dict(name=url, url=url, region=None) for url in args.urls])
+    if {node["region"] for node in nodes} != set(REGIONS):
+        parser.error("both regions must answer")
+
+    processes = []
+
+    def fork(work, *rest):
+        processes.append(multiprocessing.get_context("fork").Process(target=work, args=(args.dir, *rest)))
+        processes[-1].start()
+
+    for node in nodes:
+        fork(run_readers, node, stop)
+    load = Load(client, nodes, stop)
+    for region in REGIONS:
+        fork(run_bulk, nodes, stop, region, args.rate / 2)
+    threads = [spawn(work, region) for region in REGIONS for work in [load.sender] * 4 + [load.capper, load.policy_maker]] + [spawn(load.offender)]
+    while not stop.wait(1) and now() - began < args.seconds * 1000:
+        for node in members(client, nodes):
+            if node not in nodes:
+                nodes.append(node)
+                fork(run_readers, node, stop)
+    stop.set()
+    finish(load, threads)
+    for process in processes:
+        process.join()
+    read_everything(client, members(client, nodes), began)
+
+
+if __name__ == "__main__":
+    main()
