@@ -170,9 +170,9 @@ func (l *live) enter(s *sheet) {
 			}
 		}
 	}
-	l.eachBlock(s, 0, func(r *rows) {
+	l.eachRun(s, 0, func(r *rows, from, to int) {
 		for w := range Lengths {
-			l.addRows(r, w, actorsField, 1)
+			l.addRows(r, from, to, w, actorsField, 1)
 		}
 	})
 }
@@ -191,16 +191,16 @@ func (l *live) expire(w int, s *sheet) {
 			l.cells.changed.addIf(t.slot(), t&sighted != 0 || t.field() >= actorsField)
 		}
 	}
-	l.eachBlock(s, w, func(r *rows) {
+	l.eachRun(s, w, func(r *rows, from, to int) {
 		if len(l.carries) > 0 {
-			l.addRows(r, w, fields, -1)
+			l.addRows(r, from, to, w, fields, -1)
 		} else { // there is nothing to borrow
-			for i, row := range r.sums[:r.n] {
-				(*lowSums)(r.targets[i]).takeOff(row)
+			for i := from; i < to; i++ {
+				(*lowSums)(r.targets[i]).takeOff(r.sums[i])
 			}
 		}
-		for i, row := range r.sums[:r.n] {
-			l.cells.changed.addIf(r.slots[i], row[actorsField+drivers]|row[actorsField+riders] != 0)
+		for i := from; i < to; i++ {
+			l.cells.changed.addIf(r.slots[i], r.sums[i][actorsField+drivers]|r.sums[i][actorsField+riders] != 0)
 		}
 	})
 }
@@ -216,33 +216,39 @@ func (s *lowSums) takeOff(row *sums) {
 }
 
 // addRows adds the first n fields of some rows, times sign, to one window.
-func (l *live) addRows(r *rows, w int, n field, sign int64) {
-	for i, row := range r.sums[:r.n] {
+func (l *live) addRows(r *rows, from, to, w int, n field, sign int64) {
+	for i := from; i < to; i++ {
 		for f := range n {
-			l.add(r.slots[i], w, f, uint64(sign)*row[f])
+			l.add(r.slots[i], w, f, uint64(sign)*r.sums[i][f])
 		}
 	}
 }
 
-// eachBlock passes fn a sheet's rows, aimed at one window. While it has one
-// block, the cells of the next are loading.
-func (l *live) eachBlock(s *sheet, w int, fn func(*rows)) {
+// runRows is how many rows' cells are asked for at once. A processor drops prefetches when too many are under way.
+const runRows = 32
+
+// eachRun passes fn a sheet's rows, a few at a time and aimed at one window. Meanwhile the cells of the next few are loading.
+func (l *live) eachRun(s *sheet, w int, fn func(r *rows, from, to int)) {
 	if s.packed.Len() == 0 {
 		return
 	}
 	c := scratches.Get().(*scratch)
 	defer scratches.Put(c)
+	aimed, from, to := &c.rows[0], 0, 0
 	for i := range s.packed.Len() {
 		next := &c.rows[i%2]
 		next.unpack(s.packed.Read(i))
-		for j, slot := range next.slots[:next.n] {
-			next.targets[j] = unsafe.Pointer(&l.cells.state(slot).windows[w])
-		}
-		if arena.Prefetch(next.targets[:next.n]); i > 0 {
-			fn(&c.rows[(i-1)%2])
+		for start := 0; start < next.n; start += runRows {
+			end := min(start+runRows, next.n)
+			for j := start; j < end; j++ {
+				next.targets[j] = unsafe.Pointer(&l.cells.state(next.slots[j]).windows[w])
+			}
+			arena.Prefetch(next.targets[start:end])
+			fn(aimed, from, to)
+			aimed, from, to = next, start, end
 		}
 	}
-	fn(&c.rows[(s.packed.Len()-1)%2])
+	fn(aimed, from, to)
 }
 
 // oneIf stands in for a branch that the processor couldn't predict.
