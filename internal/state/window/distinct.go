@@ -97,9 +97,9 @@ func (l *live) note(at event.Second, e edge) {
 // sightOthers. Each has been tallied as its actor's latest, and a tally is taken
 // back where that isn't so. Nothing else may use the role's table meanwhile.
 type sightBatch struct {
-	n         int
-	sightings [batchEvents]sighting
-	homes     [batchEvents]unsafe.Pointer
+	n             int
+	sightings     [batchEvents]sighting
+	homes, others [batchEvents]unsafe.Pointer
 }
 
 func (b *sightBatch) add(s sighting) {
@@ -143,8 +143,8 @@ func (ts *actorTables[ID]) aim(l *live, b *sightBatch) {
 	ts.prepare(len(l.cells.ids), l.present)
 	for i, s := range b.sightings[:b.n] {
 		hash := actorHash(uint16(s.slot), s.actor)
-		entries := &(*ts)[s.slot/tableSlots].part(hash).entries
-		b.homes[i] = unsafe.Pointer(entries.At(place(hash, entries.Len())))
+		p := (*ts)[s.slot/tableSlots].part(hash)
+		b.homes[i], b.others[i] = unsafe.Pointer(p.first(hash)), unsafe.Pointer(p.second(hash))
 	}
 	arena.Prefetch(b.homes[:b.n])
 }
@@ -155,17 +155,18 @@ func sightRegulars[ID actorID](l *live, role int, b *sightBatch) {
 	all := b.sightings[:b.n]
 	b.n = 0
 	for i := range all {
-		s, p := &all[i], (*presence[ID])(b.homes[i])
+		s := &all[i]
+		p := (*bucket[ID])(b.homes[i]).find(s.slot, s.actor)
 		switch at := event.Second(s.at); {
 		case !l.onWheel(at):
 			if at > l.present {
 				w := l.waitingFor(at)
 				w.sightings[role] = append(w.sightings[role], *s)
 			}
-		case p.is(s.slot, s.actor):
+		case p != nil:
 			l.sightAgain(role, s, &p.seen)
 		default:
-			arena.PrefetchLines(b.homes[i], searchLines)
+			arena.PrefetchLines(b.others[i], unsafe.Sizeof(bucket[ID]{})/48)
 			b.add(*s)
 		}
 	}
