@@ -2,6 +2,7 @@ package window
 
 import (
 	"maps"
+	"math/bits"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -10,9 +11,10 @@ import (
 )
 
 const (
-	// A part is rebuilt when no place is found in maxMoves, to a size that it fills to about rebuiltPercent.
-	maxMoves, rebuiltPercent = 12, 76
-	bucketEntries            = 8
+	// A part is rebuilt when it is fullPercent full, to a size that it fills to
+	// about rebuiltPercent. Few searches then go past searchLines cache lines.
+	fullPercent, rebuiltPercent = 85, 66
+	searchLines                 = 4
 
 	maxPartActors = 24 << 10 // a larger part is split, so that a rebuild stays short
 	maxPartDepth  = 12       // past this, parts grow instead
@@ -52,76 +54,14 @@ type actorTable[ID actorID] struct {
 	bytes int64
 }
 
-// actorPart is a cuckoo table: an entry is in one of two buckets. The place of one that
-// has expired is used again, so at a steady rate nothing has to be rebuilt.
+// actorPart is a table with linear probing. An entry that is used moves to the
+// start of its search, so those of active drivers are found at the first try
+// however many departed ones surround them.
 type actorPart[ID actorID] struct {
-	entries arena.Array[bucket[ID]]
+	entries arena.Array[presence[ID]]
+	room    int  // entries that can be added before a rebuild
 	depth   uint // its hashes agree in this many top bits
 	rebuilt event.Second
-}
-
-type bucket[ID actorID] [bucketEntries]presence[ID]
-
-func (p *actorPart[ID]) first(hash uint64) *bucket[ID] {
-	return p.entries.At(place(hash, p.entries.Len()))
-}
-func (p *actorPart[ID]) second(hash uint64) *bucket[ID] {
-	return p.entries.At(place(hash*0x9e3779b97f4a7c15, p.entries.Len()))
-}
-
-func (b *bucket[ID]) find(slot Slot, actor uint64) *presence[ID] {
-	found := -1
-	for i := range b {
-		if b[i].actor[0]^uint32(actor)|uint32(b[i].slot^uint16(slot)) == 0 {
-			found = i
-		}
-	}
-	for ; found >= 0; found-- {
-		if b[found].is(slot, actor) {
-			return &b[found]
-		}
-	}
-	return nil
-}
-
-func (p *presence[ID]) stale(present event.Second) uint32 {
-	return oneIf[uint32](p.seen == 0) | oneIf[uint32](present-p.seen.last(present) >= kept)
-}
-
-func (b *bucket[ID]) vacancy(present event.Second) *presence[ID] {
-	found := -1
-	for i := range b {
-		if b[i].stale(present) != 0 {
-			found = i
-		}
-	}
-	if found < 0 {
-		return nil
-	}
-	return &b[found]
-}
-
-// settle finds a place for an entry, moving others. If it fails, e is one that has none.
-func (p *actorPart[ID]) settle(e *presence[ID], moves int, present event.Second) bool {
-	var from *bucket[ID]
-	for n := range moves {
-		hash := actorHash(e.slot, e.id())
-		a, b := p.first(hash), p.second(hash)
-		if a == from {
-			a = b
-		}
-		v := a.vacancy(present)
-		if v == nil && from == nil {
-			v = b.vacancy(present)
-		}
-		if v != nil {
-			*v = *e
-			return true
-		}
-		v = &a[(hash>>20+uint64(n))%bucketEntries]
-		*v, *e, from = *e, *v, a
-	}
-	return false
 }
 
 func (p *presence[ID]) id() uint64 {
@@ -144,43 +84,35 @@ func (t *actorTable[ID]) part(hash uint64) *actorPart[ID] {
 // is new, its stamp is zero, and must be set.
 func (t *actorTable[ID]) claim(slot Slot, actor uint64, present event.Second) *presence[ID] {
 	hash := actorHash(uint16(slot), actor)
-	for {
-		p := t.part(hash)
-		a, b := p.first(hash), p.second(hash)
-		if e := a.find(slot, actor); e != nil {
-			return e
-		}
-		if e := b.find(slot, actor); e != nil {
-			return e
-		}
-		v := a.vacancy(present)
-		if v == nil {
-			v = b.vacancy(present)
-		}
-		if v != nil {
-			v.actor[len(v.actor)-1] = uint32(actor >> 32)
-			v.actor[0], v.slot, v.seen = uint32(actor), uint16(slot), 0
-			return v
-		}
-		// Make room by moving one out, with its place held meanwhile.
-		v = &a[hash>>20%bucketEntries]
-		out := *v
-		v.actor[len(v.actor)-1] = uint32(actor >> 32)
-		v.actor[0], v.slot, v.seen = uint32(actor), uint16(slot), makeStamp(present, 0)
-		for !t.part(actorHash(out.slot, out.id())).settle(&out, maxMoves, present) {
-			t.rebuild(actorHash(out.slot, out.id()), present)
-		}
+	p := t.part(hash)
+	if p.room <= 0 {
+		t.rebuild(hash, present)
 		p = t.part(hash)
-		if v = p.first(hash).find(slot, actor); v == nil {
-			v = p.second(hash).find(slot, actor)
-		}
-		v.seen = 0
-		return v
 	}
+	i := place(hash, p.entries.Len())
+	home, e := p.entries.At(i), p.probe(i, slot, actor)
+	found := *e
+	if found.seen == 0 {
+		found.actor[len(found.actor)-1] = uint32(actor >> 32)
+		found.actor[0], found.slot = uint32(actor), uint16(slot)
+		p.room--
+	}
+	*e = *home // still within its own search, as no entry between the two is empty
+	*home = found
+	return home
 }
 
-func (p *actorPart[ID]) at(i uint32) *presence[ID] {
-	return &p.entries.At(i / bucketEntries)[i%bucketEntries]
+// probe returns the actor's entry or the first empty one, starting at i.
+func (p *actorPart[ID]) probe(i uint32, slot Slot, actor uint64) *presence[ID] {
+	for {
+		run := p.entries.Run(i)
+		for j := range run {
+			if e := &run[j]; e.seen == 0 || e.actor[0] == uint32(actor) && e.is(slot, actor) {
+				return e
+			}
+		}
+		i = (i + uint32(len(run))) % p.entries.Len()
+	}
 }
 
 // rebuild replaces the part that holds a hash by one or two without its
@@ -214,11 +146,9 @@ func (t *actorTable[ID]) rebuild(hash uint64, present event.Second) {
 // compact moves the entries that some window may still hold to the front, and counts them.
 func (p *actorPart[ID]) compact(present event.Second) (live uint32) {
 	for page := range p.entries.Pages() {
-		for i := range page {
-			for _, e := range page[i] {
-				*p.at(live) = e
-				live += 1 - e.stale(present)
-			}
+		for _, e := range page {
+			*p.entries.At(live) = e
+			live += oneIf[uint32](e.seen != 0) & oneIf[uint32](present-e.seen.last(present) < kept)
 		}
 	}
 	return live
@@ -227,7 +157,7 @@ func (p *actorPart[ID]) compact(present event.Second) (live uint32) {
 // partition orders the first n entries by the next bit of their hashes, and counts the zeros.
 func (p *actorPart[ID]) partition(n uint32) (lower uint32) {
 	for i := range n {
-		e, first := p.at(i), p.at(lower)
+		e, first := p.entries.At(i), p.entries.At(lower)
 		lower += uint32(^actorHash(e.slot, e.id()) << p.depth >> 63)
 		*e, *first = *first, *e
 	}
@@ -237,11 +167,24 @@ func (p *actorPart[ID]) partition(n uint32) (lower uint32) {
 // refill returns a new part with the entries [from, to) of p.
 func (p *actorPart[ID]) refill(from, to uint32, depth uint, present event.Second) *actorPart[ID] {
 	fresh, actors := &actorPart[ID]{depth: depth, rebuilt: present}, int(to-from)
-	fresh.entries.Grow(uint32(actors*100/rebuiltPercent/bucketEntries + 1))
+	fresh.entries.Grow(uint32(actors*100/rebuiltPercent + 1))
+	n := fresh.entries.Len()
+	// Parts fill at the same rate. Some stop short, or all would be rebuilt in one call.
+	short := int(spread(uint64(actors)) >> 56)
+	fresh.room = (int(n)*fullPercent/100 - actors) * (1024 - short) / 1024
+	taken := make([]uint64, n/64+1) // finds a place without a branch for each entry passed
+	taken[n/64] = ^uint64(0) << (n % 64)
 	for ; from < to; from++ {
-		if e := *p.at(from); !fresh.settle(&e, 1000, present) {
-			panic("no place")
+		e := p.entries.At(from)
+		i := place(actorHash(e.slot, e.id()), n)
+		for ^taken[i/64]>>(i%64) == 0 {
+			if i = i | 63 + 1; i >= n {
+				i = 0
+			}
 		}
+		i += uint32(bits.TrailingZeros64(^taken[i/64] >> (i % 64)))
+		taken[i/64] |= 1 << (i % 64)
+		*fresh.entries.At(i) = *e
 	}
 	return fresh
 }

@@ -97,9 +97,9 @@ func (l *live) note(at event.Second, e edge) {
 // sightOthers. Each has been tallied as its actor's latest, and a tally is taken
 // back where that isn't so. Nothing else may use the role's table meanwhile.
 type sightBatch struct {
-	n             int
-	sightings     [batchEvents]sighting
-	homes, others [batchEvents]unsafe.Pointer
+	n         int
+	sightings [batchEvents]sighting
+	homes     [batchEvents]unsafe.Pointer
 }
 
 func (b *sightBatch) add(s sighting) {
@@ -143,8 +143,8 @@ func (ts *actorTables[ID]) aim(l *live, b *sightBatch) {
 	ts.prepare(len(l.cells.ids), l.present)
 	for i, s := range b.sightings[:b.n] {
 		hash := actorHash(uint16(s.slot), s.actor)
-		p := (*ts)[s.slot/tableSlots].part(hash)
-		b.homes[i], b.others[i] = unsafe.Pointer(p.first(hash)), unsafe.Pointer(p.second(hash))
+		entries := &(*ts)[s.slot/tableSlots].part(hash).entries
+		b.homes[i] = unsafe.Pointer(entries.At(place(hash, entries.Len())))
 	}
 	arena.Prefetch(b.homes[:b.n])
 }
@@ -155,18 +155,17 @@ func sightRegulars[ID actorID](l *live, role int, b *sightBatch) {
 	all := b.sightings[:b.n]
 	b.n = 0
 	for i := range all {
-		s := &all[i]
-		p := (*bucket[ID])(b.homes[i]).find(s.slot, s.actor)
+		s, p := &all[i], (*presence[ID])(b.homes[i])
 		switch at := event.Second(s.at); {
 		case !l.onWheel(at):
 			if at > l.present {
 				w := l.waitingFor(at)
 				w.sightings[role] = append(w.sightings[role], *s)
 			}
-		case p != nil:
+		case p.is(s.slot, s.actor):
 			l.sightAgain(role, s, &p.seen)
 		default:
-			arena.PrefetchLines(b.others[i], unsafe.Sizeof(bucket[ID]{})/48)
+			arena.PrefetchLines(b.homes[i], searchLines)
 			b.add(*s)
 		}
 	}
