@@ -27,6 +27,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/metrics"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/children"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
@@ -56,6 +57,7 @@ type node struct {
 	wan         wanMeter
 	disk        diskMeter
 	machine     machineMeter
+	children    children.Meter
 	memory      memoryGauge
 
 	runtime     *actor.Runtime

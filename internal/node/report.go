@@ -14,7 +14,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/platform/children"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 )
 
@@ -30,7 +29,7 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 	}
 	if self, err := procfs.Self(); err == nil {
 		if stat, err := self.Stat(); err == nil {
-			cpu, rss := children.Usage(stat)
+			cpu, rss := n.children.Usage(stat)
 			status.CpuSeconds, status.RssBytes = status.CpuSeconds+cpu, uint64(stat.ResidentMemory())+rss
 		}
 	}

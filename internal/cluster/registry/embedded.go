@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/children"
 )
 
 const closeTimeout = 2 * time.Second
@@ -73,14 +75,14 @@ func launch(s start, logger *slog.Logger) (*Embedded, error) {
 	if err = errors.Join(err, os.RemoveAll(s.Dir)); err != nil {
 		return nil, err
 	}
-	cmd := &exec.Cmd{Path: program, Args: []string{memberName, s.Name}, Env: append(os.Environ(), "GOMAXPROCS=2")}
+	cmd := &exec.Cmd{Path: program, Args: []string{memberName, s.Name}, Env: append(os.Environ(), "GOMAXPROCS=1")}
 	calls, errIn := cmd.StdinPipe()
 	replies, errOut := cmd.StdoutPipe()
 	log, errLog := cmd.StderrPipe()
 	if err := errors.Join(errIn, errOut, errLog); err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := children.StartRelaxed(cmd, timerSlack); err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	life, end := context.WithCancelCause(context.Background())

@@ -37,6 +37,8 @@ const (
 
 	heartbeat       = 200 * time.Millisecond
 	electionTimeout = 5 * heartbeat
+	// timerSlack lets etcd's many timers share wake-ups, which are most of what a member costs.
+	timerSlack = heartbeat / 10
 )
 
 func init() {
@@ -54,7 +56,8 @@ func serveMember() {
 	m := &member{log: zap.New(zapcore.NewCore(encoder, os.Stderr, zap.ErrorLevel)).Named(logPrefix)}
 	server := rpc.NewServer()
 	_ = server.RegisterName("Member", m) // fails only for a type without methods
-	server.ServeConn(pipes{exitAtEOF{os.Stdin}, os.Stdout})
+	_ = syscall.SetNonblock(0, true)     // so that waiting for a call doesn't hold the only thread
+	server.ServeConn(pipes{exitAtEOF{os.NewFile(0, "calls")}, os.Stdout})
 }
 
 // exitAtEOF doesn't wait for calls in progress, as an rpc.Server would: the node's successor needs the port.

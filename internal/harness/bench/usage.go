@@ -157,7 +157,7 @@ func (ps *processes) sample(cluster *local.Cluster) {
 	for _, n := range nodes {
 		if proc, err := procfs.NewProc(n.PID); err == nil && n.Running {
 			if stat, err := proc.Stat(); err == nil {
-				cpu, rss := children.Usage(stat)
+				cpu, rss := new(children.Meter).Usage(stat)
 				next[n.PID] = process{n.Region, stat.CPUTime() + cpu, uint64(stat.ResidentMemory()) + rss}
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -26,11 +28,27 @@ func Of(pid int) (pids []int) {
 	return pids
 }
 
-// Usage returns the CPU time of a process's children, past and present, and the memory
+// Meter measures one process's children. Finding them takes a file for each of its threads, so it
+// looks again only when one that it knows has ended, or lookEvery has passed.
+type Meter struct {
+	mu       sync.Mutex
+	pids     []int
+	lookedAt time.Time
+	reaped   float64 // the CPU time of those that had ended by then
+}
+
+const lookEvery = 5 * time.Second
+
+// Usage returns the CPU time of the children, past and present, and the memory
 // that they add. That leaves out the program's own pages, which the parent has too.
-func Usage(parent procfs.ProcStat) (cpuSeconds float64, rssBytes uint64) {
+func (m *Meter) Usage(parent procfs.ProcStat) (cpuSeconds float64, rssBytes uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	cpuSeconds = procfs.ProcStat{UTime: uint(parent.CUTime), STime: uint(parent.CSTime)}.CPUTime()
-	for _, pid := range Of(parent.PID) {
+	if cpuSeconds != m.reaped || time.Since(m.lookedAt) >= lookEvery {
+		m.pids, m.lookedAt, m.reaped = Of(parent.PID), time.Now(), cpuSeconds
+	}
+	for _, pid := range m.pids {
 		if child, err := procfs.NewProc(pid); err == nil {
 			stat, _ := child.Stat()
 			status, _ := child.NewStatus()
