@@ -1,6 +1,7 @@
 """Tests against a running cluster, which they break. "go test ./test -run Python" starts one for them.
 
 TWINSURGE_BINARY is the program, and TWINSURGE_DIR the cluster's directory. East must own CELL's zone.
+With TWINSURGE_STREAMS=true the clients use streams.
 """
 
 import contextlib
@@ -14,11 +15,13 @@ import sys
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 from twinsurge import Client, Error, Producer
 
 CELL, PRICED, OTHER, SPARE = "892a100d203ffff", "892a100d207ffff", "892a100d20bffff", "892a100d20fffff"
 PATIENCE = 180
+STREAMS = os.environ.get("TWINSURGE_STREAMS") == "true"
 
 
 def command(*args):
@@ -38,6 +41,12 @@ def stamp(multiplier):
     return multiplier["epoch"], multiplier["version"]
 
 
+def shape(answer):
+    if isinstance(answer, dict):
+        return {name: shape(value) for name, value in answer.items()}
+    return list(map(shape, answer)) if isinstance(answer, list) else isinstance(answer, str)
+
+
 @contextlib.contextmanager
 def frozen(some):
     for node in some:
@@ -55,7 +64,7 @@ class ClusterTest(unittest.TestCase):
         command("status", "--wait", "--timeout", f"{PATIENCE}s")
 
     def connect(self, region, **options):
-        client = Client(nodes(region)[0]["url"], **{"timeout": PATIENCE, **options})
+        client = Client(nodes(region)[0]["url"], **{"timeout": PATIENCE, "streams": STREAMS, **options})
         self.addCleanup(client.close)
         return client
 
@@ -67,6 +76,15 @@ class ClusterTest(unittest.TestCase):
         past = west.multiplier_at(cell, given["published_ms"])
         self.assertEqual((stamp(past), past["multiplier"]), (stamp(given), given["multiplier"]))
         self.assertIn(past, west.history(cell)["publications"])
+
+    @unittest.skipUnless(STREAMS, "it compares streams with JSON")
+    def test_streams_give_what_json_does(self):
+        cell, streaming, plain = "892a100d213ffff", self.connect("east"), self.connect("east", streams=False)
+        with mock.patch("twinsurge._nodes.Node._exchange", side_effect=AssertionError("it used HTTP")), mock.patch.object(streaming, "_refresh_routes"):
+            ack = streaming.send("streamer", 0, [request(cell, 0)])
+            answers = streaming.cell(cell, min_watermark_ms=ack), streaming.multiplier(cell)
+        self.assertEqual((ack.accepted, answers[0]["totals"]["ride_request"]), (1, 1))
+        self.assertEqual(shape(list(answers)), shape([plain.cell(cell), plain.multiplier(cell)]))
 
     def test_caps_and_the_policy_are_shared_by_the_regions(self):
         east, west = self.connect("east"), self.connect("west")

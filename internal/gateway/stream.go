@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -138,6 +139,11 @@ func (s *stream) run() error {
 	control := http.NewResponseController(s.visit.writer)
 	control.SetReadDeadline(time.Time{})
 	control.SetWriteDeadline(time.Time{})
+	body := s.visit.ReadCloser // each read of which is a message to the connection's goroutine
+	s.visit.ReadCloser = struct {
+		io.Reader
+		io.Closer
+	}{bufio.NewReader(body), body}
 	over, cause := make(chan struct{}), make(chan error, 1)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { s.watch(control, over, cause) })

@@ -20,6 +20,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/bench/plain"
 )
 
 // mostOpen bounds the flooder's connections, as its own machine would.
@@ -41,6 +42,22 @@ var attacks = map[string]func(ctx context.Context, c *cluster, m *meter){
 		body := must(json.Marshal(map[string]any{"cells": cells}))
 		return func(uint64) request { return request{"/v1/cells:read", "application/json", body} }
 	}),
+	// Events as messages, on thirty gRPC streams. A refusal slows only the batch that met it.
+	"streams": func(ctx context.Context, c *cluster, m *meter) {
+		const size = 1000
+		senders := make([]*plain.Client, 30)
+		for i := range senders {
+			senders[i] = plain.New(ctx, plain.Config{Protocol: plain.GRPCStreams, URLs: c.URLs["east"], First: i, Token: c.Flooder, TLS: c.trust()})
+		}
+		events := everySecond(ctx, func() []event.Event { return someEvents(size) })
+		pace(ctx, *rate/size, mostOpen, func() { m.add(tally{offered: size}) }, func(i uint64) {
+			patience, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if _, err := senders[int(i)%len(senders)].Send(patience, batch("flooder", i, events())); err == nil {
+				m.add(tally{taken: size})
+			}
+		})
+	},
 	"go": func(ctx context.Context, c *cluster, m *meter) {
 		const size = 5000
 		regions := []*client.Client{c.goClient(c.Flooder, "east")}

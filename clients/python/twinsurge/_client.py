@@ -1,6 +1,5 @@
 """The client: retries, failover, and multipliers that never go back."""
 
-import json
 import random
 import re
 import secrets
@@ -8,7 +7,7 @@ import threading
 import time
 from urllib.parse import quote
 
-from ._nodes import Error, Node, by_standing
+from ._nodes import Call, Error, Node, by_standing
 
 _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
 _ROUTES_LAST = 10  # seconds
@@ -44,13 +43,18 @@ class Client:
     A call is retried for timeout seconds, and a node is passed over once it has
     been silent for patience seconds. Answers are the API's JSON, with ints for its
     64-bit strings. A call that fails raises Error.
+
+    With streams, sends and the reads of windows and present multipliers go over
+    gRPC streams, which needs the packages grpcio and protobuf.
     """
 
-    def __init__(self, urls, *, region=None, pinned=False, token=None, ssl_context=None, timeout=60.0, patience=4.0):
+    def __init__(self, urls, *, region=None, pinned=False, token=None, ssl_context=None, timeout=60.0, patience=4.0, streams=False):
         if not urls or region not in (None, *_TWINS):
             raise ValueError('give the URL of at least one node, and "east", "west" or None as the region')
         self.region, self._pinned, self._timeout, self._patience = region, pinned, timeout, patience
-        self._new_node = lambda url: Node(url.rstrip("/"), token, ssl_context)
+        if streams:
+            from ._streams import StreamingNode
+        self._new_node = lambda url: (StreamingNode if streams else Node)(url.rstrip("/"), token, ssl_context)
         self._seeds = [self._new_node(url) for url in ([urls] if isinstance(urls, str) else urls)]
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
@@ -74,9 +78,9 @@ class Client:
         """
         ack = Ack()
         for i in range(0, len(events), _MAX_EVENTS):
-            batch = {"source": source, "first_seq": first_seq + i, "events": events[i : i + _MAX_EVENTS]}
+            request = {"batches": [{"source": source, "first_seq": first_seq + i, "events": events[i : i + _MAX_EVENTS]}]}
             try:
-                answer = self._ask("/v1/events", {"batches": [batch]})
+                answer = self._ask("/v1/events", request, streamed=("SendStream", "send", request))
             except Error as error:
                 if path := _EVENT_PATH.match(error.message):
                     index = i + int(path[1])
@@ -93,7 +97,8 @@ class Client:
         """Reads any number of cells, in order, and all with one window_end_ms."""
         readings, wait = [], _RECOUNT_WAIT if options.get("window_end_ms") else 0
         for i in range(0, len(cells), _MAX_CELLS):
-            readings += self._ask("/v1/cells:read", {"cells": cells[i : i + _MAX_CELLS], **options}, wait)["cells"]
+            request = {"cells": cells[i : i + _MAX_CELLS], **options}
+            readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request))["cells"]
             options["window_end_ms"] = readings[0]["window_end_ms"]
         return readings
 
@@ -102,13 +107,13 @@ class Client:
 
         In a cut it asks the owning region itself, and fails at once with "not_owner" if it can't.
         """
-        path = f"/v1/cells/{quote(cell, safe='')}/multiplier"
+        call = Call(f"/v1/cells/{quote(cell, safe='')}/multiplier", streamed=("ReadStream", "multiplier", {"cell": cell}))
 
         def from_either_region(failing):
             failures = []
             for region in self._regions(failing):
                 try:
-                    answer = self._first_answer(self._nodes[region], path)
+                    answer = self._first_answer(self._nodes[region], call)
                     if self._admit(answer):
                         return answer
                     # After a forced takeover the old owner may still answer.
@@ -187,19 +192,19 @@ class Client:
             self._seen[multiplier["cell"]] = stamp
             return True
 
-    def _ask(self, path, request=None, wait=0, method=None):
-        body = request and json.dumps(request).encode()  # once, so that every attempt has the same content
+    def _ask(self, path, request=None, wait=0, method=None, streamed=None):
+        call = Call(path, request, method, streamed)
 
         def from_a_region(failing):
             # It leaves a region at once only if all of its nodes are silent.
             *others, last = self._regions(failing)
             for region in others:
                 try:
-                    return self._first_answer(self._nodes[region], path, body, wait, method)
+                    return self._first_answer(self._nodes[region], call, wait)
                 except Error as error:
                     if error.reason != "unavailable" or not all(node.suspect() for node in self._nodes[region]):
                         raise
-            return self._first_answer(self._nodes[last], path, body, wait, method)
+            return self._first_answer(self._nodes[last], call, wait)
 
         return self._retry(from_a_region)
 
@@ -228,11 +233,11 @@ class Client:
         gone = all(node.suspect() for node in self._nodes[self.region])
         return order[::-1] if gone != (failing // _TWIN_AFTER % 2 == 1) else order
 
-    def _first_answer(self, nodes, path, body=None, wait=0, method=None):
+    def _first_answer(self, nodes, call, wait=0):
         failure = Error("unavailable", "no node of the region is known yet")
         for node in by_standing(nodes):
             try:
-                return node.call(path, body, self._patience + wait, method)
+                return node.call(call, self._patience + wait)
             except Error as error:
                 if error.reason != "unavailable":
                     raise
@@ -251,7 +256,7 @@ class Client:
                 pass  # routes are only hints, and the old ones may still do
 
     def _learn_routes(self):
-        regions = self._first_answer(self._known(), "/v1/routes")["regions"]
+        regions = self._first_answer(self._known(), Call("/v1/routes"))["regions"]
         known = {node.url: node for node in self._known()}
         for region in regions:
             if region["nodes"]:

@@ -1,5 +1,6 @@
 """Calls to single nodes, and which of them to ask."""
 
+import functools
 import http.client
 import json
 import random
@@ -46,6 +47,18 @@ def _refusal(response):
     return Error(reason, message, min(int(wait), 60) if wait.isdecimal() else 0)
 
 
+class Call:
+    """One request. streamed names the stream that can carry it, the field there, and what to put in that."""
+
+    def __init__(self, path, request=None, method=None, streamed=None):
+        self.path, self._request, self.streamed = path, request, streamed
+        self.method = method or ("GET" if request is None else "POST")
+
+    @functools.cached_property
+    def body(self):
+        return self._request and json.dumps(self._request).encode()
+
+
 class Node:
     """One node. Silence, like any broken answer, is raised as "unavailable"."""
 
@@ -62,19 +75,19 @@ class Node:
     def suspect(self):
         return time.monotonic() < self._suspect_until
 
-    def call(self, path, body, timeout, method=None):
+    def call(self, call, timeout):
         with self._lock:
             connection = self._idle.pop() if self._idle else None
         if connection:
             connection.sock.settimeout(timeout)
             try:
-                return self._exchange(connection, path, body, method)
+                return self._exchange(connection, call)
             except ConnectionError:
                 pass  # the node may only have closed an idle connection, and every call is safe to repeat
             except (OSError, ValueError, http.client.HTTPException) as cause:
                 raise self._silence(cause) from cause
         try:
-            return self._exchange(self._connect(timeout), path, body, method)
+            return self._exchange(self._connect(timeout), call)
         except (OSError, ValueError, http.client.HTTPException) as cause:
             raise self._silence(cause) from cause
 
@@ -82,7 +95,7 @@ class Node:
         """Yields objects until the stream ends, or has been quiet for timeout."""
         connection = self._connect(timeout)
         try:
-            response = self._request(connection, path, None)
+            response = self._request(connection, Call(path))
             try:
                 yield from map(_decode, response)
             except (OSError, ValueError, http.client.HTTPException):
@@ -103,16 +116,16 @@ class Node:
             return http.client.HTTPSConnection(self._address.netloc, timeout=timeout, context=self._ssl_context)
         return http.client.HTTPConnection(self._address.netloc, timeout=timeout)
 
-    def _request(self, connection, path, body, method=None):
-        connection.request(method or ("GET" if body is None else "POST"), path, body, self._headers)
+    def _request(self, connection, call):
+        connection.request(call.method, call.path, call.body, self._headers)
         response = connection.getresponse()
         if response.status != 200:
             raise _refusal(response)
         return response
 
-    def _exchange(self, connection, path, body, method):
+    def _exchange(self, connection, call):
         try:
-            answer = _decode(self._request(connection, path, body, method).read())
+            answer = _decode(self._request(connection, call).read())
         except BaseException:
             connection.close()
             raise
