@@ -13,7 +13,7 @@ import (
 
 const (
 	maxMergedPerEntry = 4 << 20
-	maxQueuedBytes    = 2 * shipWindow
+	maxQueuedBytes    = 8 * shipWindow
 
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
 	maxPaceWait event.Millis = 250
@@ -38,6 +38,8 @@ type inbox struct {
 
 	pace     event.Millis
 	backlog  backlog
+	toldAt   event.Millis
+	loggedAt int64
 	own      copies
 	contests []contest // of the twin's entry that is being merged
 }
@@ -62,7 +64,7 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 	return true
 }
 
-func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighSteps(e.Steps) }
+func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighBulk(e.Bulk) + weighSteps(e.Steps) }
 
 func wellFormed(s *shardpb.Shipment) bool {
 	for _, e := range s.Entries {
@@ -93,11 +95,15 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = l.received
 	}
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
-		live := event.Millis(l.queue[0].Closed) <= l.pace
+		live := event.Millis(l.queue[0].Closed) <= l.pace && len(l.queue[0].Bulk.GetPieces()) == 0
 		if !live && !l.backlog.allows() {
 			break
 		}
-		weight := weighAll(l.queue[0].Spans)
+		if l.contested(l.queue[0].Bulk) {
+			l.queue, l.queuedBytes, l.received = nil, 0, event.Millis(p.TwinClosed)
+			break
+		}
+		weight := weighAll(l.queue[0].Spans) + weighBulk(l.queue[0].Bulk)
 		if !l.throttle.merge(weight) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
@@ -121,11 +127,18 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 	steps := l.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
-	if len(theirs.Spans)+len(steps) == 0 {
+	if len(theirs.Spans)+len(steps) == 0 && theirs.Bulk == nil {
 		return nil
 	}
 	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
-	p.Merged = append(p.Merged, merged)
+	p.Merged, merged.Bulk = append(p.Merged, merged), theirs.Bulk
+	if err := l.ledger.remember(theirs.Bulk.GetStubs(), l.ledger.region.Twin(), event.Millis(p.Closed)); err != nil {
+		return err
+	}
+	if ahead := theirs.Bulk.GetAheadThrough(); ahead != 0 && p.Closed/1000 != l.loggedAt {
+		l.loggedAt = p.Closed / 1000
+		l.env.Logger().Info("own cells", "behind_ms", p.Closed-ahead, "all_behind_ms", p.Closed-theirs.Closed)
+	}
 	// The twin knew of our entries up to Saw, and would have turned a copy away.
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
 	err := eachSpan(theirs.Spans, func(s *event.Span) error {
