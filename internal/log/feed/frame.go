@@ -41,7 +41,6 @@ type Frame struct {
 type Part struct {
 	Range  event.Range
 	Events [][]event.Event
-	Pieces [][]byte
 	Late   digest.Sum // see digest.Step
 	// Steps are the prices that both regions published for the range, in its lease shard.
 	// After an override, one of the twin's may come twice.

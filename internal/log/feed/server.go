@@ -62,7 +62,6 @@ type Batch struct {
 	Origin     event.Origin
 	TwinClosed event.Millis // of the twin's entry that it came in; zero for our own
 	Block      []byte
-	Pieces     [][]byte // by range, in place of Block
 }
 
 // split is one entry's events in order of range.
@@ -245,11 +244,6 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 				r.Steps = append(r.Steps, step)
 			}
 		}
-		for _, b := range whole.batches {
-			if b.Pieces != nil && b.TwinClosed > r.at.TwinClosed && len(b.Pieces[r.Range]) > 0 {
-				r.Pieces = append(r.Pieces, b.Pieces[r.Range])
-			}
-		}
 		// If an override lost entries that the range had read, the twin's events
 		// in them are merged a second time. The range must not see them again.
 		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
@@ -305,9 +299,6 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 	var err error
 	ranges, starts := loan.ranges[:0], entry.starts
 	for _, b := range batches {
-		if b.Pieces != nil {
-			continue
-		}
 		ranges, err = event.AppendRanges(ranges, b.Block, s.cluster.Ranges)
 		mustBeSound(err)
 		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
@@ -332,10 +323,6 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 	wanted := int(starts[len(next)])
 	entry.events, entry.skipped = slices.Grow(entry.events[:0], wanted)[:wanted], len(ranges)-wanted
 	for _, b := range batches {
-		if b.Pieces != nil {
-			entry.skipped += siftGain * maxStretchEvents
-			continue
-		}
 		places, err = event.ScatterBlock(entry.events, places, b.Block, b.Origin)
 		mustBeSound(err)
 	}

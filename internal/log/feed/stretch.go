@@ -46,9 +46,6 @@ func (s *stretch) marshal() *feedpb.Stretch {
 			w.add(pb, events)
 		}
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
-		for _, piece := range part.Pieces {
-			pb.PieceRanges, pb.Pieces = append(pb.PieceRanges, uint32(part.Range)), append(pb.Pieces, piece)
-		}
 		pb.Steps = append(pb.Steps, part.Steps...)
 	}
 	w.flush(pb)
@@ -119,11 +116,6 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 		late = late[copy(part.Late[:], late):]
 		for ; len(steps) > 0 && steps[0].Range == r; steps = steps[1:] {
 			part.Steps = append(part.Steps, steps[0])
-		}
-		for j, of := range pb.PieceRanges {
-			if of == r {
-				part.Pieces = append(part.Pieces, pb.Pieces[j])
-			}
 		}
 		s.parts, rest = append(s.parts, part), rest[pb.Counts[i]:]
 	}

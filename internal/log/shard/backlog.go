@@ -103,8 +103,5 @@ func (l *leader) paceBacklog() {
 			s.busy = max(s.busy, actor.BusyEnough)
 		}
 	}
-	if l.backlog.draining && l.env.Uptime()%(2*time.Second) < quorum.TickInterval {
-		l.env.Logger().Info("pace", "busy", int(100*s.busy), "lag", l.lag, "kbs", int(l.backlog.rate/1000), "least", int(s.least/1000), "queued", l.queuedBytes/1000)
-	}
 	l.backlog.beat(quorum.TickInterval, s)
 }

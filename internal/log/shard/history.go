@@ -198,12 +198,6 @@ func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.
 		}))
 	}
 	for _, m := range e.Merged {
-		for _, block := range m.Bulk.GetBlocks() {
-			batches = append(batches, feed.Batch{Origin: event.From(h.region.Twin()), TwinClosed: event.Millis(m.Closed), Block: block})
-		}
-		if pieces := m.Bulk.GetPieces(); pieces != nil {
-			batches = append(batches, feed.Batch{TwinClosed: event.Millis(m.Closed), Pieces: pieces})
-		}
 		collect(m.Fresh, event.From(h.region.Twin()), m.Closed)
 		collect(m.Echoes, event.EchoFrom(h.region.Twin()), m.Closed)
 	}

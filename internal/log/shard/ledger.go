@@ -89,7 +89,7 @@ func (l *ledger) Apply(c quorum.Committed) error {
 	l.holdings.apply(e)
 	var err error
 	for _, m := range e.Merged {
-		err = errors.Join(err, l.remember(m.Bulk.GetStubs(), l.region.Twin(), stamp), l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
+		err = errors.Join(err, l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
 	}
 	if err = errors.Join(err, l.remember(e.Accepted, l.region, stamp)); err == nil {
 		_, err = l.enter(c, e)

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxMergedPerEntry = 4 << 20
-	maxQueuedBytes    = 8 * shipWindow
+	maxQueuedBytes    = 2 * shipWindow
 
 	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
 	maxPaceWait event.Millis = 250
@@ -38,8 +38,6 @@ type inbox struct {
 
 	pace     event.Millis
 	backlog  backlog
-	toldAt   event.Millis
-	loggedAt int64
 	own      copies
 	contests []contest // of the twin's entry that is being merged
 }
@@ -64,7 +62,7 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 	return true
 }
 
-func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighBulk(e.Bulk) + weighSteps(e.Steps) }
+func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighSteps(e.Steps) }
 
 func wellFormed(s *shardpb.Shipment) bool {
 	for _, e := range s.Entries {
@@ -95,15 +93,11 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = l.received
 	}
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
-		live := event.Millis(l.queue[0].Closed) <= l.pace && len(l.queue[0].Bulk.GetPieces()) == 0
+		live := event.Millis(l.queue[0].Closed) <= l.pace
 		if !live && !l.backlog.allows() {
 			break
 		}
-		if l.contested(l.queue[0].Bulk) {
-			l.queue, l.queuedBytes, l.received = nil, 0, event.Millis(p.TwinClosed)
-			break
-		}
-		weight := weighAll(l.queue[0].Spans) + weighBulk(l.queue[0].Bulk)
+		weight := weighAll(l.queue[0].Spans)
 		if !l.throttle.merge(weight) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
@@ -127,18 +121,11 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 	steps := l.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
-	if len(theirs.Spans)+len(steps) == 0 && theirs.Bulk == nil {
+	if len(theirs.Spans)+len(steps) == 0 {
 		return nil
 	}
 	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
-	p.Merged, merged.Bulk = append(p.Merged, merged), theirs.Bulk
-	if err := l.ledger.remember(theirs.Bulk.GetStubs(), l.ledger.region.Twin(), event.Millis(p.Closed)); err != nil {
-		return err
-	}
-	if ahead := theirs.Bulk.GetAheadThrough(); ahead != 0 && p.Closed/1000 != l.loggedAt {
-		l.loggedAt = p.Closed / 1000
-		l.env.Logger().Info("own cells", "behind_ms", p.Closed-ahead, "all_behind_ms", p.Closed-theirs.Closed)
-	}
+	p.Merged = append(p.Merged, merged)
 	// The twin knew of our entries up to Saw, and would have turned a copy away.
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
 	err := eachSpan(theirs.Spans, func(s *event.Span) error {

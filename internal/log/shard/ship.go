@@ -33,7 +33,6 @@ type outbox struct {
 	twinHas      event.Millis  // the most that any receipt has shown
 	ackedAt      time.Duration // when acked last moved
 	reading      bool
-	trial        *trial
 	twinStranded bool // it has lost events that it once confirmed, and we have trimmed them
 
 	receiptAt, probedAt, rewoundAt time.Duration
@@ -104,8 +103,7 @@ func (l *leader) sendReceipt(to actor.Addr, restart bool) {
 		return
 	}
 	l.repliedAt, l.replied = l.env.Uptime(), l.ledger.twinClosed
-	identities, through := l.identitiesOfCut(restart)
-	l.env.Send(to, &shardpb.Receipt{Identities: identities, IdentitiesThrough: through, Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received),
+	l.env.Send(to, &shardpb.Receipt{Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received),
 		Restart: restart, Seeded: int64(l.ledger.seeded), LastEvents: int64(max(l.lastEvents, l.ledger.twinLastEvents))})
 }
 
@@ -126,7 +124,6 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 		l.forgot = true
 		return // until that is committed, as the next events that the twin is sent would hide it
 	}
-	l.beginTrial(r)
 	if node != l.target || r.Restart && now-l.rewoundAt > rewindEvery {
 		l.target, l.sent, l.rewoundAt = node, event.Millis(r.Received), now
 	}
@@ -164,15 +161,12 @@ func (l *leader) tendLink() {
 
 func (l *leader) windowOpen() bool {
 	out := l.history.acceptedAfter(l.acked) - l.history.acceptedAfter(l.sent)
-	if l.trial.packs(l.acked + packSpan) {
-		return l.linked() && !l.reading && l.sent-l.acked < 2*packSpan+hiccup
-	}
 	return l.linked() && !l.reading && out < shipWindow && (out < maxShipmentBytes || l.sent-l.acked < hiccup)
 }
 
 // shipFresh sends an entry that was just committed, if the twin has been sent all before it.
 func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
-	if l.sent != before || l.trial != nil && l.trial.ahead > before || e.Closed == 0 || !l.windowOpen() {
+	if l.sent != before || e.Closed == 0 || !l.windowOpen() {
 		l.shipBacklog()
 		return
 	}
@@ -201,8 +195,7 @@ func (l *leader) shipBacklog() {
 	}
 	l.reading = true
 	s := &shardpb.Shipment{After: int64(after)}
-	t := l.trial
-	l.env.Go(func() { t.fill(l.history, s, from) }, func() {
+	l.env.Go(func() { l.history.fill(s, from) }, func() {
 		if l.reading = false; l.active() && l.linked() && l.sent == after && s.Through != 0 {
 			l.ship(s)
 			l.shipBacklog()
@@ -211,7 +204,7 @@ func (l *leader) shipBacklog() {
 }
 
 // fill adds to a shipment the entries after from, as far as they can be read.
-func (h *History) fill(s *shardpb.Shipment, from, until event.Millis) {
+func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 	for bytes, lines := 0, 0; bytes < maxShipmentBytes && lines < maxShipmentLines; lines++ {
 		next, ok := h.Next(from)
 		if !ok {
@@ -219,9 +212,6 @@ func (h *History) fill(s *shardpb.Shipment, from, until event.Millis) {
 		}
 		e, err := h.entry(next.Closed)
 		if err != nil {
-			return
-		}
-		if next.Closed >= until {
 			return
 		}
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)

@@ -89,7 +89,7 @@ func (l *leader) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
 		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
-			Region: uint32(l.ledger.region.Twin()), CommitMs: s.CommitMs, Overruled: overruled}
+			Region: uint32(l.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
 	}
 	return steps
 }

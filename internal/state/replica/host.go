@@ -196,7 +196,7 @@ func (s *sink) Apply(frame feed.Frame) {
 	h, now, events := (*Host)(s), s.env.Now(), 0
 	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
 	for _, part := range frame.Parts {
-		events += count(part.Events) + parallelEvents*len(part.Pieces)
+		events += count(part.Events)
 	}
 	if now-frame.Through.Closed < keepingUp {
 		events = min(events, parallelEvents)
@@ -206,11 +206,8 @@ func (s *sink) Apply(frame feed.Frame) {
 		part := &frame.Parts[i]
 		r := h.slots[part.Range].Load()
 		from := r.at[frame.Shard]
-		absorbed := r.apply(frame.Shard, frame.Through, part, now)
-		step := part.Step(h.region, frame.Shard, from, frame.Through)
-		step.All.Add(absorbed)
-		step.Late.Add(absorbed) // a piece starts at a mark
-		samples[i] = r.meter.Take(step)
+		r.apply(frame.Shard, frame.Through, part, now)
+		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
 	})
 	h.sendSamples(samples)
 	for _, part := range frame.Parts {

@@ -82,16 +82,13 @@ func (r *running) newest() (closed event.Millis) {
 	return closed
 }
 
-func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Part, now event.Millis) (absorbed digest.Sum) {
+func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Part, now event.Millis) {
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.advance(now, through.Closed)
 	r.countInSlices(part.Events)
-	for _, piece := range part.Pieces {
-		r.windows.Absorb(piece, &absorbed)
-	}
 	for _, step := range part.Steps {
 		r.prices.Apply(step)
 	}
@@ -99,7 +96,6 @@ func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Par
 	if len(r.waiters) > 0 {
 		r.wake(r.leastMark())
 	}
-	return absorbed
 }
 
 // countInSlices applies events, and lets go of the lock between slices of them.

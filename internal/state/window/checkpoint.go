@@ -1,7 +1,6 @@
 package window
 
 import (
-	"bytes"
 	"io"
 	"runtime"
 	"slices"
@@ -33,15 +32,9 @@ type Disk interface {
 type stored struct {
 	Piece
 	meta piece.Meta
-	data []byte // until it is saved, if it was absorbed
 }
 
-func (s *stored) open(disk Disk) *piece.Reader {
-	if s.data != nil {
-		return piece.Open(bytes.NewReader(s.data), s.Size, s.meta)
-	}
-	return piece.Open(disk.Piece(s.ID), s.Size, s.meta)
-}
+func (s *stored) open(disk Disk) *piece.Reader { return piece.Open(disk.Piece(s.ID), s.Size, s.meta) }
 
 // basePeriod is how often, in seconds of closed time, the totals are written
 // anew, and idle cells then leave memory.
@@ -50,15 +43,15 @@ const basePeriod = 600
 // Cut is a checkpoint in the making. It shares nothing with the Range that
 // either of them changes.
 type Cut struct {
-	number           uint32
-	closed, floor    event.Second
-	disk             Disk
-	ids              []event.Cell
-	log              excerpt
-	partial          []Slot
-	held             []heldTotals // all of memory's totals, if a new base is due
-	absorbed, before []stored
-	oldBase          *stored
+	number        uint32
+	closed, floor event.Second
+	disk          Disk
+	ids           []event.Cell
+	log           excerpt
+	partial       []Slot
+	held          []heldTotals // all of memory's totals, if a new base is due
+	before        []stored
+	oldBase       *stored
 
 	// What Encode leaves for Saved.
 	encoded bool
@@ -75,7 +68,7 @@ func (r *Range) Cut() *Cut {
 	r.unsaved.seal()
 	cells := &r.live.cells
 	c := &Cut{number: r.cuts, closed: r.closed, floor: r.floor, disk: r.disk, ids: cells.ids,
-		log: r.unsaved.excerpt(), partial: slices.Clone(r.partial), before: r.pieces, absorbed: slices.Clip(r.absorbed), oldBase: r.base.stored}
+		log: r.unsaved.excerpt(), partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
 	r.cuts++
 	if r.baseIsDue() {
 		c.held = make([]heldTotals, 0, cells.count())
@@ -107,7 +100,7 @@ func afterBase(pieces []stored) int {
 // pieces, and the old ones that are still needed.
 func (c *Cut) Encode(put func([]byte) (PieceID, error)) ([]Piece, error) {
 	c.pieces = slices.Clone(c.before)
-	for _, stage := range []func(putFunc) error{c.fetchPartial, c.writeAbsorbed, c.writeLog, c.writeBase, c.dropExpired} {
+	for _, stage := range []func(putFunc) error{c.fetchPartial, c.writeLog, c.writeBase, c.dropExpired} {
 		if err := stage(put); err != nil {
 			return nil, err
 		}
@@ -134,7 +127,7 @@ func (c *Cut) store(w *piece.Writer, put putFunc) error {
 	data, meta := w.Finish()
 	id, err := put(data)
 	if err == nil {
-		c.pieces = append(c.pieces, stored{Piece{ID: id, Size: int64(len(data)), Meta: meta.Note()}, meta, nil})
+		c.pieces = append(c.pieces, stored{Piece{ID: id, Size: int64(len(data)), Meta: meta.Note()}, meta})
 	}
 	return err
 }
@@ -235,7 +228,6 @@ func (r *Range) Saved(c *Cut) {
 		panic("saved a Cut that is not the open, encoded one")
 	}
 	c.encoded, r.pieces = false, c.pieces
-	r.absorbed = slices.Clone(r.absorbed[len(c.absorbed):])
 	r.unsaved.drop(len(c.log.volumes))
 	for i, slot := range c.partial {
 		r.live.cells.wide.At(uint32(slot)).Add(&c.fetched[i])

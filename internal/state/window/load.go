@@ -67,7 +67,7 @@ func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
 		if i > 0 && meta.Sequence <= pieces[i-1].meta.Sequence || meta.Base && hasBase {
 			return nil, fmt.Errorf("piece %d is out of place: %w", meta.Sequence, piece.ErrMalformed)
 		}
-		pieces[i], hasBase = stored{p, meta, nil}, hasBase || meta.Base
+		pieces[i], hasBase = stored{p, meta}, hasBase || meta.Base
 	}
 	return pieces, nil
 }
@@ -80,7 +80,6 @@ const loadRecords = 32
 type loader struct {
 	live      *live
 	giveWay   func()
-	serving   *Range // if the piece is added to one
 	sum       *digest.Sum
 	records   [loadRecords]piece.Record
 	slots     [loadRecords]Slot
@@ -110,9 +109,7 @@ func (l *loader) findSlots(records []piece.Record, withTotals bool) []Slot {
 		arena.PrefetchLines(unsafe.Pointer(cells.index.At(cells.home(records[i].Cell))), 1)
 	}
 	for i := range records {
-		if slots[i] = cells.find(records[i].Cell); slots[i] == 0 && l.serving != nil {
-			slots[i] = l.serving.slotFor(records[i].Cell)
-		} else if slots[i] == 0 {
+		if slots[i] = cells.find(records[i].Cell); slots[i] == 0 {
 			slots[i] = l.live.admit(records[i].Cell)
 		}
 		arena.PrefetchLines(unsafe.Pointer(cells.state(slots[i])), 2)
@@ -127,9 +124,6 @@ func (l *loader) put(slot Slot, record *piece.Record, withTotals bool) {
 	if withTotals {
 		l.live.cells.wide.At(uint32(slot)).Add(&record.Totals)
 		l.live.cells.state(slot).cut = 1
-		if l.serving != nil {
-			l.live.cells.state(slot).cut = l.serving.cuts
-		}
 		l.digest(record.Cell, &record.Totals)
 	}
 	for i := range record.Seconds {

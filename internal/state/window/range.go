@@ -35,13 +35,12 @@ type Range struct {
 	history event.Second
 	floor   event.Second // earlier seconds may be gone from the record
 
-	disk     Disk
-	pieces   []stored // replaced, never changed, so that reads can keep it
-	absorbed []stored
-	base     base
-	unsaved  eventLog
-	cuts     uint32 // the number of the next Cut
-	partial  []Slot // cells whose totals lack those in the base
+	disk    Disk
+	pieces  []stored // replaced, never changed, so that reads can keep it
+	base    base
+	unsaved eventLog
+	cuts    uint32 // the number of the next Cut
+	partial []Slot // cells whose totals lack those in the base
 
 	loaded digest.Sum
 

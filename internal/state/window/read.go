@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
@@ -47,7 +46,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		rest.base = r.base.stored
 	}
 	if !inMemory {
-		rest.past, rest.pieces, rest.unsaved = true, slices.Concat(r.pieces, r.absorbed), r.unsaved.excerpt()
+		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.excerpt()
 	}
 	return rest.finish
 }

@@ -222,9 +222,7 @@ type Stretch struct {
 	// Brings that copy up to `head`, and so to `through` at least.
 	Register *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// The share of the replica's cores that is in use; left out unless the log is behind its twin.
-	Busy          float32  `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
-	PieceRanges   []uint32 `protobuf:"varint,30,rep,packed,name=piece_ranges,json=pieceRanges,proto3" json:"piece_ranges,omitempty"`
-	Pieces        [][]byte `protobuf:"bytes,31,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Busy          float32 `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,20 +346,6 @@ func (x *Stretch) GetBusy() float32 {
 		return x.Busy
 	}
 	return 0
-}
-
-func (x *Stretch) GetPieceRanges() []uint32 {
-	if x != nil {
-		return x.PieceRanges
-	}
-	return nil
-}
-
-func (x *Stretch) GetPieces() [][]byte {
-	if x != nil {
-		return x.Pieces
-	}
-	return nil
 }
 
 // A node tells a shard's leader how far its ranges have come.
@@ -695,7 +679,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xc8\x03\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\x8d\x03\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -710,9 +694,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	" \x03(\x06R\x04late\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
 	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\x12\x12\n" +
-	"\x04busy\x18\v \x01(\x02R\x04busy\x12!\n" +
-	"\fpiece_ranges\x18\x1e \x03(\rR\vpieceRanges\x12\x16\n" +
-	"\x06pieces\x18\x1f \x03(\fR\x06pieces\"\xc4\x02\n" +
+	"\x04busy\x18\v \x01(\x02R\x04busy\"\xc4\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +

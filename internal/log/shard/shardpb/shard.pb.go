@@ -395,7 +395,6 @@ type Merged struct {
 	// A span of which we had accepted only some events is whole in here, with those marked as echoes in its block.
 	Fresh         []byte          `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	Echoes        []byte          `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
-	Bulk          *Bulk           `protobuf:"bytes,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Steps         []*leasepb.Step `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -448,13 +447,6 @@ func (x *Merged) GetFresh() []byte {
 func (x *Merged) GetEchoes() []byte {
 	if x != nil {
 		return x.Echoes
-	}
-	return nil
-}
-
-func (x *Merged) GetBulk() *Bulk {
-	if x != nil {
-		return x.Bulk
 	}
 	return nil
 }
@@ -847,84 +839,11 @@ func (x *Shipment) GetRegister() *registerpb.Records {
 	return nil
 }
 
-// Trial: events that travel apart from their identities.
-type Bulk struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Spans whose blocks give only the count.
-	Stubs []byte `protobuf:"bytes,1,opt,name=stubs,proto3" json:"stubs,omitempty"`
-	// One for each range.
-	Pieces [][]byte `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	Blocks [][]byte `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The receiver's own cells have been sent up to here.
-	AheadThrough  int64 `protobuf:"varint,4,opt,name=ahead_through,json=aheadThrough,proto3" json:"ahead_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Bulk) Reset() {
-	*x = Bulk{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Bulk) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Bulk) ProtoMessage() {}
-
-func (x *Bulk) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
-func (*Bulk) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Bulk) GetStubs() []byte {
-	if x != nil {
-		return x.Stubs
-	}
-	return nil
-}
-
-func (x *Bulk) GetPieces() [][]byte {
-	if x != nil {
-		return x.Pieces
-	}
-	return nil
-}
-
-func (x *Bulk) GetBlocks() [][]byte {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-func (x *Bulk) GetAheadThrough() int64 {
-	if x != nil {
-		return x.AheadThrough
-	}
-	return 0
-}
-
 type Shipped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Closed        int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	Saw           int64                  `protobuf:"varint,2,opt,name=saw,proto3" json:"saw,omitempty"`
 	Spans         []byte                 `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
-	Bulk          *Bulk                  `protobuf:"bytes,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Steps         []*leasepb.Step        `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -932,7 +851,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +863,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +876,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -977,13 +896,6 @@ func (x *Shipped) GetSaw() int64 {
 func (x *Shipped) GetSpans() []byte {
 	if x != nil {
 		return x.Spans
-	}
-	return nil
-}
-
-func (x *Shipped) GetBulk() *Bulk {
-	if x != nil {
-		return x.Bulk
 	}
 	return nil
 }
@@ -1010,7 +922,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +934,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +947,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1084,17 +996,14 @@ type Receipt struct {
 	Restart bool  `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
 	Seeded  int64 `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	// The commit time of the last entry with events, up to `received`.
-	LastEvents int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
-	// Trial: the identities that the sender of this took in a cut, up to a commit time.
-	Identities        []byte `protobuf:"bytes,30,opt,name=identities,proto3" json:"identities,omitempty"`
-	IdentitiesThrough int64  `protobuf:"varint,31,opt,name=identities_through,json=identitiesThrough,proto3" json:"identities_through,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LastEvents    int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1015,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1028,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -1164,20 +1073,6 @@ func (x *Receipt) GetLastEvents() int64 {
 	return 0
 }
 
-func (x *Receipt) GetIdentities() []byte {
-	if x != nil {
-		return x.Identities
-	}
-	return nil
-}
-
-func (x *Receipt) GetIdentitiesThrough() int64 {
-	if x != nil {
-		return x.IdentitiesThrough
-	}
-	return 0
-}
-
 // Comparison passes a node's samples on to the twin.
 type Comparison struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1189,7 +1084,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1096,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1109,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -1244,7 +1139,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1151,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1164,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Knock) GetBack() bool {
@@ -1308,7 +1203,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1215,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1228,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -1450,7 +1345,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1357,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1370,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1634,7 +1529,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1541,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1554,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -1689,7 +1584,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1596,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1609,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -1778,12 +1673,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x18\n" +
 	"\aclients\x18\x04 \x03(\tR\aclients\x12\x18\n" +
-	"\aamounts\x18\x05 \x03(\x03R\aamounts\"\xa6\x01\n" +
+	"\aamounts\x18\x05 \x03(\x03R\aamounts\"{\n" +
 	"\x06Merged\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
-	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12)\n" +
-	"\x04bulk\x18\x04 \x01(\v2\x15.twinsurge.shard.BulkR\x04bulk\x12+\n" +
+	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x99\x03\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
@@ -1822,17 +1716,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
 	"\atrimmed\x18\b \x01(\x03R\atrimmed\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"q\n" +
-	"\x04Bulk\x12\x14\n" +
-	"\x05stubs\x18\x01 \x01(\fR\x05stubs\x12\x16\n" +
-	"\x06pieces\x18\x02 \x03(\fR\x06pieces\x12\x16\n" +
-	"\x06blocks\x18\x03 \x03(\fR\x06blocks\x12#\n" +
-	"\rahead_through\x18\x04 \x01(\x03R\faheadThrough\"\xa1\x01\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"v\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
-	"\x05spans\x18\x03 \x01(\fR\x05spans\x12)\n" +
-	"\x04bulk\x18\x04 \x01(\v2\x15.twinsurge.shard.BulkR\x04bulk\x12+\n" +
+	"\x05spans\x18\x03 \x01(\fR\x05spans\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x89\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
@@ -1840,7 +1728,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\x96\x02\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xc7\x01\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -1848,11 +1736,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
 	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x1f\n" +
 	"\vlast_events\x18\x06 \x01(\x03R\n" +
-	"lastEvents\x12\x1e\n" +
-	"\n" +
-	"identities\x18\x1e \x01(\fR\n" +
-	"identities\x12-\n" +
-	"\x12identities_through\x18\x1f \x01(\x03R\x11identitiesThrough\"x\n" +
+	"lastEvents\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
@@ -1918,7 +1802,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(*Entry)(nil),              // 1: twinsurge.shard.Entry
@@ -1928,66 +1812,63 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Pairing)(nil),            // 5: twinsurge.shard.Pairing
 	(*Greeting)(nil),           // 6: twinsurge.shard.Greeting
 	(*Shipment)(nil),           // 7: twinsurge.shard.Shipment
-	(*Bulk)(nil),               // 8: twinsurge.shard.Bulk
-	(*Shipped)(nil),            // 9: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 10: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 11: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 12: twinsurge.shard.Comparison
-	(*Knock)(nil),              // 13: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 14: twinsurge.shard.Ledger
-	(*Order)(nil),              // 15: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 16: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 17: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 18: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 19: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 20: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 21: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 22: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 23: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 24: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 25: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 26: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 27: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 28: twinsurge.register.Reply
+	(*Shipped)(nil),            // 8: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 9: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 10: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 11: twinsurge.shard.Comparison
+	(*Knock)(nil),              // 12: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 13: twinsurge.shard.Ledger
+	(*Order)(nil),              // 14: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 15: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 16: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 17: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 18: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 19: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 20: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 21: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 22: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 23: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 24: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 25: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 26: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 27: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	4,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	5,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	18, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	10, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	19, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	20, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	21, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	17, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	9,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	18, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	19, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	20, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	2,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	8,  // 8: twinsurge.shard.Merged.bulk:type_name -> twinsurge.shard.Bulk
-	20, // 9: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 10: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	5,  // 11: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	22, // 12: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	23, // 13: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	24, // 14: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	6,  // 15: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	9,  // 16: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	10, // 17: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	21, // 18: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	8,  // 19: twinsurge.shard.Shipped.bulk:type_name -> twinsurge.shard.Bulk
-	20, // 20: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	6,  // 21: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 22: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	25, // 23: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	5,  // 24: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	26, // 25: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	19, // 26: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	21, // 27: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	3,  // 28: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	16, // 29: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	27, // 30: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	28, // 31: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	19, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	5,  // 10: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	21, // 11: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	22, // 12: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	23, // 13: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	6,  // 14: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	8,  // 15: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	9,  // 16: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	20, // 17: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	19, // 18: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	6,  // 19: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	6,  // 20: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	24, // 21: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	5,  // 22: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	25, // 23: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	18, // 24: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	20, // 25: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	3,  // 26: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	15, // 27: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	26, // 28: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	27, // 29: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -1995,7 +1876,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[14].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[13].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -2011,7 +1892,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,10 +86,3 @@ func (w *Writer) Finish() (data []byte, meta Meta) {
 	}
 	return append(data, w.index...), w.meta
 }
-
-// Renumber (a trial) returns a piece with another sequence and floor.
-func Renumber(data []byte, meta Meta, sequence uint64, floor event.Second) ([]byte, Meta) {
-	rest := data[int(meta.footer)+len(meta.Note()):]
-	meta.Sequence, meta.Floor = sequence, floor
-	return append(append(data[:meta.footer:meta.footer], meta.Note()...), rest...), meta
-}
