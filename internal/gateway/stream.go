@@ -79,7 +79,7 @@ type envelope struct {
 	request []byte
 }
 
-// open reads what it can of a message, so that even a bad one is answered under its id.
+// open keeps no part of data.
 func (e *envelope) open(data []byte) {
 	fields := 0
 	for len(data) > 0 {
@@ -168,14 +168,18 @@ func (s *stream) receive() error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil {
-			err = s.visit.hold(bytesPerVisit / 2) // a call that is refused has no visit, but may still wait to be told
-		}
 		if err != nil {
 			return err
 		}
+		method, known := s.carried[in.field]
+		if !known { // it would pass no door, so answering such messages one by one could cost without limit
+			return errNotOneRequest
+		}
+		if err := s.visit.hold(bytesPerVisit / 2); err != nil { // a call that is refused has no visit, but may still wait to be told
+			return err
+		}
 		s.received.Add(1)
-		call := &streamCall{stream: s, id: in.id, method: s.carried[in.field], held: len(in.request) + bytesPerVisit/2}
+		call := &streamCall{stream: s, id: in.id, method: method, held: len(in.request) + bytesPerVisit/2}
 		call.Reset(in.request)
 		s.visit.nextMessage(call.held)
 		select {
@@ -189,11 +193,7 @@ func (s *stream) receive() error {
 func (s *stream) work(call *streamCall) {
 	from := s.visit // of which only what never changes is used
 	for call != nil {
-		if call.method.serve == nil {
-			call.Refuse(errNotOneRequest)
-		} else {
-			call.method.serve(from.Context, call, from.remote, from.authorization, call.Size())
-		}
+		call.method.serve(from.Context, call, from.remote, from.authorization, call.Size())
 		from.gateway.Admission.Memory.Give(from.client, call.held)
 		<-s.slots
 		if call = nil; s.spare.Add(1) <= spareWorkers {

@@ -26,14 +26,14 @@ func TestAStreamAnswersEachSendUnderItsID(t *testing.T) {
 		n := w.nodes[0][0]
 		w.set(func() { w.refusing[event.ShardOf("full", 0, w.cluster.Shards)] = refusal.New(refusal.DiskFull, "no") })
 		unknown := streamedSend(4, packed("a", 9, someEvents(1)))
-		unknown.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 9, protowire.VarintType), 1))
+		unknown.Send.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 9, protowire.VarintType), 1))
 		stream := n.client.SendStream(t.Context())
 		for _, req := range []*apiv1.SendStreamRequest{streamedSend(1, packed("full", 0, someEvents(1))), streamedSend(2, unpacked("", 0, someEvents(1))),
-			{Id: 3}, unknown, {}, streamedSend(5, unpacked("a", 0, someEvents(3)))} {
+			{Send: new(apiv1.SendRequest)}, unknown, streamedSend(5, unpacked("a", 0, someEvents(3)))} {
 			stream.Send(req)
 		}
 		stream.CloseRequest()
-		want := map[uint64]refusal.Reason{0: refusal.Invalid, 1: refusal.DiskFull, 2: refusal.Invalid, 3: refusal.Invalid, 4: refusal.Invalid, 5: ""}
+		want := map[uint64]refusal.Reason{0: refusal.Invalid, 1: refusal.DiskFull, 2: refusal.Invalid, 4: refusal.Invalid, 5: ""}
 		res, err := stream.Receive()
 		for ; err == nil; res, err = stream.Receive() {
 			reason, open := want[res.Id]
@@ -80,15 +80,21 @@ func TestASlowReadHoldsUpNoOtherOnItsStream(t *testing.T) {
 }
 
 func TestAStreamEndsWithItsReason(t *testing.T) {
+	sized := func(bytes int) *apiv1.SendStreamRequest {
+		return streamedSend(2, &apiv1.Batch{Packed: make([]byte, bytes)})
+	}
+	unknown := sized(0)
+	unknown.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 9, protowire.VarintType), 1))
 	for name, test := range map[string]struct {
-		packed int
-		then   func(*node)
-		want   refusal.Reason
+		next *apiv1.SendStreamRequest
+		want refusal.Reason
 	}{
-		"past the budget":  {3 << 20, func(*node) {}, refusal.Overloaded},
-		"past the limit":   {maxSendBytes, func(*node) {}, refusal.TooLarge},
-		"the node stops":   {0, func(n *node) { time.Sleep(time.Minute); n.Close() }, refusal.Unavailable},
-		"it is left alone": {0, func(*node) {}, refusal.Unavailable},
+		"past the budget":  {sized(3 << 20), refusal.Overloaded},
+		"past the limit":   {sized(maxSendBytes), refusal.TooLarge},
+		"no request":       {&apiv1.SendStreamRequest{Id: 2}, refusal.Invalid},
+		"an unknown field": {unknown, refusal.Invalid},
+		"the node stops":   {nil, refusal.Unavailable},
+		"it is left alone": {nil, refusal.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
@@ -102,8 +108,10 @@ func TestAStreamEndsWithItsReason(t *testing.T) {
 				if res, err := stream.Receive(); res.GetAck().GetAccepted() != 1 {
 					t.Fatalf("got %v, %v", res, err)
 				}
-				if test.then(n); test.packed > 0 {
-					stream.Send(streamedSend(2, &apiv1.Batch{Packed: make([]byte, test.packed)}))
+				if time.Sleep(time.Minute + time.Second); test.next != nil { // past the limits of a call
+					stream.Send(test.next)
+				} else if name == "the node stops" {
+					n.Close()
 				}
 				_, err := stream.Receive()
 				if reasonOf(err) != test.want || (time.Since(start) >= idleClientLimit) != (name == "it is left alone") {
