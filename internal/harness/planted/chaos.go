@@ -26,6 +26,8 @@ var ChaosBugs = []ChaosBug{
 		"return next, next.Value != q.Value", "if next.Version%8 == 0 { next.Published = q.Published }; return next, next.Value != q.Value", "price_rate"}, "cut"},
 	{Bug{"a standby answers too", "pricing/publisher/reads.go",
 		" || tenure.Term == 0 || ", " || ", "not_linearizable"}, "kill"},
+	{Bug{"a holder never finds its lease over", "ownership/lease/tenure.go",
+		"h.now().before(t.until)", "true", "went_back"}, "partition"},
 
 	{Bug{"an isolated region goes on publishing", "log/shard/leader.go",
 		"l.shorten(grant)", "", "went_back"}, "region_isolation"},

@@ -102,11 +102,12 @@ func (g *region) order(order *shardpb.Order, done func(error)) {
 // excusePrices lets a change of owner miss publications, for as long as the
 // order may be obeyed and the owner before it may then go on answering.
 func (r *run) excusePrices(order *shardpb.Order) {
-	lasts := orderTimeout + r.shape.weather.StraggleFor + r.shape.cluster.Lease
+	until := r.Elapsed() + orderTimeout + r.shape.weather.StraggleFor + r.shape.cluster.Lease
 	if order.GetAbandon() != nil {
-		lasts += abandonLasts
+		r.prices.Abandon(r.Elapsed(), until+abandonLasts)
+	} else {
+		r.prices.Override(r.Elapsed(), until)
 	}
-	r.prices.Override(r.Elapsed(), r.Elapsed()+lasts)
 }
 
 // insist repeats a command until it succeeds, or until the region has begun to be rebuilt. That

@@ -53,7 +53,7 @@ func (c *Checker) ancestor(seen []sighting, i int) int {
 	earlier, later := seen[i-1], seen[i]
 	from, to := changedBetween(seen, i)
 	switch {
-	case !c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Overridden != earlier.OwnerRegion }):
+	case !c.timeline.throughout(from, to, whole(earlier.OwnerRegion)):
 		return -1
 	case zoneTerm(later.Multiplier)-zoneTerm(earlier.Multiplier) <= 1,
 		c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Lost != earlier.OwnerRegion && c.Lost != record.Either }):

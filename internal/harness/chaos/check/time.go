@@ -53,10 +53,13 @@ func (t timeline) faultySince(at record.Time) record.Time {
 
 // overridden reports whether a call's region may have been without some of what it had acknowledged.
 func (t timeline) overridden(call *record.Call) bool {
-	return !t.throughout(call.Start, call.End, func(c record.Conditions) bool { return c.Overridden != record.Regions[call.Region] })
+	return !t.throughout(call.Start, call.End, whole(record.Regions[call.Region]))
 }
 
-func whole(c record.Conditions) bool       { return c.Overridden == "" }
+func whole(region string) func(record.Conditions) bool {
+	return func(c record.Conditions) bool { return c.Overridden == "" || c.Overridden != region }
+}
+
 func clocksRight(c record.Conditions) bool { return !c.ClockOff }
 func isCut(c record.Conditions) bool       { return c.Cut }
 func onlyCut(c record.Conditions) bool     { return c.Mode == record.OnlyCut }

@@ -36,7 +36,10 @@ type sighted struct {
 	at    time.Duration
 }
 
-type span struct{ from, to time.Duration }
+type span struct {
+	from, to time.Duration
+	sameZone bool // it excuses a change of owner that leaves the zone's term as it was
+}
 
 type cellEpoch struct {
 	cell  event.Cell
@@ -67,9 +70,16 @@ func NewPrices(step rule.Tenths) *Prices {
 		values: map[cellVersion]rule.Tenths{}, chains: map[chainID]*chain{}}
 }
 
-// Override says that a takeover, a rebuild or an abandonment may take effect between those
-// times. A change of epoch across that span may miss publications; no other may.
-func (p *Prices) Override(from, to time.Duration) { p.overrides = append(p.overrides, span{from, to}) }
+// Override says that a takeover or a rebuild may take effect between those
+// times. A change of a zone's term across that span may miss publications.
+func (p *Prices) Override(from, to time.Duration) {
+	p.overrides = append(p.overrides, span{from, to, false})
+}
+
+// Abandon says that a log may lose entries between those times. Any change of epoch across that span may miss publications.
+func (p *Prices) Abandon(from, to time.Duration) {
+	p.overrides = append(p.overrides, span{from, to, true})
+}
 
 // Move says that a zone has been ordered to move.
 func (p *Prices) Move() { p.moves++ }
@@ -137,10 +147,13 @@ func (p *Prices) before(id chainID) (found *chain) {
 }
 
 // overridden reports whether an override can be what changed the epoch. A takeover may show long after it was obeyed, if
-// its log then lost its leader, but is known by its term: each move raises a zone's by one.
+// its log then lost its leader, but is known by its term: each move raises a zone's by one, and so does
+// the unordered one that sends it home after a witness's takeover.
 func (p *Prices) overridden(last, got *sighted) bool {
-	seized := uint64(got.Epoch>>32-last.Epoch>>32) > p.moves
-	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool { return s.from <= got.at && (seized || last.at <= s.to) })
+	raised := uint64(got.Epoch>>32 - last.Epoch>>32)
+	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool {
+		return s.from <= got.at && (raised > p.moves+1 || last.at <= s.to && (raised > 0 || s.sameZone))
+	})
 }
 
 type breach string
