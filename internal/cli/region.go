@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/operator"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 )
 
 func newRegionCommand() *cobra.Command {
@@ -30,6 +31,12 @@ from both without the client library can see a multiplier go back.
 Events that %[2]s had not passed on are missing from the prices until it returns.
 If %[2]s has itself taken over and %[1]s never heard of it, only the time of day puts
 this takeover after that one: with wrong clocks, an epoch can go back.
+`
+
+// witnessRisk is for a case that no rule can cover: the witness can't tell it from two regions that died together.
+const witnessRisk = `
+WARNING: %[1]s can't reach the witness. If that is running, restart it before %[2]s is
+started, or it will tell %[2]s that nothing was taken over, and an epoch can go back.
 `
 
 // clocksAgreeWithin allows for a slow answer.
@@ -56,6 +63,9 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		if status, err := cluster[survivor].Status(ctx); err == nil {
 			if off := time.Since(time.UnixMilli(status.NowMs)).Abs(); off > clocksAgreeWithin {
 				risk += fmt.Sprintf("\nWARNING: the clock of %s is %v from this machine's.\n", status.Node, off.Round(time.Second))
+			}
+			if status.Witness == witness.Unreachable {
+				risk += fmt.Sprintf(witnessRisk, survivor, dead)
 			}
 		}
 		if err := consent(ctx, risk); err != nil {

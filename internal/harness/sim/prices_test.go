@@ -382,3 +382,72 @@ func TestAMovingPriceOutlastsAPauseOfTheLog(t *testing.T) {
 		}
 	})
 }
+
+// The audit holds every read in between to the order of (epoch, version).
+func TestACellThatHasRestedIsForgottenAndSurgesAgain(t *testing.T) {
+	scenario(t, 2, func(s *shape) {
+		s.wildClocks, s.cluster.MaxAge, s.cluster.PriceHistory = false, time.Hour, 20*time.Second
+	}, func(r *run, _, _ *region) {
+		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+		g := r.regions[r.shape.cluster.Home(quiet.Zone())]
+		for range 2 {
+			r.crowdAt(g, quiet, event.RideRequest, r.Now()-897_000)
+			var rested board.Publication
+			for end := r.Elapsed() + 100*time.Second; r.Elapsed() < end; r.pass(100 * ms) {
+				for _, n := range g.nodes {
+					r.readPrice(n, quiet)
+				}
+				if got := g.awaitPrice(quiet); got.Published != 0 {
+					rested = got
+				} else if r.Now()-rested.Published < 20_000 {
+					r.fail(fmt.Errorf("%+v was forgotten while it was in the history", rested))
+				}
+			}
+			if got := g.awaitPrice(quiet); rested.Published == 0 || got.Published != 0 {
+				r.fail(fmt.Errorf("it rested as %+v, and is now %+v", rested, got))
+			}
+		}
+	})
+}
+
+// A step that was waiting for an entry when the log started over used to go into the first one after the rebuild.
+func TestNoStepOutlastsARebuild(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
+		for range 4 {
+			r.pass(15 * time.Second)
+			r.crowdAt(g, cell, event.RideRequest, r.Now()-897_000)
+			r.pass(r.Between(time.Second, 2*time.Second))
+			g.startOver()
+			rebuilt := false
+			for end := r.Elapsed() + 30*time.Second; r.Elapsed() < end; r.pass(100 * ms) {
+				rebuilt = rebuilt || !g.established
+				log := g.nodes[0].Shards[0].History()
+				steps, _ := log.Steps(max(log.Extent().Trimmed, r.Now()-1000), 1<<20)
+				for _, logged := range steps {
+					var step board.Step
+					if r.fail(step.Parse(logged)); step.Region == g.id && len(step.Published) > 0 && step.Commit-step.Published[0].Published > 1000 {
+						r.fail(fmt.Errorf("%+v was committed at %d", step.Published[0], step.Commit))
+					}
+				}
+			}
+			if !rebuilt {
+				r.fail(fmt.Errorf("the %v was not rebuilt", g.id))
+			}
+		}
+	})
+}
+
+// Both replicas have just been late, which alone is no reason for a handover.
+func TestAHolderThatIsFarBehindGivesWayToOneThatHasJustRestarted(t *testing.T) {
+	oneCell(t, func(r *run, g *region, _ event.Cell, id event.Range) {
+		holder, standby := g.find(g.plan.Ranges[id].Replicas[0]), g.find(g.plan.Ranges[id].Replicas[1])
+		r.pass(15 * time.Second)
+		standby.Kill()
+		standby.start()
+		r.pass(2 * time.Second)
+		holder.Stall(actor.State, 8*time.Second)
+		if r.pass(6 * time.Second); standby.Prices.Term(id) == 0 {
+			r.fail(fmt.Errorf("the lease is with %v", g.holders(id)))
+		}
+	})
+}
