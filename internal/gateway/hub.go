@@ -10,7 +10,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 // everyZone stands for all zones in a subscription.
@@ -19,13 +18,12 @@ const everyZone event.Cell = 0
 // maxWaitingCells bounds the cells whose publications wait for slow subscribers.
 const maxWaitingCells = 1 << 22
 
-var errHubFull = refusal.New(refusal.Unavailable, "this node's streams are behind on too many cells: watch again")
-
 // hub shares the reading of the logs among a node's streams. It has one tail
 // for each shard, which asks for the zones that any of them watches, and none if there are no streams.
 type hub struct {
-	gateway *Gateway
-	budget  *admission.Budget
+	gateway  *Gateway
+	budget   *admission.Budget
+	maxCells int // in latest
 
 	mu     sync.Mutex
 	byZone map[event.Cell][]*subscriber
@@ -37,7 +35,8 @@ type hub struct {
 }
 
 func newHub(g *Gateway) *hub {
-	return &hub{gateway: g, budget: admission.NewBudget(streamMemory, g.MaxBytesInFlight), byZone: map[event.Cell][]*subscriber{}}
+	return &hub{gateway: g, budget: admission.NewBudget(streamMemory, g.MaxBytesInFlight), maxCells: maxWaitingCells,
+		byZone: map[event.Cell][]*subscriber{}}
 }
 
 func (h *hub) join(zone event.Cell, client admission.Client) *subscriber {
@@ -138,8 +137,30 @@ func (h *hub) deliver(life context.Context, r event.Range, step *board.Step) {
 			}
 		}
 	}
-	if len(h.latest.slots) > maxWaitingCells {
-		h.dismissLocked(errHubFull)
+	if len(h.latest.slots) > h.maxCells {
+		h.makeRoom()
+	}
+}
+
+// makeRoom keeps only the cells that are waited for, and ends the streams that are furthest behind if those would fill half the hub.
+func (h *hub) makeRoom() {
+	full, behind := h.latest, map[*subscriber]int{}
+	for s := range h.all {
+		behind[s] = s.behind()
+	}
+	h.latest = newLatest()
+	for _, s := range slices.SortedFunc(h.all, func(a, b *subscriber) int { return behind[a] - behind[b] }) {
+		if len(h.latest.slots)+behind[s] > h.maxCells/2 {
+			s.close(errFellBehind)
+		}
+		var waiting []quote
+		for len(s.queue) > 0 {
+			some, _ := s.take(full)
+			waiting = append(waiting, some...)
+		}
+		for i := range waiting {
+			s.mark(h.latest.keep(&waiting[i]))
+		}
 	}
 }
 
@@ -175,12 +196,9 @@ func (h *hub) take(s *subscriber) ([]quote, error) {
 func (h *hub) dismiss(life context.Context, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if life.Err() == nil {
-		h.dismissLocked(err)
+	if life.Err() != nil {
+		return
 	}
-}
-
-func (h *hub) dismissLocked(err error) {
 	for s := range h.all {
 		s.close(err)
 	}

@@ -108,6 +108,14 @@ func (s *subscriber) mark(slot int) {
 	s.unsent[page] |= 1 << (slot % cellsPerPage)
 }
 
+// behind counts the cells that it has yet to be sent.
+func (s *subscriber) behind() (cells int) {
+	for _, page := range s.unsent {
+		cells += bits.OnesCount64(page)
+	}
+	return cells
+}
+
 func (s *subscriber) rouse() {
 	if len(s.unheard) == 0 {
 		signal(s.wake)

@@ -263,3 +263,28 @@ func TestTheStreamThatIsFurthestBehindIsEnded(t *testing.T) {
 		t.Errorf("got %v, with %d bytes held", err, budget.Used())
 	}
 }
+
+// Slots are freed only when nobody waits, so one stream that is always behind keeps every cell that has published.
+func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		hub, cells := newWorld(t).nodes[0][0].watches, cellsAround(1200)
+		hub.maxCells = 1000
+		slow, prompt := hub.join(everyZone, "slow"), hub.join(everyZone, "prompt")
+		defer hub.leave(slow)
+		defer hub.leave(prompt)
+		for some := range slices.Chunk(cells, 100) {
+			step := new(board.Step)
+			for _, p := range publications(some, 1) {
+				step.Published = append(step.Published, board.Dated{Quote: p.Quote})
+			}
+			hub.deliver(t.Context(), 0, step)
+			got, err := hub.take(prompt)
+			if err != nil || !slices.EqualFunc(got, some, func(q quote, cell event.Cell) bool { return q.Cell == cell }) {
+				t.Fatalf("the prompt stream got %d cells: %v", len(got), err)
+			}
+		}
+		if _, err := hub.take(slow); !errors.Is(err, errFellBehind) {
+			t.Errorf("the slow stream got %v", err)
+		}
+	})
+}
