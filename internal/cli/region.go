@@ -14,7 +14,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/operator"
-	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 )
 
 func newRegionCommand() *cobra.Command {
@@ -64,7 +63,7 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 			if off := time.Since(time.UnixMilli(status.NowMs)).Abs(); off > clocksAgreeWithin {
 				risk += fmt.Sprintf("\nWARNING: the clock of %s is %v from this machine's.\n", status.Node, off.Round(time.Second))
 			}
-			if status.Witness == witness.Unreachable {
+			if status.Witness == apiv1.WitnessUnreachable {
 				risk += fmt.Sprintf(witnessRisk, survivor, dead)
 			}
 		}

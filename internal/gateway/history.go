@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -21,11 +22,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
-const (
-	maxListed, maxScanned = 20_000, 10_000 // publications in one answer
-	// A span's publications are all committed within so many leases of its end: a step that took longer has lost its term.
-	leasesToCommit = 2
-)
+const maxListed, maxScanned = 20_000, 10_000 // publications in one answer
 
 func (g *Gateway) multiplierAt(ctx context.Context, req *apiv1.GetMultiplierRequest) (*apiv1.Multiplier, error) {
 	res, err := g.recall(ctx, &relaypb.RecallRequest{Question: &relaypb.RecallRequest_At{At: req}})
@@ -170,7 +167,7 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	}
 	// A multiplier that anyone has been given was committed before now, and this replica may be a moment behind that.
 	now := g.Clock.Now()
-	complete := min(now, min(q.To, now)+leasesToCommit*millis(g.Cluster.Lease))
+	complete := min(now, min(q.To, now)+lease.CommitWithin(g.Cluster.Lease))
 	coming := func(mark event.Millis) bool { return mark < complete && !partial(mark, g.Clock.Now()) }
 	view, marks, err := g.Prices.PriceHistory(q.id)
 	for err == nil && req.GetScan() == nil && slices.ContainsFunc(marks[:], coming) && sleep(ctx, handoverPause) {

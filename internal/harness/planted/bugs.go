@@ -63,6 +63,8 @@ var Bugs = []Bug{
 		"h != nil && h.Term == step.Term && h.Steps+1 == step.Seq &&", "h == nil || h.Term != step.Term || h.Steps+1 == step.Seq &&", "(price reset|two values):"},
 	{"the log takes both of two rival steps", "ownership/lease/table.go",
 		" && h.Steps+1 == step.Seq", "", "(price reset|two values):"},
+	{"the log takes a step however long it was on its way", "log/shard/steps.go",
+		" && l.leases.Timely(o.Proposal, event.Millis(p.Closed))", "", "late price:"},
 	{"a checkpoint leaves the prices out", "state/replica/running.go",
 		"append(windows, prices...)", "append(windows, prices[:0]...)", "price reset:"},
 	{"a quote forgets its earlier moves", "pricing/board/rows.go",

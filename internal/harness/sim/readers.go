@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -54,6 +55,9 @@ func (g *region) readSteps() {
 			var step board.Step
 			if r.fail(step.Parse(logged)); step.Region != g.id {
 				continue
+			}
+			if len(step.Published) > 0 && step.Commit-step.Published[0].Published > lease.CommitWithin(r.shape.cluster.Lease) {
+				r.fail(fmt.Errorf("late price: %+v was committed at %d, and the history may have been called whole without it", step.Published[0], step.Commit))
 			}
 			if step.Claims() {
 				r.Reached["zone claimed"]++

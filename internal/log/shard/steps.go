@@ -53,7 +53,7 @@ func (l *leader) acceptSteps(p *proposal) {
 		o, first := l.offers[0], len(p.Steps)
 		l.offers = slices.Delete(l.offers, 0, 1)
 		for _, s := range o.Steps {
-			if l.leases.Accepts(s, o.ZonesSeen) {
+			if l.leases.Accepts(s, o.ZonesSeen) && l.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
 				l.leases.Advance(s)
 				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
 					Region: uint32(l.ledger.region), CommitMs: p.Closed})

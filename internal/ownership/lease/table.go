@@ -175,6 +175,16 @@ func (t *Table) Accepts(step *leasepb.Step, zonesSeen uint64) bool {
 	return h != nil && h.Term == step.Term && h.Steps+1 == step.Seq && zonesSeen == t.digest
 }
 
+// CommitWithin is the most by which a step's commit time can be after its publications' times,
+// so the history is whole up to that long before a watermark.
+func CommitWithin(lease time.Duration) event.Millis { return event.Millis(2 * lease.Milliseconds()) }
+
+// Timely reports whether a proposal may go into the entry with that commit time. One that was long on its way may
+// not, even if its holder has kept the lease. The margin of half a lease covers the rounding of a publication's time.
+func (t *Table) Timely(p *leasepb.Proposal, commit event.Millis) bool {
+	return commit-event.Millis(p.StampMs) <= CommitWithin(t.cluster.Lease)*3/4
+}
+
 // Advance records a step that was accepted.
 func (t *Table) Advance(step *leasepb.Step) {
 	if h := t.holdings[event.Range(step.Range)]; h != nil {

@@ -45,7 +45,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		return
 	}
 	if d.Proposal == nil {
-		*d = draft{&leasepb.Proposal{ZonesSeen: tenure.Digest}, tenure.Leader}
+		*d = draft{&leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp)}, tenure.Leader}
 	}
 	if r.inFlight() {
 		d.leader = ""

@@ -913,7 +913,9 @@ type Proposal struct {
 	ZonesSeen uint64  `protobuf:"varint,1,opt,name=zones_seen,json=zonesSeen,proto3" json:"zones_seen,omitempty"`
 	Steps     []*Step `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Terms that a range's prices show to have been used, and that the shard seems to have lost.
-	Claimed       *Zones `protobuf:"bytes,3,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Claimed *Zones `protobuf:"bytes,3,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// The stamp of the proposer's last grant. No publication is dated before that, but for rounding.
+	StampMs       int64 `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,13 @@ func (x *Proposal) GetClaimed() *Zones {
 		return x.Claimed
 	}
 	return nil
+}
+
+func (x *Proposal) GetStampMs() int64 {
+	if x != nil {
+		return x.StampMs
+	}
+	return 0
 }
 
 // Committed gives a proposer those of its Steps that are now in the log.
@@ -1089,12 +1098,13 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x124\n" +
-	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\"\x88\x01\n" +
+	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\"\xa3\x01\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"zones_seen\x18\x01 \x01(\x04R\tzonesSeen\x12+\n" +
 	"\x05steps\x18\x02 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x120\n" +
-	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\"8\n" +
+	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\x12\x19\n" +
+	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"8\n" +
 	"\tCommitted\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps*8\n" +
 	"\x04Mode\x12\x0f\n" +
