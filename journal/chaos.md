@@ -87,3 +87,28 @@ Each was read by someone who had not written it, with two questions: was the old
 | 8df3ae6, a deputy heeds only its own process's bulletins | It tested a message that has changed. | Stricter. 2488cae then gave its standby 12 s to settle, not 3, and changed no assertion. |
 | 9992185, a deputy whose publisher fell silent bids as ahead | It tested a rule that has changed. | As strict. It now checks both the fitness and the flag (1c16770). |
 | 9992185, the new scenario of a starved publisher | It was given 32 ranges and 100 s while drafts of the fix were failing it. | That was gentler than first written, and not needed: 89e043b has the drawn ranges and 150 s again. |
+
+### Since c3c671e
+
+| change | verdict |
+|---|---|
+| cb740bc, the simulator judges prices by their values | Stricter. The check that a new owner had read as far as the last went with the mechanism, and the check on `previous` covers what it was for. |
+| 6ecacf5, a takeover is known by its term | Looser than it had to be. Any rise of a term counted as a takeover in a run with no `zone move`, so a zone's going home after a witness's takeover was never judged. Nor was a plain change of holder near a takeover. Both are now, and `TestOnlyAnOverrideExcusesAReset` fails on the old rule. The system needed no change. |
+| 86b1b9f, `insist` gives up on a region that is being rebuilt | As strict: only a rebuild in place sets that, and the old simulator had none. |
+| `pass` unwinds a script that has failed | As strict. The first error is kept, and the recount still runs. |
+| The tests of deputies, vouchers, floors, gatherers and the hedging of multipliers, and six planted bugs | They went with their code. A publisher that trails was planted again. |
+| The other tests that left `state/replica` and `pricing/price` | Looser in two things that still exist: nothing showed that a publisher forgets a rested cell, or that a lagging holder gives way to a standby that is recovering. Each has a scenario now, which fails without it. |
+| `price_reset` and `price_rate` rewritten | Stricter across owners: they want the exact `previous`. The rate is four a second because the promise is. |
+| `price_inputs` allows 250 ms | Right: `published_ms` is now rounded down by that much. It still stops at the end of the call. |
+| `Lost` lasts a whole round | Sound. It excuses only a leap of the term away from the lost region, and even then the price must go on from the last that crossed. |
+| What `abandon` excuses | Looser than it had to be: the inputs of the twin's prices were excused too. No longer, and three such rounds pass. |
+| `damaged_etcd` | Stricter: a node that stops is a failure. |
+| `chaos` missed a holder that never finds its lease over, in 2 minutes of freezes | That was the wrong fault for it. With `partition` it is caught, by 67 reads that went back, and it is planted again. |
+| The witness's scenarios begin after 15 s | They are new. What they pass over is a planned handover of 100 ms, which is within the promise. |
+| `TestOverrideOfEntriesThatNoDiskHoldsAnyMore` cuts the others off, in place of a slow disk | As strict. Its assertions are the same, and it now makes sure that they have heard of the override. |
+| The simulated operator rebuilds and wipes when told to, and an overridden region's earlier reads are excused | Stricter: such a run used not to be recounted at all. |
+| The registry's tests go through the child process | As strict, and one has lost an excuse. The damaged leader's members can't be counted once it has ended, so that test relies on its reason for ending. Read, not run. |
+| Slack for a slow follower | The planner changed, and the test didn't. |
+| 8a81b7a, filler in `TestOnlyTheClientWithTheMostIdentitiesIsRefused` | The staging was wrong, as an idle log needn't trim. As strict: it fails if a snapshot loses its charges. |
+| The test of endless cells | It is new, and bounds the cells that are taken. Read, not run. |
+| The gateway's overload tests moved to `admission` | Each has a successor there. The test of capacity has the same numbers. Read, not run. |

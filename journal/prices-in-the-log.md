@@ -47,6 +47,10 @@ doesn't take a lease, and gives one up to a replica that wasn't. It measures its
 - **Wrong guess: a second is a fine limit for being late.** A node that is starved for up to 1.1 s at a time hovered just under it, took its lease back 6 times in 150 s, and left 207 of 7,500 reads unanswered.
 - **The simulator's own excuse was too narrow.** It let a takeover miss publications only for a few seconds after the order. In seed 2483 the taker's log then had no leader for
   ten. A change of owner is now also known for a takeover by its term, if that rose by more than all the moves ever ordered.
+- **A step could be committed long after its date.** The history calls a span whole two leases after its end, since a later step was thought to have lost its term. But a leader that stalls
+  takes waiting steps before it expires anyone: in 4 of 400 seeds one came 3.7 to 10.8 s late. In those the log had stood still too, so no answer was wrong, but nothing made it so. The fence now refuses
+  a proposal that is a lease and a half old. And a step that was waiting when a log started over went into the first entry after the rebuild, 3 to 7 s later. (Reading the code.)
+- **One slow stream could end all of a node's.** The hub frees its cells only when nobody waits, and at 4 million it dismissed everyone. It now keeps what is waited for, and ends those furthest behind. (Reading the code.)
 - `region takeover` returned before the zones were priced, also at c3c671e. It now waits for the claims.
 
 The simulator now judges values: every publication in the log, and every read, must follow the one before. Ten bugs are planted against it, among them a new holder that starts at 1.0,
