@@ -1,6 +1,6 @@
 # The history of prices
 
-Refunds and regulators ask what a price was and why, and until now nothing was kept. The standard load makes about 200,000 publications a second, so the history must cost little for each, and still find one cell's.
+Refunds and regulators ask what a price was and why, and until now nothing was kept. The standard load makes about 150,000 publications a second, so the history must cost little for each, and still find one cell's.
 
 ## Where it lives
 
@@ -26,6 +26,14 @@ So steps are stored as they come, and rewritten once when there are eight checkp
 
 It expires by the older of the range's two watermarks. By its own region's time, one region's clocks jumping ahead would have wiped it.
 Its share is of the disk's size and not of what is free, or a disk that something else filled for a minute would have done the same.
+
+## What it cost
+
+The steady scenario at a tenth of the standard load, for 400 s on a busy machine, with `--price-history 3m` so that it would expire: 14,800 publications a second, at 10 bytes each in such short segments.
+A profile gave the history 3.8% of a node's CPU: 1.9 to rewrite, 1.5 to expire, and the rest to store. Every limit held. An export of 2.2 million publications took 4.9 s and 8.2 bytes each, and
+single reads had a p99 of at most 10 ms in those seconds, against 5 to 12 in the others. An hour's history at the full load has not been run, nor has a move with one been timed.
+
+A test found that in a cut a standby answered without its own region's last publication, which a reader had just been given by the owner. It waited only while the older watermark was fresh. It now waits for each that is.
 
 ## The Kafka sink
 

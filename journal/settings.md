@@ -47,7 +47,8 @@ A policy's version is its commit time, doubled, plus its region. A counter would
 A cap runs out by the log's time and not by the publisher's clock, since a clock that jumped ahead would end it early.
 
 Finding a cell's rule and cap took 174 ns with a map lookup for each resolution, for a thousand rules and a thousand caps over six resolutions. That is done for each cell that changes, in a job that costs about 1 µs an event.
-A trie over H3's digits takes 33 ns.
+A trie over H3's digits takes 33 ns. At a tenth of the standard load, a thousand of each were set and lifted four times on a busy machine. The nodes used 0.98, 1.08, 1.12 and 1.13 cores with them, and
+just before 0.96, 1.07, 1.09 and 1.05: 3.5% more on average, while the windows were still filling. Setting them took 2 to 4 s.
 
 ## What chaos found
 
