@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -138,6 +139,10 @@ func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
 		reply.Reports = []*pb.Report{c.report()}
 	}
 	if t != nil {
+		if t.etcdIsShort() {
+			reply.Problems = []*apiv1.Problem{{What: "not every coordinator has joined etcd yet, so the plan has fewer copies than it should",
+				NextStep: "that takes a second or two; if it lasts, see whether the coordinators can reach each other's --etcd-listen"}}
+		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		reply.Planner, reply.SettledAt = t.planner.Name, t.settledAt

@@ -227,6 +227,19 @@ func (t *term) keepRoster(ctx context.Context) error {
 	return nil
 }
 
+// etcdIsShort reports whether a running coordinator has no vote in etcd. The region is not healthy
+// then, or a rolling restart that waits for that could take the only copy of the latest plan.
+func (t *term) etcdIsShort() bool {
+	if t.etcd == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), inspectDownTimeout)
+	defer cancel()
+	running := slices.DeleteFunc(t.census.etcdNodes(t.c.local.latest().members()), func(n registry.Node) bool { return !n.Wanted || !n.Heard })
+	voters := t.etcd.Voters(ctx) // zero says only that this member is slow to answer, or that the term is over
+	return voters > 0 && voters < len(running) || slices.ContainsFunc(running, func(n registry.Node) bool { return n.ID == 0 })
+}
+
 // note sets or, given no words, clears a problem for Status to show.
 func (t *term) note(topic, what, nextStep string) {
 	t.mu.Lock()
