@@ -8,6 +8,7 @@ package admission
 
 import (
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	starvedWait, starvedSamples = 40 * time.Millisecond, 2
 	// leastWindow requests may always be in progress.
 	leastWindow = 32
-	// The window gives modestFactor shares to a client that another has outdone in the last arrivalMemory requests.
+	// The window gives modestFactor shares to a client that another has outdone over about arrivalMemory requests.
 	modestFactor, arrivalMemory = 16, 1000
 
 	// Requests that end in a refusal may use about one part in refusalShare of the CPU.
@@ -56,7 +57,7 @@ type Controller struct {
 	inside   map[Flow]int   // requests in progress
 	total    int            // their sum
 	window   int            // how many there may be; zero for any number
-	arrivals Fair[struct{}] // counted only while there is a window
+	arrivals Fair[struct{}] // each by how many its flow had in progress; counted only while there is a window
 	starved  int            // samples in a row
 	debts    map[Flow]debt
 }
@@ -91,7 +92,7 @@ func (c *Controller) Enter(f Flow, now time.Time) *refusal.Error {
 
 // fits reports whether there is room in the window, or else in the flow's share of it.
 func (c *Controller) fits(f Flow) bool {
-	c.arrivals.Charge(f.Client, 1, arrivalMemory)
+	c.arrivals.Charge(f.Client, int64(1+c.inside[f]), int64(arrivalMemory*c.window))
 	window := c.window
 	if c.arrivals.Modest(f.Client) {
 		window *= modestFactor
@@ -133,7 +134,10 @@ func (c *Controller) Observe(delay time.Duration) {
 	}
 	switch {
 	case c.starved >= starvedSamples && c.window == 0:
-		c.window = max(c.total/2, leastWindow)
+		c.window, c.arrivals = max(c.total/2, leastWindow), Fair[struct{}]{}
+		for f, n := range c.inside { // as if their arrivals had been counted
+			c.arrivals.Charge(f.Client, int64(n*(n+1)/2), math.MaxInt64)
+		}
 	case c.starved >= starvedSamples:
 		c.window = max(min(c.total, c.window)/2, leastWindow)
 	case c.starved > 0:

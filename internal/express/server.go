@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -38,9 +39,9 @@ type Server struct {
 // Call is a request whose head has come. Reading it gives its body.
 type Call struct {
 	Method        Method
-	Size          int64  // of the body, as announced
-	Authorization string // the upgrade's header, to be checked anew for each call
-	RemoteAddr    string
+	Size          int64            // of the body, as announced
+	Authorization string           // the upgrade's header, to be checked anew for each call
+	From          admission.Client // the caller's address
 
 	*Server
 	conn     net.Conn
@@ -64,10 +65,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	s.serve(conn, r.RemoteAddr, r.Header.Get("Authorization"))
+	s.serve(conn, admission.Address(r.RemoteAddr), r.Header.Get("Authorization"))
 }
 
-func (s *Server) serve(conn net.Conn, remote, authorization string) {
+func (s *Server) serve(conn net.Conn, from admission.Client, authorization string) {
 	ctx, cancel := context.WithCancel(s.Life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -91,7 +92,7 @@ func (s *Server) serve(conn net.Conn, remote, authorization string) {
 		if body.left > int64(in.Buffered()) {
 			conn.SetReadDeadline(time.Now().Add(s.SlowLimit))
 		}
-		*call = Call{Method: Method(method), Size: body.left, Authorization: authorization, RemoteAddr: remote, Server: s, conn: conn, body: body, watch: watch}
+		*call = Call{Method: Method(method), Size: body.left, Authorization: authorization, From: from, Server: s, conn: conn, body: body, watch: watch}
 		s.Handle(ctx, call)
 	}
 }

@@ -89,7 +89,7 @@ func (g *Gateway) accounted(next http.Handler) http.Handler {
 			return
 		}
 		grant, stranger := g.Credentials.Authorize(r.Header.Get("Authorization"), security.AnyScope)
-		client, budget := clientOf(grant, r.RemoteAddr), g.holdings.streams
+		client, budget := clientOf(grant, admission.Address(r.RemoteAddr)), g.holdings.streams
 		if stranger != nil {
 			budget = g.holdings.strangers
 		} else if !conn.identified.Swap(true) {

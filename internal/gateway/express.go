@@ -16,7 +16,7 @@ var expressMethods = map[express.Method]protoreflect.Name{express.Send: "Send", 
 func (r *router) mountExpress() {
 	handle := func(ctx context.Context, call *express.Call) {
 		if handler := r.framed[surgeMethods.ByName(expressMethods[call.Method])]; handler != nil {
-			handler(ctx, call, call.RemoteAddr, call.Authorization, call.Size)
+			handler(ctx, call, call.From, call.Authorization, call.Size)
 		} else {
 			call.Refuse(refusal.New(refusal.Invalid, "there is no method %d", call.Method))
 		}

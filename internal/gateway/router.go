@@ -51,7 +51,7 @@ type frame interface {
 
 // framedHandler takes a frame through the same door as any other request: its
 // token, its limits, the budget, the queue and the metrics.
-type framedHandler func(ctx context.Context, call frame, remote, authorization string, size int64)
+type framedHandler func(ctx context.Context, call frame, address admission.Client, authorization string, size int64)
 
 // serve mounts a method that has one answer. Its requests wait for turns, unless
 // their priority is Control: routes and an operator's calls are most wanted in an overload.
@@ -85,8 +85,8 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 	}
 	d := r.newDoor(method, need, priority)
 	r.mount(method, d, connect.NewUnaryHandler(procedure(method), overConnect, r.connectOptions(method)), overREST)
-	r.framed[method] = func(ctx context.Context, call frame, remote, authorization string, size int64) {
-		v, err := d.enter(ctx, remote, authorization, call, size)
+	r.framed[method] = func(ctx context.Context, call frame, address admission.Client, authorization string, size int64) {
+		v, err := d.enter(ctx, address, authorization, call, size)
 		defer v.end()
 		req := new(Req)
 		if err == nil {

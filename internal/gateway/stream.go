@@ -193,7 +193,7 @@ func (s *stream) receive() error {
 func (s *stream) work(call *streamCall) {
 	from := s.visit // of which only what never changes is used
 	for call != nil {
-		call.method.serve(from.Context, call, from.remote, from.authorization, call.Size())
+		call.method.serve(from.Context, call, from.address, from.authorization, call.Size())
 		from.gateway.Admission.Memory.Give(from.client, call.held)
 		<-s.slots
 		if call = nil; s.spare.Add(1) <= spareWorkers {

@@ -31,19 +31,20 @@ type visit struct {
 	context.Context
 	io.ReadCloser
 	*door
-	writer                http.ResponseWriter
-	remote, authorization string
-	grant                 *security.Grant
-	client                admission.Client
-	start                 time.Time
-	held                  int
-	bodyBytes             int
-	turn                  admission.Turn
-	computed              time.Duration  // in the turns that have ended
-	entered               bool           // the controller counts it as in progress
-	queued                bool           // it has waited for its first turn
-	charged               bool           // for its refusal
-	refused               *refusal.Error // the outcome, for the metrics
+	writer        http.ResponseWriter
+	address       admission.Client
+	authorization string
+	grant         *security.Grant
+	client        admission.Client
+	start         time.Time
+	held          int
+	bodyBytes     int
+	turn          admission.Turn
+	computed      time.Duration  // in the turns that have ended
+	entered       bool           // the controller counts it as in progress
+	queued        bool           // it has waited for its first turn
+	charged       bool           // for its refusal
+	refused       *refusal.Error // the outcome, for the metrics
 }
 
 // door is what all requests for one method, over one protocol, have in common.
@@ -59,19 +60,19 @@ type door struct {
 // admit starts a visit, which must be ended even if it is refused, and returns
 // the request as its handler should see it. A stranger's body is never decoded.
 func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Request, error) {
-	v, err := d.enter(r.Context(), r.RemoteAddr, r.Header.Get("Authorization"), r.Body, r.ContentLength)
+	v, err := d.enter(r.Context(), admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), r.Body, r.ContentLength)
 	v.writer, r = w, r.WithContext(v)
 	r.Body = v
 	return v, r, err
 }
 
 // enter is admit for any protocol.
-func (d *door) enter(ctx context.Context, remote, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
-	v := &visit{Context: ctx, ReadCloser: body, door: d, remote: remote, authorization: authorization, start: time.Now()}
+func (d *door) enter(ctx context.Context, address admission.Client, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
+	v := &visit{Context: ctx, ReadCloser: body, door: d, address: address, authorization: authorization, start: time.Now()}
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
-	v.client = clientOf(v.grant, remote)
+	v.client = clientOf(v.grant, address)
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
@@ -90,9 +91,9 @@ func (v *visit) authorize() (err error) {
 }
 
 // clientOf names who is asking. Without credentials there are no tokens.
-func clientOf(grant *security.Grant, remote string) admission.Client {
+func clientOf(grant *security.Grant, address admission.Client) admission.Client {
 	if grant == nil {
-		return admission.Address(remote)
+		return address
 	}
 	return admission.Token(grant.Subject, grant.ID)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -16,6 +17,8 @@ const (
 	maxWaitingBytes     = 16 << 20
 	// An event that is already stored is only compared, which costs a small part of counting it.
 	duplicateDiscount = 8
+	// A flood gives way to a backlog from the twin of up to this, which it is likely to have caused. That of a cut takes too long.
+	shortBacklog = 10 * time.Second
 )
 
 // intake holds the requests that wait for the next entry.
@@ -98,7 +101,9 @@ func (l *leader) regulate() {
 	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
-		p.hogging, p.strained = next.Backlog.bytes, l.readers.Strained(l.tip.pairing.GetIncarnation())
+		twinBehindHere := l.tip.closed - l.tip.twinClosed
+		twinWaits := twinBehindHere < millis(shortBacklog) && l.received-l.tip.twinClosed > feed.LagNoticed
+		p.hogging, p.strained = next.Backlog.bytes, twinWaits || l.readers.Strained(l.tip.pairing.GetIncarnation())
 	}
 	l.throttle.beat(quorum.TickInterval, p)
 	l.waiting.forgive(l.env.Uptime())

@@ -74,7 +74,7 @@ type pressure struct {
 	usualBytes      int64 // accepted in the last usualSpan
 	queued          bool  // requests are being held back
 	hogging         int   // the bytes of those, if they wait for credit and are of the client that takes the most
-	strained        bool  // the ranges are about to stop for their checkpoints
+	strained        bool  // the ranges are about to stop for their checkpoints, or the twin's recent events are waiting
 	shared          bool  // there are other clients
 }
 
@@ -96,6 +96,7 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	if t.delayed || t.wary > 0 {
 		gain = eased(delay)
 	}
+	twinGain := gain // what the twin has stored must come anyway, and a flood here needn't
 	if t.strict > 0 {
 		gain = min(gain, waryGain*max(0, 1-float64(p.lag-t.leastLag)/float64(strictTo)))
 		if p.strained {
@@ -110,7 +111,7 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	t.credit = earn(t.credit, t.rate, period)
 
 	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
-	t.twinCredit = earn(t.twinCredit, max(twinShare*gain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
+	t.twinCredit = earn(t.twinCredit, max(twinShare*twinGain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
 
 	switch {
 	case !p.queued:
@@ -130,7 +131,8 @@ func earn(credit, rate float64, period time.Duration) float64 {
 
 // merge reports whether so many of the twin's bytes may be merged now, and if so counts them.
 func (t *throttle) merge(bytes int) bool {
-	if t.wary > 0 && bytes > 0 {
+	// While a flood here is held to the first sign of a lag, there is room for the twin until there is a delay.
+	if t.wary > 0 && bytes > 0 && (t.strict <= 0 || t.delayed) {
 		if t.twinCredit <= 0 {
 			if t.delayed { // the flood goes on
 				t.wary = warySpan
