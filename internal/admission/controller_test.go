@@ -94,6 +94,21 @@ func TestACrowdIsBoundedOnlyWhileTheNodeStarves(t *testing.T) {
 	}
 }
 
+func TestAModestClientIsNotTheFirstThatANewWindowRefuses(t *testing.T) {
+	c := New(1, 1<<20)
+	for range 1000 {
+		c.Enter(flooder, time.Now())
+	}
+	for range 10 {
+		c.Observe(starvedWait)
+	}
+	for i := range 100 {
+		if refused := c.Enter(writer, time.Now()); refused != nil {
+			t.Fatalf("with %d in progress: %v", i, refused)
+		}
+	}
+}
+
 func TestTheListOfTheRefusedIsShortAndKeepsTheWorst(t *testing.T) {
 	var r Refusals
 	now := time.Now()
