@@ -32,10 +32,36 @@ decides every 200 µs, and the governor samples every 100 ms.
 **Evicting** the largest holder of memory is exactly fair, but a request can only be evicted by breaking its connection, which tells the client nothing. Keeping room free needs no eviction. The usual rule from
 switch buffers, that a holder may have as much as is left free, lets twelve tokens in a row leave 64 KiB. Dividing by the holder's rank leaves 20 MiB.
 
+## What it does
+
+`scripts/flood` holds all six nodes to three cores, which take 1.5M to 2.5M events/s. An ordinary token sends 20,000 events/s to each region and reads at every node, beside a flooder that never waits.
+Each row is one run of 20 or 30 s, from the flood's first moment. The machine had a load average of 25 to 90 on 32 cores, and the nodes were given a higher priority than the rest.
+
+| the flooder offers, a second | it gets | ordinary: refused | ack p99 | partial reads |
+|---|--:|--:|--:|--:|
+| 20M packed events, **before** (f165dd1) | 1.3M | 1,255 | 1.7 s; 9.3 s by the Go client | 34 of 1,075 |
+| 25M packed events | 1.4M to 1.8M | 0 | 337 to 391 ms | 0 |
+| 50M equal events | 2.4M | 0 | 356 ms | 0 |
+| 20M by the Go client, to both regions | 1.9M | 0 | 268 ms | 0 |
+| 2.4M by the Go client, beside an ordinary 300,000 a region | 0.9M | 0 | 154 ms, from 85 | 0 |
+| 3.9M cells read | 245,000 | 0 | 314 ms | 0 |
+| 4.2M events in JSON, on 4,000 connections | 790,000 | 0 | **540 ms** | 0 |
+| 14,000 requests of one event, likewise | 10,000 | 0 | **735 ms** | 0 |
+| 15M packed events, to both regions | 1.1M | 0 | **898 ms** | **222 of 1,791** |
+
+In the last three, what the nodes can't refuse takes much of their cores: a thousand handshakes a second at first, and then reading 150 to 400 MB/s of bodies to throw them away.
+A flooder's new connections are known only by address, so an ordinary client at the same address waits behind them.
+
+The attack with 64 senders of equal events has 0 of 250 reads partial. `paused-owner` at scale 0.1 on three cores was steady again in 10 s, with 8.6 GiB of 12.8.
+On the normal path, eight runs each at scale 0.25 gave 302,000 events a CPU-second before and 293,000 after, each ±12,000. A profile puts all of admission at about 1% of a node.
+
 ## Wrong guesses
 
 - **That fair shares would be enough.** With only those, the ordinary client was no longer refused, but the throttle still ran the region at a lag of 700 ms with every core busy: ack p99 1.6 s, and 132 of 1,201 reads partial.
   So the throttle has a strict curve while it holds a flood back, which stops at 500 ms above the least lag seen. The flooder got more by it, not less: 2.0M events/s against 1.4M.
+- **That the lag shows an overload in time.** A flood into one cell had no lag at all, and then 1.5 s of it, every 7 s: its range had stopped for a checkpoint, and 9 to 53 of 250 reads were partial. A node now
+  says that it is strained at half of its limit on unsaved events. The limit rose by half, so that the twin, which hears no such thing from us, has room too.
+- **That recent use tells who floods.** While a lag is made up the flooder gets nothing, and within a second a large steady sender had had more, and was refused in its place. So a shard also remembers whom it has refused.
 - **That slow accepting could just go.** Four thousand handshakes at once stopped the nodes for 5 s, and logs lost their leaders.
 - **That 64 idle connections to a peer were plenty.** Under a flood of small forwarded writes, dialling the rest again and again took a quarter of the CPU.
 - **That the flooder and the measuring client could share a process.** Seconds of what looked like the nodes' delay were the flooder's own handshakes.
