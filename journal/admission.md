@@ -62,6 +62,7 @@ On the normal path, eight runs each at scale 0.25 gave 302,000 events a CPU-seco
 - **That the lag shows an overload in time.** A flood into one cell had no lag at all, and then 1.5 s of it, every 7 s: its range had stopped for a checkpoint, and 9 to 53 of 250 reads were partial. A node now
   says that it is strained at half of its limit on unsaved events. The limit rose by half, so that the twin, which hears no such thing from us, has room too.
 - **That recent use tells who floods.** While a lag is made up the flooder gets nothing, and within a second a large steady sender had had more, and was refused in its place. So a shard also remembers whom it has refused.
+- **That half of the cores is a safe bound on recounts.** On a machine with a load average of 190, they took what little a node had, and 38 of 50 ordinary writes failed. Their slots now follow the same signal as the window.
 - **That slow accepting could just go.** Four thousand handshakes at once stopped the nodes for 5 s, and logs lost their leaders.
 - **That 64 idle connections to a peer were plenty.** Under a flood of small forwarded writes, dialling the rest again and again took a quarter of the CPU.
 - **That the flooder and the measuring client could share a process.** Seconds of what looked like the nodes' delay were the flooder's own handshakes.

@@ -47,19 +47,20 @@ type Controller struct {
 	Memory *Budget
 	CPU    *Queue
 	// Background is for reads that go to the disk. One cell of those can compute for a
-	// second, so they have slots of their own, which leave half of the cores alone.
+	// second, so they have slots of their own, which leave half of the cores alone, and more while others wait.
 	Background *Queue
 	Refusals   Refusals
 
 	cores int
 
-	mu       sync.Mutex
-	inside   map[Flow]int   // requests in progress
-	total    int            // their sum
-	window   int            // how many there may be; zero for any number
-	arrivals Fair[struct{}] // each by how many its flow had in progress; counted only while there is a window
-	starved  int            // samples in a row
-	debts    map[Flow]debt
+	mu              sync.Mutex
+	inside          map[Flow]int   // requests in progress
+	total           int            // their sum
+	window          int            // how many there may be; zero for any number
+	arrivals        Fair[struct{}] // each by how many its flow had in progress; counted only while there is a window
+	backgroundSlots int
+	starved         int // samples in a row
+	debts           map[Flow]debt
 }
 
 // debt is what a flow owes for requests that were refused.
@@ -72,7 +73,8 @@ type debt struct {
 func New(cores int, bytes int64) *Controller {
 	// The spare slot keeps one turn that waits for a lock from stopping a small node.
 	return &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
-		Background: NewQueue("CPU for past windows", max(cores/2, 1)), cores: cores, inside: map[Flow]int{}, debts: map[Flow]debt{}}
+		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
+		cores: cores, inside: map[Flow]int{}, debts: map[Flow]debt{}}
 }
 
 // Enter lets a request in, before its body is read. Unless it refuses, call Leave.
@@ -120,7 +122,7 @@ func (c *Controller) Leave(f Flow) {
 
 // Observe takes the controller's one signal, ten times a second: how long a goroutine
 // had to wait to run. It halves the window of requests in progress while the node is
-// starved, and otherwise widens it until it is out of sight.
+// starved, and otherwise widens it until it is out of sight. Background work gives way first, and comes back last.
 //
 // The queue sees only what requests compute in their turns. Once logs lose their
 // leaders, most of the cost is outside those: each request goes from peer to peer for
@@ -146,6 +148,12 @@ func (c *Controller) Observe(delay time.Duration) {
 	default:
 		c.window += c.window / 16
 	}
+	if c.starved > 0 {
+		c.backgroundSlots = max(c.backgroundSlots/2, 1)
+	} else if c.window == 0 && c.backgroundSlots < c.cores/2 {
+		c.backgroundSlots++
+	}
+	c.Background.resize(c.backgroundSlots)
 	now := time.Now()
 	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return d.paidAt.Before(now) })
 }

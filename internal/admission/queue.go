@@ -55,11 +55,12 @@ type Queue struct {
 	resource string
 	memory   time.Duration
 
-	mu      sync.Mutex
-	free    []time.Duration // slots, each as how much of its slice is used
-	clients Fair[backlog]
-	clock   time.Duration // moves as turns end, by the time between them, except in stalls
-	readAt  time.Time     // when clock was last moved
+	mu             sync.Mutex
+	free           []time.Duration // slots, each as how much of its slice is used
+	slots, surplus int             // how many there should be, and how many more are still in use
+	clients        Fair[backlog]
+	clock          time.Duration // moves as turns end, by the time between them, except in stalls
+	readAt         time.Time     // when clock was last moved
 }
 
 // backlog is one client's waiters, by priority.
@@ -78,7 +79,23 @@ type waiter struct {
 
 // NewQueue returns a queue whose refusals name resource.
 func NewQueue(resource string, slots int) *Queue {
-	return &Queue{resource: resource, memory: time.Duration(slots) * turnMemory, free: make([]time.Duration, slots)}
+	return &Queue{resource: resource, memory: time.Duration(slots) * turnMemory, free: make([]time.Duration, slots), slots: slots}
+}
+
+// resize changes the number of slots. Those in use go as their turns end.
+func (q *Queue) resize(slots int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for ; q.slots < slots; q.slots++ {
+		q.pass(0, time.Now())
+	}
+	for ; q.slots > slots; q.slots-- {
+		if len(q.free) > 0 {
+			q.free = q.free[1:]
+		} else {
+			q.surplus++
+		}
+	}
 }
 
 // Turn is the right to compute. The zero value is none.
@@ -211,6 +228,10 @@ func (t *Turn) End() (took time.Duration) {
 
 // pass gives a slot to the next waiter, if there is one.
 func (q *Queue) pass(slice time.Duration, now time.Time) {
+	if q.surplus > 0 {
+		q.surplus--
+		return
+	}
 	for s := q.clients.Next(); s != nil; s = q.clients.Next() {
 		q.shed(&s.Backlog, now)
 		l := s.Backlog.next()

@@ -133,3 +133,23 @@ func TestAClientsOwnReadsComeBeforeItsWritesAndDoNotShutThemOut(t *testing.T) {
 		}
 	})
 }
+
+func TestBackgroundWorkGivesWayWhileTheNodeStarves(t *testing.T) {
+	inRig(t, 8, func(r *rig) {
+		c := New(16, 1<<20)
+		r.Queue = c.Background
+		r.offer(Flow{flooder.Client, Read}, 50*time.Millisecond, 1000, 13)
+		for _, step := range []struct {
+			delay time.Duration
+			want  int64
+		}{{0, 8}, {starvedWait, 1}, {0, 8}} {
+			for range 40 {
+				c.Observe(step.delay)
+				time.Sleep(100 * time.Millisecond)
+			}
+			if synctest.Wait(); r.working.Load() != step.want {
+				t.Errorf("with a delay of %v, %d work at once", step.delay, r.working.Load())
+			}
+		}
+	})
+}
