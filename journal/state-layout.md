@@ -1,5 +1,7 @@
 # The layout of the windows
 
+The tallies and the actors have since been [packed](packing.md), which has the present figures.
+
 ## The problem
 
 Four copies of the state see every event, and cores are the bill. At the standard load a copy holds 1.8 billion events over 3M cells, from one with 129,000 events
