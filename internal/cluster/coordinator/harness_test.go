@@ -131,6 +131,7 @@ func start(nodes ...*testNode) {
 			defer close(done)
 			exited <- c.Run(ctx)
 			server.Close()
+			listener.Close() // Serve may not have begun, and the node may be started again at once
 		}()
 		n.Coordinator, n.exited, n.stop = c, exited, func() { cancel(); <-done }
 	}
