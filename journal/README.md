@@ -26,6 +26,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
+| [moves](moves.md) | Why a move has no fixed pace, where a restart's time goes, and why a standby counts every event |
 | [fan-out](fan-out.md) | How hundreds of nodes read every shard, and what limits one shard |
 | [compare](compare.md) | How to compare the regions without stopping traffic |
 | [overrides](overrides.md) | How the regions come to agree after `region abandon`, and how they know all the time whether they do |

@@ -1,5 +1,7 @@
 # Moving beneath live traffic
 
+Of what follows, only the way in which a load gives way is still so. [The fixed paces are gone](moves.md).
+
 ## The problem
 
 `concert` must keep the steady gate for other cells on a tenth of the cores. With all eight nodes on 3 cores, single reads had a p99 of 43 ms against 20, and acks of up to 190 against 100.
