@@ -4,7 +4,7 @@ from check_prices import first_sights
 from evidence import *
 from world import *
 
-RESCALE, CUT, ONE_NODE = {"rescale"}, {"cut", "one_way_cut", "severed"}, {"kill", "freeze", "wipe", "rollback", "flip", "power_loss"}
+RESCALE, CUT, ONE_NODE = {"rescale"}, {"cut", "one_way_cut", "flapping_cut", "severed"}, {"kill", "freeze", "wipe", "rollback", "flip", "power_loss"}
 HARMLESS = RESCALE | {"witness_kill"}
 
 

@@ -5,6 +5,7 @@ DIR gets cluster/ and record/. It exits as verdict.py does.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -18,7 +19,8 @@ import time
 from world import *
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-ANY_CLUSTER = "kill freeze wipe rollback flip zone_move cut one_way_cut cut_and_kill rescale region_kill region_freeze stale_majority blackout region_loss".split()
+ANY_CLUSTER = """kill freeze wipe rollback flip zone_move cut one_way_cut flapping_cut rescale region_kill region_freeze stale_majority blackout region_loss
+    cut_and_kill move_and_kill move_and_cut rescale_and_kill""".split()
 WITH_WITNESS = "isolate witness_kill".split()
 
 
@@ -150,6 +152,35 @@ class Driver:
         old = self.one(region)
         self.run("cluster", "add", "--region", region)
         self.run("cluster", "remove", old["name"])
+
+    def flapping_cut(self, _):
+        for _ in range(6):
+            with self.severed():
+                time.sleep(random.uniform(0.2, 3))
+            time.sleep(random.uniform(0, 1))
+
+    @contextlib.contextmanager
+    def meanwhile(self, work, *args):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            done = pool.submit(work, *args)
+            time.sleep(random.uniform(0.1, 0.8))
+            yield
+            done.result()
+
+    def move_and_kill(self, region):
+        with self.noted("zone_move", region), self.meanwhile(self.zone_move, region):
+            with self.dead([self.one(side) for side in REGIONS]):
+                time.sleep(4)
+
+    def move_and_cut(self, region):
+        with self.noted("zone_move", region), self.meanwhile(self.zone_move, region):
+            self.flapping_cut(region)
+
+    def rescale_and_kill(self, region):
+        old = self.one(region)
+        self.run("cluster", "add", "--region", region)
+        with self.meanwhile(self.run, "cluster", "remove", old["name"]), contextlib.suppress(ProcessLookupError):
+            os.kill(old["pid"], signal.SIGKILL)
 
     def take_over(self, region):
         with self.noted("silent" if self.witness else "dead", region):
