@@ -238,7 +238,7 @@ def main():
     parser.add_argument("--bin", default=HERE + "/../../bin/twinsurge")
     parser.add_argument("--witness", action="store_true")
     parser.add_argument("--faults", help="a list with commas, in place of all in a random order: " + " ".join(ANY_CLUSTER + WITH_WITNESS))
-    parser.add_argument("--seed", type=int, default=random.getrandbits(31), help="of the faults")
+    parser.add_argument("--seed", type=int, default=random.getrandbits(31), help="of the order of the faults, and their regions")
     parser.add_argument("--rate", default="10000", help="bulk events a second")
     args = parser.parse_args()
     random.seed(args.seed)
@@ -253,9 +253,8 @@ def main():
         driver.mend()
         recorder = subprocess.Popen([sys.executable, HERE + "/record.py", record, "--rate", args.rate, *[node["url"] for node in driver.nodes()]])
         try:
-            for kind in kinds:
+            for kind, region in [(kind, random.choice(REGIONS)) for kind in kinds]:
                 time.sleep(7)
-                region = random.choice(REGIONS)
                 print(time.strftime("%T"), kind, region, flush=True)
                 driver.cause(kind, region)
             time.sleep(7)
