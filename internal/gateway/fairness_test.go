@@ -73,6 +73,9 @@ func TestAReadersStreamsDoNotStopWrites(t *testing.T) {
 	})
 }
 
+// longestRefusal outlasts the holding of a refusal, until which its memory is not given back.
+const longestRefusal = time.Second
+
 // unfinished is the rest of a body, which never comes.
 type unfinished struct{ context.Context }
 
@@ -85,8 +88,10 @@ func TestASlowWritersBodiesDoNotStopAnothers(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 8 << 20 }).nodes[0][1]
 		defer crowd(t, 200, func(ctx context.Context, i int) { // ever smaller, to fill what is left
+			time.Sleep(time.Duration(i) * longestRefusal)
 			n.from(ctx, greedy, "/v1/events", io.MultiReader(strings.NewReader(strings.Repeat(" ", 1<<20>>(i/8))), unfinished{ctx}))
 		})()
+		time.Sleep(200 * longestRefusal)
 		n.wantOnlyGreedyRefused(t, "request memory")
 	})
 }
@@ -107,12 +112,16 @@ func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
 	for name, at := range map[string]int{"at a replica": 1, "forwarded": 0} {
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
-				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 256<<20) }).nodes[0][at]
+				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 1<<30) }).nodes[0][at]
 				end := (testNow.Second() - 10).Millis()
 				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(slices.Repeat([]string{testCell.String()}, maxCells), `","`), end)
 				defer time.Sleep(recountPatience + time.Second) // until what was forwarded has given up
-				defer crowd(t, 20, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", strings.NewReader(body)) })()
+				defer crowd(t, 40, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", strings.NewReader(body)) })()
 				for range 10 {
+					n.Admission.Observe(time.Second) // the node starves
+					if w := n.from(t.Context(), greedy, "/v1/cells/"+testCell.String(), nil); w.Code != http.StatusOK {
+						t.Fatalf("the same client's live read: %d %s", w.Code, w.Body)
+					}
 					start := time.Now()
 					w := n.from(t.Context(), ordinary, fmt.Sprintf("/v1/cells/%v?window_end_ms=%d", cellsAround(3)[2], end), nil)
 					if w.Code != http.StatusOK || time.Since(start) > 2*recountTime {

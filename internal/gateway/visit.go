@@ -41,6 +41,7 @@ type visit struct {
 	bodyBytes     int
 	turn          admission.Turn
 	computed      time.Duration  // in the turns that have ended
+	small         bool           // by its announced size
 	entered       bool           // the controller counts it as in progress
 	queued        bool           // it has waited for its first turn
 	charged       bool           // for its refusal
@@ -72,7 +73,7 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
-	v.client = clientOf(v.grant, address)
+	v.client, v.small = clientOf(v.grant, address), announced >= 0 && announced <= glanceBytes
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
@@ -98,7 +99,13 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 	return admission.Token(grant.Subject, grant.ID)
 }
 
-func (v *visit) flow() admission.Flow { return admission.Flow{Client: v.client, Priority: v.priority} }
+// flow keeps a client's small reads apart from its large ones, as far as their size is known beforehand.
+func (v *visit) flow() admission.Flow {
+	if v.priority == admission.Read && v.small {
+		return admission.Flow{Client: v.client, Priority: admission.Glance}
+	}
+	return admission.Flow{Client: v.client, Priority: v.priority}
+}
 
 // awaitTurn waits in the queue, the first time that it is called: once the body has been read.
 func (v *visit) awaitTurn() error {
