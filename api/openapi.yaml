@@ -1088,6 +1088,15 @@ components:
                     type: integer
                     description: Added to demand and to supply.
                     format: uint32
+                target:
+                    type: string
+                    description: |-
+                        A CEL expression that gives the target as a double, in place of weights and cushion. It may read
+                         riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900.
+                deadband:
+                    type: number
+                    description: How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
+                    format: double
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanHistoryResponse:
             type: object

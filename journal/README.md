@@ -45,6 +45,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | [history](history.md) | Where every publication is kept, and what that costs |
 | [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
+| [targets](targets.md) | How a rule's own formula and its deadband are bounded and kept current |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |

@@ -417,7 +417,12 @@ type Rule struct {
 	// Of the distinct counts of the 60, 300 and 900 s windows.
 	Weights []uint32 `protobuf:"varint,4,rep,packed,name=weights,proto3" json:"weights,omitempty"`
 	// Added to demand and to supply.
-	Cushion       *uint32 `protobuf:"varint,5,opt,name=cushion,proto3,oneof" json:"cushion,omitempty"`
+	Cushion *uint32 `protobuf:"varint,5,opt,name=cushion,proto3,oneof" json:"cushion,omitempty"`
+	// A CEL expression that gives the target as a double, in place of weights and cushion. It may read
+	// riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900.
+	Target *string `protobuf:"bytes,6,opt,name=target,proto3,oneof" json:"target,omitempty"`
+	// How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
+	Deadband      *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +488,20 @@ func (x *Rule) GetWeights() []uint32 {
 func (x *Rule) GetCushion() uint32 {
 	if x != nil && x.Cushion != nil {
 		return *x.Cushion
+	}
+	return 0
+}
+
+func (x *Rule) GetTarget() string {
+	if x != nil && x.Target != nil {
+		return *x.Target
+	}
+	return ""
+}
+
+func (x *Rule) GetDeadband() float64 {
+	if x != nil && x.Deadband != nil {
+		return *x.Deadband
 	}
 	return 0
 }
@@ -791,17 +810,21 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x0eLiftCapRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xa2\x01\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xf8\x01\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
 	"\x04step\x18\x03 \x01(\x01H\x01R\x04step\x88\x01\x01\x12\x18\n" +
 	"\aweights\x18\x04 \x03(\rR\aweights\x12\x1d\n" +
-	"\acushion\x18\x05 \x01(\rH\x02R\acushion\x88\x01\x01B\x06\n" +
+	"\acushion\x18\x05 \x01(\rH\x02R\acushion\x88\x01\x01\x12\x1b\n" +
+	"\x06target\x18\x06 \x01(\tH\x03R\x06target\x88\x01\x01\x12\x1f\n" +
+	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01B\x06\n" +
 	"\x04_maxB\a\n" +
 	"\x05_stepB\n" +
 	"\n" +
-	"\b_cushion\"\xd2\x01\n" +
+	"\b_cushionB\t\n" +
+	"\a_targetB\v\n" +
+	"\t_deadband\"\xd2\x01\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1b\n" +

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,7 +20,7 @@ import (
 
 func newPolicyCommand() *cobra.Command {
 	return withSubcommands(&cobra.Command{Use: "policy", Short: "Change the rules that prices are made by, live"},
-		newPolicyShowCommand(), newPolicySetCommand(), newPolicyUnsetCommand(), newPolicyPutCommand(), newPolicyLogCommand())
+		newPolicyShowCommand(), newPolicySetCommand(), newPolicyUnsetCommand(), newPolicyCheckCommand(), newPolicyPutCommand(), newPolicyLogCommand())
 }
 
 func newPolicyShowCommand() *cobra.Command {
@@ -40,7 +41,7 @@ func newPolicySetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set",
 		Short: "Add or change the rule for an area",
-		Long: `Changes the numbers that you give in the rule that has exactly these areas. If there
+		Long: `Changes the fields that you give in the rule that has exactly these areas. If there
 is none, it adds one: before all others, or after them if it is for everywhere.`,
 		Example: `  twinsurge policy set --max 3 --dir /tmp/surge
   twinsurge policy set --area 40.64,-73.78,3km --max 2 --step 0.2 --dir /tmp/surge`,
@@ -51,7 +52,9 @@ is none, it adds one: before all others, or after them if it is for everywhere.`
 	step := flags.Float64("step", 0, "the most that a multiplier moves in a second")
 	weights := flags.Int32Slice("weights", nil, "of the 1, 5 and 15 minute windows")
 	cushion := flags.Uint32("cushion", 0, "added to demand and to supply")
-	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion")
+	target := flags.String("target", "", "a CEL expression for the target, in place of the weights and the cushion; empty to remove it")
+	deadband := flags.Float64("deadband", 0, "how far a target must be from the multiplier to move it")
+	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion", "target", "deadband")
 	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
 		cells, err := parseAreas(*areas, resolution)
 		r := &apiv1.Rule{Areas: cells}
@@ -70,6 +73,14 @@ is none, it adds one: before all others, or after them if it is for everywhere.`
 		}
 		if flags.Changed("cushion") {
 			r.Cushion = cushion
+		}
+		if flags.Changed("target") {
+			if r.Target = target; *target == "" {
+				r.Target = nil
+			}
+		}
+		if flags.Changed("deadband") {
+			r.Deadband = deadband
 		}
 		if flags.Changed("weights") {
 			r.Weights = nil
@@ -118,22 +129,12 @@ If the file has a version, it is refused unless that is still the one in force.`
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		var data []byte
-		if args[0] == "-" {
-			data, err = io.ReadAll(cmd.InOrStdin())
-		} else {
-			data, err = os.ReadFile(args[0])
-		}
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		policy, versioned, err := readPolicy(cmd, args[0])
 		if err != nil {
 			return err
 		}
-		policy := new(apiv1.Policy)
-		var has struct{ Version any }
-		if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
-			return fmt.Errorf("%s: %w", args[0], err)
-		}
-		if has.Version == nil {
+		if !versioned {
 			current, err := c.Policy(ctx)
 			if err != nil {
 				return err
@@ -142,6 +143,25 @@ If the file has a version, it is refused unless that is still the one in force.`
 		}
 		return putPolicy(ctx, cmd, c, policy, *asJSON)
 	})
+}
+
+// readPolicy reads a file, or standard input if its name is -.
+func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versioned bool, err error) {
+	var data []byte
+	if name == "-" {
+		data, err = io.ReadAll(cmd.InOrStdin())
+	} else {
+		data, err = os.ReadFile(name)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	policy = new(apiv1.Policy)
+	var has struct{ Version any }
+	if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
+		return nil, false, fmt.Errorf("%s: %w", name, err)
+	}
+	return policy, has.Version != nil, nil
 }
 
 func putPolicy(ctx context.Context, cmd *cobra.Command, c *client.Client, edited *apiv1.Policy, asJSON bool) error {
@@ -177,10 +197,11 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 		fmt.Fprintln(out, "no rules: the default prices every cell")
 		return nil
 	}
-	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION")
+	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION", "DEADBAND", "TARGET")
 	for i, r := range p.Rules {
 		t.row(i, describeAreas(r.Areas), either(r.Max != nil, fmt.Sprintf("%.1f", r.GetMax()), "-"), either(r.Step != nil, fmt.Sprintf("%.1f", r.GetStep()), "-"),
-			either(r.Weights != nil, fmt.Sprint(r.Weights), "-"), either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "-"))
+			either(r.Weights != nil, fmt.Sprint(r.Weights), "-"), either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "-"),
+			either(r.Deadband != nil, fmt.Sprintf("%.1f", r.GetDeadband()), "-"), cmp.Or(strings.Join(strings.Fields(r.GetTarget()), " "), "-"))
 	}
 	t.flush()
 	return nil

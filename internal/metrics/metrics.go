@@ -28,6 +28,8 @@ type Node struct {
 	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
 	// Levels counts cells by their multipliers. It may be nil.
 	Levels func() map[rule.Tenths]uint64
+	// TargetFailures may be nil too.
+	TargetFailures func() uint64
 }
 
 // NewRegistry returns the node's metrics, with those of its process and of the Go runtime.
@@ -59,6 +61,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.ranges(copies)
 	if c.Levels != nil {
 		s.levels(c.Levels())
+	}
+	if c.TargetFailures != nil {
+		s.counter("target_failures_total", "Times that a rule's target gave no number for a cell, whose multiplier then stayed as it was.", c.TargetFailures())
 	}
 }
 

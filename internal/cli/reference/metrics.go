@@ -57,7 +57,7 @@ func gatherMetrics() ([]*dto.MetricFamily, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{},
+	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{}, TargetFailures: func() uint64 { return 0 },
 		Report: func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 			serving := filled(new(apiv1.RangeCopy))
 			serving.State = "serving"

@@ -13,6 +13,7 @@ package publisher
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -61,6 +62,8 @@ type Publisher struct {
 
 	candidacy   lease.Candidacy // as last sent
 	candidacyAt time.Duration
+
+	failures atomic.Uint64 // of formulas
 
 	// These are kept for their memory.
 	step board.Step

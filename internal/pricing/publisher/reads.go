@@ -39,17 +39,20 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	}
 
 	out := board.Publication{Quote: r.Quote(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), through)}
-	distinct, _ := locked.Windows().Distinct(cell)
+	distinct, slot := locked.Windows().Distinct(cell)
 	terms := book.For(cell)
 	demand, supply := terms.Weigh(&distinct.Riders), terms.Weigh(&distinct.Drivers)
 	target, heldBy := terms.Target(demand, supply)
+	if terms.Formula != nil {
+		target, heldBy = terms.Evaluate(inputs(locked.Windows(), slot, distinct))
+	}
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = demand, supply, book.Version
 	}
 	switch {
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
-	case out.Value == target:
+	case out.Value == terms.Goal(out.Value, target):
 	case r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy:
 		out.Watermark = min(out.Watermark, r.checkedAt)
 	default: // the holder's first step is a moment away, and spares the reader a partial answer
@@ -72,6 +75,9 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 	})
 	return v, marks, err
 }
+
+// TargetFailures counts the times that a formula gave no target for a cell which this node was pricing.
+func (p *Publisher) TargetFailures() uint64 { return p.failures.Load() }
 
 // Levels counts the cells by their multipliers, whichever region prices them, over the ranges whose leases this node holds.
 func (p *Publisher) Levels() map[rule.Tenths]uint64 {

@@ -33,6 +33,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if now := (premises{book, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
+		locked.Windows().WatchRides(book.CountsEvents)
 	}
 	p.move(s, r, locked.Windows(), tenure)
 	if s.Claims() {
@@ -75,18 +76,19 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
 	now := max(p.env.Now(), tenure.Stamp)
 	windows.Changed(func(changes []window.Change) {
-		aims := p.aim(r, changes, tenure)
+		aims := p.aim(r, windows, changes, tenure)
 		r.Prefetch(len(aims), func(i int) event.Cell { return aims[i].cell })
 		for i := range aims {
 			a := &aims[i]
 			q := r.Quote(a.cell)
-			if q.Value == a.target && (r.settled[a.slot] != unsettled || !r.inFlight()) { // or the step in flight may yet move it
+			goal := a.terms.Goal(q.Value, a.target)
+			if q.Value == goal && (r.settled[a.slot] != unsettled || !r.inFlight()) { // or the step in flight may yet move it
 				r.settled[a.slot] = a.target
 				continue
 			}
 			r.settled[a.slot] = unsettled
 			windows.Repeat(a.slot)
-			if next, moved := q.Toward(a.target, a.terms, now); moved {
+			if next, moved := q.Toward(goal, a.terms, now); moved {
 				next.Demand, next.Supply, next.Policy = a.demand, a.supply, r.premises.book.Version
 				if next.Value == a.terms.Ceiling && (a.capped || q.Value > next.Value) {
 					next.Cap = a.terms.Cap
@@ -110,7 +112,7 @@ type aim struct {
 }
 
 // aim returns the changed cells that may need a step. They are valid until the next call.
-func (p *Publisher) aim(r *priced, changes []window.Change, tenure lease.Tenure) []aim {
+func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Change, tenure lease.Tenure) []aim {
 	for len(r.settled) <= int(changes[len(changes)-1].Slot) {
 		r.settled = append(r.settled, unsettled)
 	}
@@ -120,6 +122,9 @@ func (p *Publisher) aim(r *priced, changes []window.Change, tenure lease.Tenure)
 		terms := r.premises.book.For(c.Cell)
 		demand, supply := terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers)
 		target, heldBy := terms.Target(demand, supply)
+		if terms.Formula != nil {
+			target, heldBy = p.evaluate(terms, windows, c, tenure)
+		}
 		if r.settled[c.Slot] == target {
 			continue
 		}
@@ -130,6 +135,22 @@ func (p *Publisher) aim(r *priced, changes []window.Change, tenure lease.Tenure)
 		}
 	}
 	return p.aims
+}
+
+// evaluate spares the formula the cells that the twin prices.
+func (p *Publisher) evaluate(terms rule.Terms, windows *window.Range, c *window.Change, tenure lease.Tenure) (target rule.Tenths, heldBy uint64) {
+	if _, owned := p.owns(c.Cell.Zone(), tenure); !owned {
+		return rule.Par, 0
+	}
+	if target, heldBy = terms.Evaluate(inputs(windows, c.Slot, c.Distinct)); target == rule.Failed {
+		p.failures.Add(1)
+	}
+	return target, heldBy
+}
+
+func inputs(windows *window.Range, slot window.Slot, distinct window.Distinct) rule.Inputs {
+	requests, trips := windows.Rides(slot)
+	return rule.Inputs{Drivers: distinct.Drivers, Riders: distinct.Riders, Requests: requests, Trips: trips}
 }
 
 func byCell(a, b board.Dated) int { return cmp.Compare(a.Cell, b.Cell) }

@@ -9,11 +9,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/formula"
 	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
-const maxReasonBytes = 1000
+const (
+	maxReasonBytes = 1000
+	// maxTargets bounds the time for which compiling a policy holds up the log's leader, and each node's feed.
+	maxTargets = 16
+)
 
 // CapID writes the ID of a cap, or "" for none.
 func CapID(id uint64) string {
@@ -63,14 +68,33 @@ func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) 
 }
 
 func parseRules(in []*apiv1.Rule, cluster *settings.Cluster) (clauses []rule.Clause, _ error) {
+	compiled := targets{}
 	for i, r := range in {
 		c, err := parseRule(r, cluster)
+		if err == nil && r.Target != nil {
+			c.Formula, err = compiled.formula(*r.Target)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("rules[%d].%w", i, err)
 		}
 		clauses = append(clauses, c)
 	}
 	return clauses, nil
+}
+
+// targets holds one policy's formulas, by their text.
+type targets map[string]*rule.Formula
+
+func (t targets) formula(text string) (_ *rule.Formula, err error) {
+	if t[text] != nil {
+		return t[text], nil
+	} else if len(t) == maxTargets {
+		return nil, fmt.Errorf("target: it costs too much: a policy may have %d different ones, which any number of rules may share", maxTargets)
+	}
+	if t[text], err = formula.Compile(text); err != nil {
+		return nil, fmt.Errorf("target: %w", err)
+	}
+	return t[text], nil
 }
 
 func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err error) {
@@ -84,6 +108,9 @@ func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err er
 		if c.Step, err = rule.TenthsOf(*in.Step); err != nil {
 			return c, fmt.Errorf("step: %w", err)
 		}
+	}
+	if c.Deadband, err = rule.TenthsOf(in.GetDeadband()); err != nil {
+		return c, fmt.Errorf("deadband: %w", err)
 	}
 	if in.Cushion != nil {
 		c.Cushion = uint64(*in.Cushion)
@@ -114,12 +141,17 @@ func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ e
 }
 
 // book indexes the policy and the caps that are in force at a commit time.
-func (r *Register) book(at event.Millis, cluster *settings.Cluster) (_ *rule.Book, err error) {
-	policy := rule.Policy{Version: r.Policy().Version}
-	if policy.Clauses, err = parseRules(r.Policy().Rules, cluster); err != nil {
+func (r *Register) book(at event.Millis, cluster *settings.Cluster) (*rule.Book, error) {
+	inForce := r.Caps(at)
+	return Book(r.Policy(), inForce, cluster)
+}
+
+// Book indexes a policy and some caps, or names the first mistake in them.
+func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster) (_ *rule.Book, err error) {
+	policy := rule.Policy{Version: in.Version}
+	if policy.Clauses, err = parseRules(in.Rules, cluster); err != nil {
 		return nil, err
 	}
-	inForce := r.Caps(at)
 	caps := make([]rule.Cap, len(inForce))
 	for i, c := range inForce {
 		if caps[i], err = parseCap(c, cluster); err != nil {

@@ -29,6 +29,8 @@ type Cap struct {
 // ahead, so the time doesn't depend on how many rules and caps there are. It is never changed.
 type Book struct {
 	Version uint64 // of the policy
+	// CountsEvents says that some rule's Formula does.
+	CountsEvents bool
 
 	rules []Rule   // the policy's, and then the default
 	caps  []uint64 // their IDs, after a zero for none
@@ -68,6 +70,7 @@ func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 	}
 	for i, c := range policy.Clauses {
 		b.rules = append(b.rules, c.Rule)
+		b.CountsEvents = b.CountsEvents || c.Formula != nil && c.Formula.CountsEvents
 		add(c.Areas, match{rule: int32(i), ceiling: none.ceiling})
 	}
 	b.rules = append(b.rules, fallback)

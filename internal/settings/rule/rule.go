@@ -40,6 +40,10 @@ type Rule struct {
 	Cushion uint64    // added to demand and to supply, so that a quiet cell doesn't swing
 	Max     Tenths
 	Step    Tenths // the most that a price moves in a second
+
+	// Only a policy sets these.
+	Formula  *Formula // gives the target in place of Weights and Cushion, unless it is nil
+	Deadband Tenths   // how far a target must be from the price to move it
 }
 
 // Default is the rule that the README describes.

@@ -99,3 +99,14 @@ func BenchmarkFor(b *testing.B) {
 		book.For(cells[i%len(cells)])
 	}
 }
+
+func TestAPriceRestsInTheDeadbandButObeysCapsAndReturnsToPar(t *testing.T) {
+	terms := Terms{Rule: &Rule{Deadband: 3}, Ceiling: 30}
+	for _, c := range []struct{ price, target, goal Tenths }{
+		{20, 22, 20}, {20, 18, 20}, {20, 23, 23}, {20, 17, 17}, {11, Par, Par}, {31, 30, 30}, {31, 29, 30}, {20, Failed, 20}, {40, Failed, 30},
+	} {
+		if goal := terms.Goal(c.price, c.target); goal != c.goal {
+			t.Errorf("%+v: got %v", c, goal)
+		}
+	}
+}

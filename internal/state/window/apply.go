@@ -97,6 +97,9 @@ func (r *Range) count(events []event.Event) {
 	r.aimAtIndex(b, part(0))
 	for i := -1; i*batchEvents < len(events); i++ {
 		r.countEvents(b, part(i))
+		if l.ridesWatched {
+			l.noteRideEvents(b, part(i))
+		}
 		l.aim(drivers, pings)
 		l.aim(riders, requests)
 		r.findSlots(b, part(i+1))

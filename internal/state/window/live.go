@@ -38,6 +38,8 @@ type live struct {
 	actors  actors
 	carries map[counter]uint64 // the multiple of 2^32 in each window count that has one
 
+	ridesWatched bool
+
 	wheel      *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
 	sheetBytes int64
 	settled    event.Second   // sheets up to this one have had their first combining
@@ -122,6 +124,9 @@ func (l *live) release(at event.Second) {
 	for _, t := range w.tallies {
 		l.count(at, t)
 	}
+	if l.ridesWatched {
+		l.noteRideTallies(w.tallies)
+	}
 	var batch sightBatches
 	for role, sightings := range w.sightings {
 		for part := range slices.Chunk(sightings, batchEvents) {
@@ -144,6 +149,9 @@ func (l *live) step() {
 	}
 	for w, length := range Lengths {
 		l.expire(w, l.sheet(l.present-length))
+	}
+	if l.ridesWatched {
+		l.noteRideSheets()
 	}
 	l.discard(l.present - kept)
 	*l.edgesAt(l.present + near) = emptied(*l.edgesAt(l.present + near))

@@ -131,6 +131,7 @@ type model struct {
 	cells, actors   int
 	ahead           int // how far in the future events can be
 	reported        map[event.Cell]Distinct
+	rides           map[event.Cell][2][3]uint64 // as reported; nil unless they are watched
 
 	checkpoint []Piece
 	saved      int // events that it holds
@@ -257,9 +258,11 @@ func (m *model) admit() {
 
 func (m *model) watch() {
 	m.reported = map[event.Cell]Distinct{}
+	clear(m.rides)
+	m.r.WatchRides(m.rides != nil)
 	m.r.Watch(func(slot Slot) bool {
 		m.reached["eviction"]++
-		return m.reported[m.r.Cell(slot)] == Distinct{}
+		return m.reported[m.r.Cell(slot)] == Distinct{} && m.rides[m.r.Cell(slot)] == [2][3]uint64{}
 	})
 }
 
@@ -267,6 +270,9 @@ func (m *model) changed() {
 	m.r.Changed(func(changes []Change) {
 		for _, c := range changes {
 			m.reported[m.r.Cell(c.Slot)] = c.Distinct
+			if requests, trips := m.r.Rides(c.Slot); m.rides != nil {
+				m.rides[c.Cell] = [2][3]uint64{requests, trips}
+			}
 		}
 	})
 	for range 3 {
@@ -381,6 +387,30 @@ func TestRangeEqualsBruteForce(t *testing.T) {
 		if reached[what] == 0 {
 			t.Errorf("no run reached a %s", what)
 		}
+	}
+}
+
+func (m *model) checkRides() {
+	if m.rides == nil {
+		m.rides = map[event.Cell][2][3]uint64{}
+		m.watch()
+	}
+	m.changed()
+	for range 3 {
+		var want [2][3]uint64
+		cell := m.cell()
+		for w, window := range bruteForce(m.events, cell, m.r.due+1).Windows {
+			want[0][w], want[1][w] = window.ByKind[event.RideRequest], window.ByKind[event.TripCompleted]
+		}
+		if m.rides[cell] != want {
+			m.Fatalf("the rides of cell %v were last reported as %v, but are %v", cell, m.rides[cell], want)
+		}
+	}
+}
+
+func TestEveryChangeOfRidesIsReportedWhileTheyAreWatched(t *testing.T) {
+	for seed := range uint64(*modelSeeds) {
+		runModel(t, seed, map[string]int{}, slices.Repeat([]func(*model){(*model).checkRides}, 30)...)
 	}
 }
 

@@ -154,7 +154,7 @@ func (r *Range) Watch(release func(Slot) bool) {
 }
 
 // Unwatch undoes Watch.
-func (r *Range) Unwatch() { r.mayEvict = nil }
+func (r *Range) Unwatch() { r.mayEvict, r.live.ridesWatched = nil, false }
 
 // Slot returns a cell's slot, or zero if it is not in memory.
 func (r *Range) Slot(cell event.Cell) Slot {

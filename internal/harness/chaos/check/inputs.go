@@ -22,16 +22,22 @@ func vantageOf(by record.Time, watermarkMS int64) vantage {
 	return vantage{by, [2]int64{watermarkMS, watermarkMS}}
 }
 
-// inputs bounds the demand and supply that an owner could have found at some
+// findings bounds what a target is made from.
+type findings struct{ demand, supply, rides bounds[int64] }
+
+// inputs bounds what an owner could have found at some
 // moment from from to to.
-func (c *Checker) inputs(got record.Multiplier, v vantage, from, to record.Time) (demand, supply bounds[int64]) {
+func (c *Checker) inputs(got record.Multiplier, v vantage, from, to record.Time) findings {
 	from, to, v.by = from.Add(-c.setup.ClockSlack), to.Add(c.setup.ClockSlack), v.by.Add(c.setup.ClockSlack)
 	if !c.timeline.throughout(from, to, whole(got.OwnerRegion)) {
-		return bounds[int64]{0, math.MaxInt32}, bounds[int64]{0, math.MaxInt32}
+		unknown := bounds[int64]{0, math.MaxInt32}
+		return findings{unknown, unknown, unknown}
 	}
 	// The windows end at one edge or the other of the second that was open.
 	w := c.ledger.cell(got.Cell).windows(v, from.MS()/1000*1000, to.MS()/1000*1000+1000)
-	return bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)}
+	least, most := w.least[0].counts, w.most[0].counts
+	return findings{bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)},
+		bounds[int64]{least[riderKind] + least[tripKind], most[riderKind] + most[tripKind]}}
 }
 
 // checkPublished holds a publication to the time that it names. Once a clock has been
@@ -62,13 +68,13 @@ func (c *Checker) checkInputs(call *record.Call, got record.Multiplier, line boo
 	}
 	v := vantageOf(min(published.Add(grain), call.End), watermarkMS)
 	for at := published; at >= earliest; at = at.Add(-time.Second) {
-		demand, supply := c.inputs(got, v, at.Add(-time.Second), at)
-		if demand.least <= got.Demand && got.Demand <= demand.most && supply.least <= got.Supply && got.Supply <= supply.most {
+		f := c.inputs(got, v, at.Add(-time.Second), at)
+		if f.demand.least <= got.Demand && got.Demand <= f.demand.most && f.supply.least <= got.Supply && got.Supply <= f.supply.most {
 			return
 		}
 	}
-	demand, supply := c.inputs(got, v, published.Add(-time.Second), published)
-	c.blame(call, PriceInputs, "%+v, and the record allows demand %v and supply %v", got, demand, supply)
+	f := c.inputs(got, v, published.Add(-time.Second), published)
+	c.blame(call, PriceInputs, "%+v, and the record allows demand %v and supply %v", got, f.demand, f.supply)
 }
 
 // checkStillRight holds a multiplier to its target, if its watermark shows that
@@ -79,8 +85,7 @@ func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || !c.timeline.throughout(watermark, call.End, clocksRight) {
 		return
 	}
-	demand, supply := c.inputs(got, vantageOf(call.End, got.WatermarkMS), watermark, call.End)
-	least, most := c.targets(call, got, demand, supply)
+	least, most := c.targets(call, got, c.inputs(got, vantageOf(call.End, got.WatermarkMS), watermark, call.End))
 	if value := tenths(got.Multiplier); value < least || value > most {
 		c.blame(call, PriceStale, "%+v, and the record allows a target of %d to %d tenths", got, least, most)
 	}

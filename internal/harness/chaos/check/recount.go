@@ -19,6 +19,7 @@ type tally [5]int64
 const (
 	driverKind = 0
 	riderKind  = 2
+	tripKind   = 3
 	fareField  = 4
 )
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -13,12 +14,30 @@ import (
 const capDelay = 2 * time.Second
 
 // terms are a rule's numbers, in tenths.
-type terms struct{ max, step, cushion int64 }
+type terms struct {
+	max, step, cushion, deadband int64
+	formula                      string
+}
 
-var defaultTerms = terms{ceilingPrice, maxStep, smoothing}
+var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: smoothing}
 
-func (t terms) target(demand, supply int64) int64 {
-	return min(max(10*(demand+t.cushion)/(supply+t.cushion), floorPrice), t.max)
+func (t terms) target(demand, supply, rides int64) int64 {
+	target := 10 * (demand + t.cushion) / (supply + t.cushion)
+	switch t.formula {
+	case record.GapTarget:
+		target = floorPrice + (demand-supply)/4
+	case record.RidesTarget:
+		target = floorPrice + rides/4
+	}
+	return min(max(target, floorPrice), t.max)
+}
+
+// slack is how far from a target a price may rest.
+func (t terms) slack(target int64) int64 {
+	if target == floorPrice {
+		return 0
+	}
+	return max(t.deadband-1, 0)
 }
 
 // A change is a cap, a lifting or a policy, over all the attempts to make it.
@@ -115,7 +134,7 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 	for _, r := range slices.Backward(steer.Policy.Rules) {
 		for _, area := range r.Areas {
 			for _, cell := range steer.Holds[area] {
-				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, smoothing)}
+				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, smoothing), tenths(r.Deadband), r.Target}
 				s.steered[cell] = true
 			}
 		}
@@ -209,17 +228,22 @@ func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 			}
 			t.max = min(t.max, value)
 		}
-		goal := t.target(got.Demand, got.Supply)
-		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step
+		goal := t.target(got.Demand, got.Supply, math.MaxInt32)
+		if t.formula == record.RidesTarget && value < previous { // a publication doesn't say how many there were; checkStillRight counts them
+			goal = floorPrice
+		}
+		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step && distance(goal, previous) > t.slack(goal)
 		return value <= t.max && (stepped || value == t.max && previous > value)
 	})
 }
 
 // targets bounds what a price that was found still right can be.
-func (c *Checker) targets(call *record.Call, got record.Multiplier, demand, supply bounds[int64]) (least, most int64) {
-	least, _ = c.ceilings(call, got)
+func (c *Checker) targets(call *record.Call, got record.Multiplier, f findings) (least, most int64) {
+	ceiling, _ := c.ceilings(call, got)
+	least = ceiling
 	for _, t := range c.termsAllowed(call, got) {
-		least, most = min(least, t.target(demand.least, supply.most)), max(most, t.target(demand.most, supply.least))
+		low, high := min(ceiling, t.target(f.demand.least, f.supply.most, f.rides.least)), t.target(f.demand.most, f.supply.least, f.rides.most)
+		least, most = min(least, low-t.slack(low)), max(most, high+t.slack(high))
 	}
 	return least, most
 }

@@ -48,6 +48,13 @@ func (s *steeredStory) uncapped(watermarkMS int64) {
 	priceOf(s.capped).WatermarkMS, priceOf(s.capped).Partial = t0+watermarkMS, watermarkMS < 13_500
 }
 
+// restAtClimbing leaves the price at 1.8, short of its target of 2.0.
+func (s *steeredStory) restAtClimbing() {
+	watermark := priceOf(s.topped).WatermarkMS
+	*priceOf(s.topped) = *priceOf(s.climbing)
+	priceOf(s.topped).WatermarkMS = watermark
+}
+
 func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -68,6 +75,9 @@ func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 			priceOf(s.topped).WatermarkMS = watermark
 		}},
 		{"a price leaps when a cap is lifted", PriceStep, func(s *steeredStory) { s.drop(s.topped); priceOf(s.climbing).Multiplier = 2 }},
+		{"a price moves within its deadband", PriceStep, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Deadband = 0.3 }},
+		{"a price rests within its deadband", kept, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Deadband = 0.3; s.restAtClimbing() }},
+		{"a price rests outside its deadband", PriceStale, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Deadband = 0.2; s.restAtClimbing() }},
 		{"a price passes the policy's max", PolicyBroken, func(s *steeredStory) { priceOf(s.topped).Multiplier, priceOf(s.topped).PolicyVersion = 2.1, 0 }},
 		{"a publication names a policy that nobody put", PriceStep, func(s *steeredStory) { priceOf(s.topped).PolicyVersion = 8 }},
 		{"the regions end apart", SteeringDiverged, func(s *steeredStory) { s.listings[west][0].Caps[0].LiftedMS = 2 }},

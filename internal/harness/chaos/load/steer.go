@@ -32,6 +32,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 		switch draw := random.IntN(10); {
 		case draw < 3:
 			steer.Policy = &record.Policy{RequestID: random.Uint64() | 1, IfVersion: &known.Version, Rules: l.drawRules(random, steer.Holds)}
+			l.addRicherRules(steer.Policy, steer.Holds)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
@@ -58,6 +59,15 @@ func (l *Load) drawRules(random *rand.Rand, holds map[string][]string) (rules []
 			Step: pick(random, []float64{0, 0.1, 0.3}), Cushion: pick(random, []int64{0, 0, 5, 200})})
 	}
 	return rules
+}
+
+// addRicherRules appends some with a target or a deadband. They draw on randomness of their own, so as to shift no other draw.
+func (l *Load) addRicherRules(policy *record.Policy, holds map[string][]string) {
+	random := rand.New(rand.NewPCG(policy.RequestID, 0))
+	for range random.IntN(4) {
+		policy.Rules = append(policy.Rules, record.Rule{Areas: l.drawAreas(random, holds),
+			Target: pick(random, []string{"", record.GapTarget, record.RidesTarget}), Deadband: pick(random, []float64{0, 0.2, 0.4})})
+	}
 }
 
 // drawAreas returns a few, from a whole zone down to one cell, and notes which cells they hold.

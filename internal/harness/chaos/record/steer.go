@@ -40,7 +40,18 @@ type Rule struct {
 	Max     float64  `json:"max,omitempty"`
 	Step    float64  `json:"step,omitempty"`
 	Cushion int64    `json:"cushion,omitempty"`
+
+	Target   string  `json:"target,omitempty"` // one of those below
+	Deadband float64 `json:"deadband,omitempty"`
 }
+
+// The targets that the checker can work out for itself, in whole numbers.
+const (
+	// GapTarget follows from a publication's demand and supply, so each step is held to it exactly.
+	GapTarget = "1.0 + (3.0*(riders_60 - drivers_60) + 2.0*(riders_300 - drivers_300) + riders_900 - drivers_900) / 40.0"
+	// RidesTarget moves with events that change no distinct count.
+	RidesTarget = "1.0 + (requests_60 + trips_60) / 40.0"
+)
 
 // A Listing has the caps or the policies that a region keeps, with the policy in force first.
 type Listing struct {

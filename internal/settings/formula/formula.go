@@ -1,0 +1,134 @@
+// Package formula compiles a rule's target, which is written in CEL.
+//
+// A target is arithmetic on one cell's numbers. It has no loops, strings or clock, so its size
+// bounds its cost, and every node gets the same price from the same inputs.
+package formula
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/ext"
+
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+const (
+	maxBytes = 1000
+	maxParts = 200 // numbers, names and operations. The default price takes 31.
+)
+
+type variable struct {
+	read         func(*rule.Inputs) uint64
+	countsEvents bool
+}
+
+var variables = func() map[string]variable {
+	all := map[string]variable{}
+	for w, seconds := range []string{"60", "300", "900"} {
+		all["riders_"+seconds] = variable{func(in *rule.Inputs) uint64 { return uint64(in.Riders[w]) }, false}
+		all["drivers_"+seconds] = variable{func(in *rule.Inputs) uint64 { return uint64(in.Drivers[w]) }, false}
+		all["requests_"+seconds] = variable{func(in *rule.Inputs) uint64 { return in.Requests[w] }, true}
+		all["trips_"+seconds] = variable{func(in *rule.Inputs) uint64 { return in.Trips[w] }, true}
+	}
+	return all
+}()
+
+// unavailable is declared only so that it can be refused in plain words.
+const unavailable = "free_drivers"
+
+var environment = sync.OnceValues(func() (*cel.Env, error) {
+	options := []cel.EnvOption{cel.ClearMacros(), ext.Math(), cel.CrossTypeNumericComparisons(true), cel.Variable(unavailable, cel.DoubleType)}
+	for name := range variables {
+		options = append(options, cel.Variable(name, cel.DoubleType))
+	}
+	return cel.NewEnv(options...)
+})
+
+// Compile names the first mistake in a target, with its line and column.
+func Compile(text string) (*rule.Formula, error) {
+	if len(text) > maxBytes {
+		return nil, fmt.Errorf("it costs too much: it may have %d bytes at most", maxBytes)
+	}
+	env, err := environment()
+	if err != nil {
+		return nil, err
+	}
+	checked, issues := env.Compile(text)
+	if issues.Err() != nil {
+		first := issues.Errors()[0]
+		return nil, mistake(first.Location, strings.TrimSuffix(first.Message, " (in container '')"))
+	}
+	if !checked.OutputType().IsExactType(cel.DoubleType) {
+		return nil, fmt.Errorf("it gives %v, and must give a double, such as 2.0", checked.OutputType())
+	}
+	f := new(rule.Formula)
+	if f.CountsEvents, err = inspect(checked.NativeRep()); err != nil {
+		return nil, err
+	}
+	program, err := env.Program(checked)
+	if err != nil {
+		return nil, err
+	}
+	f.Eval = func(in rule.Inputs) (float64, error) {
+		out, _, err := program.Eval((*activation)(&in))
+		if err != nil {
+			return 0, err
+		}
+		// Else a cell without drivers would be charged the most by a mere division.
+		if value, ok := out.(types.Double); ok && !math.IsNaN(float64(value)) && !math.IsInf(float64(value), 0) {
+			return float64(value), nil
+		}
+		return 0, errNotFinite
+	}
+	return f, nil
+}
+
+var errNotFinite = errors.New("the result is not a finite number")
+
+// inspect holds an expression to the bounds on its cost.
+func inspect(tree *ast.AST) (countsEvents bool, _ error) {
+	parts := ast.MatchDescendants(ast.NavigateAST(tree), ast.AllMatcher())
+	if len(parts) > maxParts {
+		return false, fmt.Errorf("it costs too much: it has %d numbers, names and operations, and may have %d", len(parts), maxParts)
+	}
+	for _, part := range parts {
+		at := tree.SourceInfo().GetStartLocation(part.ID())
+		switch part.Type().Kind() {
+		case types.DoubleKind, types.IntKind, types.UintKind, types.BoolKind, types.ListKind:
+		default:
+			return false, mistake(at, fmt.Sprintf("this is of type %v, and a target may use only numbers, booleans and lists of them", part.Type()))
+		}
+		if part.Kind() != ast.IdentKind {
+			continue
+		}
+		name := strings.TrimPrefix(part.AsIdent(), ".")
+		if name == unavailable {
+			return false, mistake(at, unavailable+" is not available; drivers_60 is the nearest to it")
+		}
+		countsEvents = countsEvents || variables[name].countsEvents
+	}
+	return countsEvents, nil
+}
+
+func mistake(at common.Location, what string) error {
+	return fmt.Errorf("line %d, column %d: %s", at.Line(), at.Column()+1, what)
+}
+
+type activation rule.Inputs
+
+func (a *activation) ResolveName(name string) (any, bool) {
+	if v, ok := variables[name]; ok {
+		return types.Double(v.read((*rule.Inputs)(a))), true
+	}
+	return nil, false
+}
+
+func (*activation) Parent() cel.Activation { return nil }

@@ -1,0 +1,93 @@
+package formula
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+const defaultPrice = "(3.0*riders_60 + 2.0*riders_300 + riders_900 + 30.0) / (3.0*drivers_60 + 2.0*drivers_300 + drivers_900 + 30.0)"
+
+func termsOf(t testing.TB, text string) rule.Terms {
+	t.Helper()
+	r := rule.Default()
+	var err error
+	if r.Formula, err = Compile(text); err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	return rule.Terms{Rule: &r, Ceiling: r.Max}
+}
+
+func TestTheDefaultPriceCanBeWrittenOut(t *testing.T) {
+	terms, random := termsOf(t, defaultPrice), rand.New(rand.NewPCG(1, 2))
+	for range 50_000 {
+		var in rule.Inputs
+		for w := range in.Riders {
+			in.Riders[w], in.Drivers[w] = random.Uint32N(60), random.Uint32N(20)
+		}
+		want, _ := terms.Target(terms.Weigh(&in.Riders), terms.Weigh(&in.Drivers))
+		if got, _ := terms.Evaluate(in); got != want {
+			t.Fatalf("%+v: got %v, want %v", in, got, want)
+		}
+	}
+}
+
+func TestTargets(t *testing.T) {
+	in := rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{14, 15, 16}, Requests: [3]uint64{17, 18, 19}, Trips: [3]uint64{20, 21, 22}}
+	cases := map[string]rule.Tenths{
+		"4.1": 41, "2.39": 23, "-7.0": 10, "1e300": 50, "trips_60 > 3 ? math.least(2.0, 3.0, riders_60) : 1.0": 20, "math.sqrt(drivers_900)": 40,
+		"1.0 / (trips_60 - 20.0)": rule.Failed, "math.sqrt(-1.0)": rule.Failed, "double(1 / (int(trips_60) - 20))": rule.Failed, "[1.5][int(trips_60)]": rule.Failed,
+	}
+	for i, name := range []string{"riders", "drivers", "requests", "trips"} {
+		for w, seconds := range []int{60, 300, 900} {
+			cases[fmt.Sprintf("%s_%d / 10.0", name, seconds)] = rule.Tenths(11 + 3*i + w)
+		}
+	}
+	for text, want := range cases {
+		terms := termsOf(t, text)
+		if got, _ := terms.Evaluate(in); got != want {
+			t.Errorf("%s: got %v, want %v", text, got, want)
+		}
+		if got, _ := terms.Evaluate(rule.Inputs{}); got != rule.Par {
+			t.Errorf("%s: a silent cell has the target %v", text, got)
+		}
+		if counts := strings.Contains(text, "trips") || strings.Contains(text, "requests"); terms.Formula.CountsEvents != counts {
+			t.Errorf("%s: CountsEvents is %v", text, !counts)
+		}
+	}
+}
+
+func TestMistakesAreRefusedWithTheirPlace(t *testing.T) {
+	for text, want := range map[string]string{
+		"1.0 +\n  rider_60":                 "line 2, column 3: undeclared reference to 'rider_60'",
+		"riders_60 / 2":                     "line 1, column 11: found no matching overload",
+		"(1.0":                              "line 1, column 5: Syntax error",
+		"2":                                 "must give a double",
+		"1.0 + free_drivers":                "line 1, column 7: free_drivers is not available",
+		".free_drivers":                     "free_drivers is not available",
+		"'a'.matches('a+') ? 1.0 : 2.0":     "only numbers",
+		"[1.0].map(x, x)[0]":                "undeclared reference",
+		strings.Repeat("1.0+", 100) + "1.0": "costs too much",
+		strings.Repeat(" ", 1000) + "1.0":   "costs too much",
+	} {
+		if _, err := Compile(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.40q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func BenchmarkEvaluate(b *testing.B) {
+	terms := termsOf(b, defaultPrice)
+	for b.Loop() {
+		terms.Evaluate(rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{4, 5, 6}})
+	}
+}
+
+func BenchmarkCompileTheLargest(b *testing.B) {
+	for b.Loop() {
+		termsOf(b, strings.Repeat("trips_60+", 99)+"1.0")
+	}
+}
