@@ -25,7 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // The vocabulary of events.
@@ -87,7 +87,7 @@ type Config struct {
 
 func (cfg Config) withDefaults() Config {
 	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
-	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, settings.SendBeat)
+	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, timing.Beat)
 	cfg.GatherReads = cmp.Or(cfg.GatherReads, 2*time.Millisecond)
 	cfg.HedgeReads = cmp.Or(cfg.HedgeReads, 8*time.Millisecond)
 	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)

@@ -1,16 +1,11 @@
 package metrics
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
-
-// HeardWithin is how lately a log must have asked the witness, to count as heard.
-const HeardWithin = 5 * time.Second
 
 // Witnessed is what a witness has seen of one region.
 type Witnessed struct {

@@ -9,13 +9,11 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/platform/memory"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	measureMemoryEvery = 250 * time.Millisecond
-	// assumedMemory stands in where the system doesn't say.
-	assumedMemory = 8 << 30
-)
+// assumedMemory stands in where the system doesn't say.
+const assumedMemory = 8 << 30
 
 // memoryGauge holds the latest measure of the node's memory, for actors, which may not read files.
 type memoryGauge struct {
@@ -37,7 +35,7 @@ func (g *memoryGauge) measure() {
 }
 
 func (g *memoryGauge) run(ctx context.Context) {
-	for tick := time.Tick(measureMemoryEvery); ; {
+	for tick := time.Tick(timing.Heartbeat); ; {
 		select {
 		case <-tick:
 			g.measure()

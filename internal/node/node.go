@@ -34,12 +34,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/security"
-	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // How long a stopping node gives its leaders and leases to move, and then its requests to end.
 const (
-	leaveTimeout    = 15 * time.Second // a standby that has just started needs 10 s to have the same prices
+	leaveTimeout    = 3 * timing.Stuck
 	shutdownTimeout = 2 * time.Second
 )
 
@@ -142,7 +142,7 @@ func (n *node) build() (err error) {
 		Insisted: n.Insisted, Adopted: n.adopted, FixSettings: fix, Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter, LogReplicas: n.LogReplicas,
 		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),
-		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: time.Minute}},
+		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: timing.Idle}},
 		Logger:     n.logger, Report: n.report, OnView: n.setView,
 		MarkVersion: func(v format.Version) error { return raiseVersion(vfs.Default, n.Dir, v) },
 	})
@@ -155,7 +155,7 @@ func (n *node) build() (err error) {
 func betweenSends(now time.Time) time.Time {
 	const earliest, latest = 15 * time.Millisecond, 30 * time.Millisecond
 	phase := earliest + rand.N(latest-earliest)
-	return now.Add(-(time.Duration(now.UnixNano()) - phase) % settings.SendBeat)
+	return now.Add(-(time.Duration(now.UnixNano()) - phase) % timing.Beat)
 }
 
 // spawn adds an actor. The background work of most is to wait for a disk, but
@@ -194,7 +194,7 @@ func (n *node) serve(ctx context.Context) error {
 	n.gateway.MountPeer(mux)
 	n.coordinator.Mount(mux)
 	clientServer := n.gateway.Server()
-	peerServer := &http.Server{Handler: security.NoBrowsers(mux), ConnState: admission.BoundHandshakes(), ReadHeaderTimeout: 10 * time.Second,
+	peerServer := &http.Server{Handler: security.NoBrowsers(mux), ConnState: admission.BoundHandshakes(), ReadHeaderTimeout: timing.SlowCall,
 		TLSConfig: n.credentials.ForPeers(), ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)}
 
 	if n.fixed {
@@ -241,7 +241,7 @@ var errStopped = errors.New("asked to stop")
 
 // keepTime adjusts the clock until the node is asked to stop, and then hands its work over.
 func (n *node) keepTime(asked, running context.Context) error {
-	for tick := time.Tick(clock.AdjustEvery); ; {
+	for tick := time.Tick(timing.Heartbeat); ; {
 		select {
 		case <-tick:
 			n.clock.Adjust()

@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Leaders call the witness, and it calls nobody. So it needs no list of nodes and none of the cluster's settings.
@@ -38,7 +39,7 @@ type witnessClient struct {
 }
 
 func (n *node) newWitnessClient() *witnessClient {
-	transport := &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), MaxIdleConnsPerHost: 2 * n.Cluster.Shards, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), MaxIdleConnsPerHost: 2 * n.Cluster.Shards, IdleConnTimeout: timing.Idle}
 	client := connect.NewClient[witnesspb.Ask, witnesspb.Answer](&http.Client{Transport: transport},
 		n.credentials.Scheme()+"://"+n.Witness+askPath, connect.WithReadMaxBytes(maxAskBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &witnessClient{client: client, timeout: witness.Period(n.Cluster.Lease), runtime: n.runtime, logger: n.logger}
@@ -89,7 +90,7 @@ func RunWitness(ctx context.Context, cfg WitnessConfig, logger *slog.Logger) err
 		{Addr: cfg.PeerListen, Handler: security.NoBrowsers(peers), TLSConfig: credentials.ForPeers()},
 		{Addr: cfg.Listen, Handler: w.clientHandler(credentials), TLSConfig: credentials.ForClients()},
 	} {
-		server.ReadTimeout, server.IdleTimeout, server.ConnState = 10*time.Second, 2*time.Minute, admission.BoundHandshakes()
+		server.ReadTimeout, server.IdleTimeout, server.ConnState = timing.SlowCall, 2*timing.Idle, admission.BoundHandshakes()
 		server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 		context.AfterFunc(running, func() { server.Close() })
 		tasks.Go(func() error {
@@ -145,7 +146,7 @@ func (w *witnessServer) report() [2]metrics.Witnessed {
 	defer w.mu.Unlock()
 	regions := w.regions
 	for r := range regions {
-		regions[r].Logs, regions[r].Exempt = w.witness.Heard(event.Region(r), time.Since(w.started)-metrics.HeardWithin)
+		regions[r].Logs, regions[r].Exempt = w.witness.Heard(event.Region(r), time.Since(w.started)-timing.Stuck)
 	}
 	return regions
 }

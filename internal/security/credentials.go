@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // The files of a node's directory.
@@ -32,12 +33,8 @@ const (
 	revokedFile  = "revoked" // optional: token IDs, separated by white space
 )
 
-const (
-	// reloadInterval is how soon a renewed certificate or a revocation takes effect.
-	reloadInterval = 5 * time.Second
-	// maxKnownTokens bounds the tokens whose signatures are remembered as good.
-	maxKnownTokens = 10_000
-)
+// maxKnownTokens bounds the tokens whose signatures are remembered as good.
+const maxKnownTokens = 10_000
 
 // Credentials are one node's. A nil *Credentials is a node without any: it
 // speaks plain text and lets everyone in.
@@ -118,7 +115,7 @@ func (c *Credentials) reloadRevoked() error {
 func (c *Credentials) Refresh(ctx context.Context, logger *slog.Logger) {
 	for c != nil {
 		select {
-		case <-time.After(reloadInterval):
+		case <-time.After(timing.Housekeeping):
 		case <-ctx.Done():
 			return
 		}

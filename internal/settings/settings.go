@@ -14,10 +14,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
-// SendBeat is when Go clients send: at its whole multiples in the time of day, and under a
-// heavy load half way between them too. Nodes time their own work by it.
-const SendBeat = 50 * time.Millisecond
-
 // Cluster is what every node of both regions must agree on. Flags seed it when
 // the cluster is made, and then it is fixed. Nodes compare Fingerprints before they talk.
 type Cluster struct {

@@ -14,18 +14,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	// Up to this size, Status asks every node instead of using the planner's last reports.
-	askEveryone = 32
-
-	inspectTimeout     = time.Second
-	inspectDownTimeout = 250 * time.Millisecond
-	// removeTimeout outlasts the founding of a generation.
-	removeTimeout = 10 * time.Second
-	retryDelay    = 100 * time.Millisecond
-)
+// Up to this size, Status asks every node instead of using the planner's last reports.
+const askEveryone = 32
 
 // Status describes the region. It needs neither etcd nor a planner.
 func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
@@ -51,15 +44,15 @@ func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
 // inspectRegion returns nil for each node that does not answer.
 func (c *Coordinator) inspectRegion(ctx context.Context, local edition) []*pb.InspectResponse {
 	if p, _ := c.knownPlanner(); p != nil && (local.plan == nil || len(local.members()) > askEveryone) {
-		if reply, err := call(ctx, 2*inspectTimeout, c.peer(p.Addr).Inspect, &pb.InspectRequest{From: c.self, All: true}); err == nil && reply.Planner != "" {
+		if reply, err := call(ctx, 2*timing.Silence, c.peer(p.Addr).Inspect, &pb.InspectRequest{From: c.self, All: true}); err == nil && reply.Planner != "" {
 			return []*pb.InspectResponse{reply}
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(local.members()), func(m plan.Member) bool { return m.Name == c.self.Name })
 	return append(gather(ctx, others, func(ctx context.Context, m plan.Member) *pb.InspectResponse {
-		timeout := inspectTimeout
+		timeout := timing.Silence
 		if m.Down {
-			timeout = inspectDownTimeout
+			timeout = timing.Heartbeat
 		}
 		reply, _ := call(ctx, timeout, c.peer(m.PeerAddr).Inspect, &pb.InspectRequest{From: c.self})
 		return reply
@@ -68,11 +61,11 @@ func (c *Coordinator) inspectRegion(ctx context.Context, local edition) []*pb.In
 
 // Remove starts draining a node. Its errors are refusals.
 func (c *Coordinator) Remove(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.SlowCall)
 	defer cancel()
 	for {
 		if p, _ := c.knownPlanner(); p != nil {
-			reply, err := call(ctx, removeTimeout/3, c.peer(p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: name, Have: c.local.latest().stamp})
+			reply, err := call(ctx, timing.SlowCall/3, c.peer(p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: name, Have: c.local.latest().stamp})
 			if err == nil {
 				if c.local.latest().plan != nil {
 					_ = c.local.apply(reply.Delta) // so that Status shows it at once; the next report would too
@@ -83,7 +76,7 @@ func (c *Coordinator) Remove(ctx context.Context, name string) error {
 				return refusal.New(refusal.Invalid, "%s", e.Message())
 			}
 		}
-		if !pause(ctx, retryDelay, nil) {
+		if !pause(ctx, timing.Poll, nil) {
 			return refusal.New(refusal.Unavailable, "the region has no planner just now: see `twinsurge status`, and ask again")
 		}
 	}
@@ -96,7 +89,7 @@ func (c *Coordinator) Leave(ctx context.Context) error {
 	c.stopping.Store(true)
 	c.syncNow.raise()
 	for c.handingOver() {
-		if !pause(ctx, retryDelay, nil) {
+		if !pause(ctx, timing.Poll, nil) {
 			return ctx.Err()
 		}
 	}

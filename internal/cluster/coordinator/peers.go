@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -72,7 +73,7 @@ type answer struct {
 func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner, enough func(answer) bool) []answer {
 	request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: c.local.latest().plan != nil}
 	answers := gather(ctx, addrs, func(ctx context.Context, addr string) answer {
-		reply, err := call(ctx, helloTimeout, c.peer(addr).Hello, request)
+		reply, err := call(ctx, timing.Silence, c.peer(addr).Hello, request)
 		if refused(err) {
 			c.compare(ctx, addr)
 		}

@@ -10,13 +10,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
-)
-
-const (
-	// unfitFor is how long a node that could not start etcd lets others go first.
-	unfitFor = 30 * time.Second
-	// vacateTimeout bounds how long etcd can delay the node's exit.
-	vacateTimeout = 3 * time.Second
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A seat is this node's part in etcd: a member of the embedded cluster, or a
@@ -75,7 +69,7 @@ func (c *Coordinator) vacate(wait bool) {
 		s.left.Store(true)
 		s.leave()
 		if wait {
-			pause(context.Background(), vacateTimeout, s.closed)
+			pause(context.Background(), timing.Failover, s.closed)
 		}
 	}
 }
@@ -107,7 +101,7 @@ func (c *Coordinator) sit(ctx context.Context, s *seat, open func() (registry.Re
 	if err != nil {
 		if s.id.Load() == 0 {
 			c.mu.Lock()
-			c.unfitUntil = time.Now().Add(unfitFor)
+			c.unfitUntil = time.Now().Add(timing.Restart) // so that others go first
 			c.mu.Unlock()
 		}
 		return err
@@ -123,7 +117,7 @@ func (c *Coordinator) sit(ctx context.Context, s *seat, open func() (registry.Re
 				c.log.Warn("stopped planning", "error", err)
 			}
 		})
-		if err != nil || !pause(ctx, 100*time.Millisecond, nil) {
+		if err != nil || !pause(ctx, timing.Poll, nil) {
 			return err
 		}
 	}

@@ -13,14 +13,12 @@ import (
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	helloTimeout = time.Second
 	// electionGrace is how long a running etcd has to elect a leader.
-	electionGrace = 4 * time.Second
-	// callerMemory is how long a node that asked after the planner counts as alive.
-	callerMemory = 10 * time.Second
+	electionGrace = timing.Silence + timing.Failover
 	// firstBatch has room for five coordinators, and a few seeds.
 	firstBatch = 8
 	sampleSize = 3
@@ -191,7 +189,7 @@ func (s *seeker) fetchNewest(ctx context.Context, answers []answer, lineage, ver
 		if a.GetLineage() != lineage || a.GetVersion() <= version {
 			continue
 		}
-		if reply, err := call(ctx, helloTimeout, s.peer(a.addr).Fetch, &pb.FetchRequest{From: s.self}); err == nil {
+		if reply, err := call(ctx, timing.Silence, s.peer(a.addr).Fetch, &pb.FetchRequest{From: s.self}); err == nil {
 			if p, err := patch(nil, reply.Delta, s.cfg.Cluster); err == nil {
 				newest, version = p, p.Version
 			}
@@ -241,7 +239,7 @@ func (c *Coordinator) noteCaller(from *pb.Sender, hasPlan bool) {
 func (c *Coordinator) recentCallers() (names map[string]bool, anyHasPlan bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.callers, func(_ string, k caller) bool { return time.Since(k.at) > callerMemory })
+	maps.DeleteFunc(c.callers, func(_ string, k caller) bool { return time.Since(k.at) > timing.Gone })
 	names = map[string]bool{}
 	for name, k := range c.callers {
 		names[name], anyHasPlan = true, anyHasPlan || k.hasPlan

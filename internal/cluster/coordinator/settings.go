@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A node insists on the settings that its flags name, and takes the rest from
@@ -18,9 +19,6 @@ import (
 // all, and they are fixed: from then on it insists on every one. Nothing else in
 // the node has run before that. Nodes whose fingerprints differ make no call to
 // each other but Compare, after which one adopts, one stops, or both say why they wait.
-
-// disputeMemory is how long Status tells of a node that came with other settings.
-const disputeMemory = time.Minute
 
 // Adopt is the error by which Run asks to be started again, with settings that
 // add to those of the node's flags.
@@ -53,7 +51,7 @@ func (c *Coordinator) awaitAgreement(ctx context.Context) {
 	for !c.fixed.Load() {
 		addrs := slices.Concat(sample(slices.Clone(c.cfg.Join), firstBatch), sample(slices.Clone(c.cfg.Twin), sampleSize))
 		outcomes := gather(ctx, addrs, c.compare, func(o outcome) bool { return o == confirmed })
-		if slices.Contains(outcomes, confirmed) || !slices.Contains(outcomes, atOdds) || !pause(ctx, helloTimeout, nil) {
+		if slices.Contains(outcomes, confirmed) || !slices.Contains(outcomes, atOdds) || !pause(ctx, timing.Silence, nil) {
 			return
 		}
 	}
@@ -68,7 +66,7 @@ const (
 )
 
 func (c *Coordinator) compare(ctx context.Context, addr string) outcome {
-	theirs, err := call(ctx, helloTimeout, c.peer(addr).Compare, c.stance())
+	theirs, err := call(ctx, timing.Silence, c.peer(addr).Compare, c.stance())
 	if err != nil {
 		return noObjection
 	}
@@ -143,7 +141,7 @@ func (c *Coordinator) noteDispute(name, what string) {
 func (c *Coordinator) recentDisputes() map[string]string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.disputes, func(_ string, d dispute) bool { return time.Since(d.at) > disputeMemory })
+	maps.DeleteFunc(c.disputes, func(_ string, d dispute) bool { return time.Since(d.at) > timing.Lately })
 	recent := map[string]string{}
 	for name, d := range c.disputes {
 		recent[name] = d.what

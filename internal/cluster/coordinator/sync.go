@@ -13,10 +13,8 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-// firstSyncTimeout is generous, as hundreds may be asking for a whole plan at once.
-const firstSyncTimeout = 5 * time.Second
 
 func (c *Coordinator) keepSyncing(ctx context.Context) error {
 	defer c.vacate(true)
@@ -63,8 +61,8 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	request := &pb.SyncRequest{From: c.self, Report: c.report(), Local: local.stamp, Twin: c.twin.latest().stamp,
 		Boot: c.boot, EtcdUrl: c.etcdHost().URL(), EtcdId: c.seat.Load().memberID(), TwinAddr: c.takeTwinCaller()}
 	timeout := 2 * planner.Interval(len(local.members()))
-	if local.plan == nil {
-		request.Seeds, timeout = c.cfg.Join, firstSyncTimeout
+	if local.plan == nil { // hundreds may be asking for a whole plan at once
+		request.Seeds, timeout = c.cfg.Join, timing.Stuck
 	}
 	reply, err := call(ctx, timeout, c.peer(target.GetAddr()).Sync, request)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // maxKnocks is how many silent nodes the planner calls on each second.
@@ -114,7 +115,7 @@ func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequ
 	best, theirs := current.plan, ahead.GetLocal()
 	t.c.log.Info("a node has a plan that the planner has not", "holder", ahead.From.GetName(), "theirs", theirs, "ours", current.stamp)
 	if best == nil || theirs.GetLineage() == best.Lineage && theirs.GetVersion() > best.Version {
-		if reply, err := call(ctx, helloTimeout, t.c.peer(ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
+		if reply, err := call(ctx, timing.Silence, t.c.peer(ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
 			if p, err := patch(nil, reply.Delta, t.c.cfg.Cluster); err == nil {
 				best = p
 			}
@@ -204,7 +205,7 @@ func (t *term) keepKnocking(ctx context.Context) error {
 		for _, a := range t.c.hello(ctx, sample(silent, maxKnocks), t.planner, nil) {
 			t.c.consider(a.GetPlanner())
 		}
-		if !pause(ctx, time.Second, nil) {
+		if !pause(ctx, timing.Report, nil) {
 			return nil
 		}
 	}
@@ -233,7 +234,7 @@ func (t *term) etcdIsShort() bool {
 	if t.etcd == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), inspectDownTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Heartbeat)
 	defer cancel()
 	running := slices.DeleteFunc(t.census.etcdNodes(t.c.local.latest().members()), func(n registry.Node) bool { return !n.Wanted || !n.Heard })
 	voters := t.etcd.Voters(ctx) // zero says only that this member is slow to answer, or that the term is over

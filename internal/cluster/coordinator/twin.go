@@ -3,13 +3,11 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"time"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-const twinTimeout = 2 * time.Second
 
 // keepFetchingTwin polls one node of the other region for its plan, and looks
 // for another when that one fails or loses its own planner.
@@ -51,7 +49,7 @@ func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (sou
 	}
 	from := &pb.Sender{Name: t.c.self.Name, Region: t.c.self.Region, Fingerprint: t.c.self.Fingerprint, Addr: t.c.cfg.Self.WANAddr}
 	results := gather(ctx, addrs, func(ctx context.Context, addr string) result {
-		reply, err := call(ctx, twinTimeout, t.c.peer(addr).Fetch, &pb.FetchRequest{From: from, Have: have.stamp, Twin: true})
+		reply, err := call(ctx, timing.Failover, t.c.peer(addr).Fetch, &pb.FetchRequest{From: from, Have: have.stamp, Twin: true})
 		if refused(err) {
 			t.c.compare(ctx, addr)
 		}

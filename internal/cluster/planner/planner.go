@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // DefaultReplaceAfter outlasts a restart, so that one causes no copying.
@@ -68,11 +69,11 @@ func New(cfg Config, now time.Duration) *Planner {
 // Pace is the least time between one node's reports, and between plans. It
 // grows with the region, so that the planner's message rate does not.
 func Pace(members int) time.Duration {
-	return max(200*time.Millisecond, time.Duration(members)*3*time.Millisecond)
+	return max(timing.Heartbeat, time.Duration(members)*3*time.Millisecond)
 }
 
 // Interval is the time between one node's reports while nothing is moving.
-func Interval(members int) time.Duration { return max(time.Second, Pace(members)) }
+func Interval(members int) time.Duration { return max(timing.Report, Pace(members)) }
 
 // DownAfter is the silence after which a node is marked down.
 func DownAfter(members int) time.Duration { return Interval(members) * 5 / 2 }

@@ -13,12 +13,10 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/children"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-const closeTimeout = 2 * time.Second
 
 // Host is where a node runs its etcd member.
 type Host struct {
@@ -178,7 +176,7 @@ func (e *Embedded) save(ctx context.Context, s saving) (bool, error) {
 
 // Close hands over the lead and stops. It does not wait long for an etcd that has lost its peers.
 func (e *Embedded) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Failover)
 	defer cancel()
 	_, _ = call[none](ctx, e, "HandOver", none{})
 	e.kill()

@@ -7,6 +7,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.uber.org/zap"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A dead planner's lease runs out after this many seconds.
@@ -21,7 +23,7 @@ type External struct {
 // Connect uses the keys under prefix. It does not wait for an answer.
 func Connect(endpoints []string, files TLSFiles, prefix string) (*External, error) {
 	cfg := clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(),
-		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: requestTimeout}
+		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: timing.Failover}
 	if files != (TLSFiles{}) {
 		var err error
 		if cfg.TLS, err = files.info().ClientConfig(); err != nil {
@@ -39,7 +41,7 @@ func Connect(endpoints []string, files TLSFiles, prefix string) (*External, erro
 func (e *External) Lead(ctx context.Context, lead func(context.Context, *Term)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	asking, done := context.WithTimeout(ctx, requestTimeout)
+	asking, done := context.WithTimeout(ctx, timing.Failover)
 	lease, err := e.client.Grant(asking, sessionSeconds)
 	done()
 	if err != nil {

@@ -27,6 +27,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -35,10 +36,8 @@ const (
 	// logPrefix starts each line that a member logs. Any other line is from a crash.
 	logPrefix = "etcd:"
 
-	heartbeat       = 200 * time.Millisecond
-	electionTimeout = 5 * heartbeat
 	// timerSlack lets etcd's many timers share wake-ups, which are most of what a member costs.
-	timerSlack = heartbeat / 10
+	timerSlack = timing.Heartbeat / 10
 )
 
 func init() {
@@ -129,7 +128,7 @@ func (h Host) config(peers map[string]string) *embed.Config {
 		cluster = append(cluster, name+"="+peer)
 	}
 	cfg.InitialCluster = strings.Join(cluster, ",")
-	cfg.TickMs, cfg.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
+	cfg.TickMs, cfg.ElectionMs = uint(timing.Heartbeat.Milliseconds()), uint(timing.Silence.Milliseconds())
 	cfg.UnsafeNoFsync = true
 	cfg.StrictReconfigCheck = false // it wants 5 s of calm before each change; see Roster
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 64, 32
@@ -148,7 +147,7 @@ func (m *member) Watch(known bool, leading *bool) error {
 	if changed := m.etcd.Server.LeaderChangedNotify(); m.leading() == known {
 		select {
 		case <-changed:
-		case <-time.After(heartbeat): // etcd announces a new leader, but not the loss of one
+		case <-time.After(timing.Heartbeat): // etcd announces a new leader, but not the loss of one
 		}
 	}
 	*leading = m.leading()
@@ -157,7 +156,7 @@ func (m *member) Watch(known bool, leading *bool) error {
 
 // abdicate passes the lead on while the node is frozen, or the region would have no planner.
 func (m *member) abdicate() {
-	for range time.Tick(electionTimeout) {
+	for range time.Tick(timing.Silence) {
 		if !m.watched.Swap(false) {
 			_ = m.HandOver(none{}, nil) // the next tick tries again
 		}
@@ -170,7 +169,7 @@ func (m *member) HandOver(none, *none) error {
 	if !m.leading() || len(others) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Silence)
 	defer cancel()
 	return m.etcd.Server.MoveLeader(ctx, m.id(), uint64(others[rand.N(len(others))].ID))
 }

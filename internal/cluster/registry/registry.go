@@ -8,17 +8,15 @@ package registry
 import (
 	"context"
 	"errors"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	requestTimeout = 3 * time.Second
-	// An embedded etcd's history is dropped after this many plans.
-	compactEvery = 16
-)
+// An embedded etcd's history is dropped after this many plans.
+const compactEvery = 16
 
 // ErrDeposed means that another node has since become the planner.
 var ErrDeposed = errors.New("another node has become the planner")
@@ -48,7 +46,7 @@ type Term struct {
 
 // Claim fences off all earlier terms and returns the plan that they left, if any.
 func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
 	c, err := t.store.claim(ctx, name)
 	t.fence = c.Fence
@@ -57,7 +55,7 @@ func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
 
 // Save stores a plan, unless a later term has been claimed.
 func (t *Term) Save(ctx context.Context, plan []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
 	t.saves++
 	saved, err := t.store.save(ctx, saving{Fence: t.fence, Plan: plan, Compact: t.compact && t.saves%compactEvery == 1})

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A learner that has not caught up in this time is dropped, and added afresh.
@@ -37,7 +39,7 @@ func (e *Embedded) Seat(ctx context.Context, n Node) (id uint64, peers map[strin
 	if !n.Wanted && n.ID == 0 { // as most nodes of a large region are
 		return 0, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	ctx, cancel := context.WithTimeout(ctx, timing.Heartbeat)
 	defer cancel()
 	s, err := call[seat](ctx, e, "Seat", n)
 	if err != nil {
@@ -96,7 +98,7 @@ func (m *member) offered(p *membership.Member, n Node) bool {
 }
 
 func (m *member) Step(nodes []Node, done *bool) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Failover)
 	defer cancel()
 	server, members := m.etcd.Server, m.etcd.Server.Cluster().Members()
 	var sound []uint64 // the voters that are running and wanted

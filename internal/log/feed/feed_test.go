@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -123,7 +124,7 @@ func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
 			for closed := actortest.Epoch; closed <= s.at[r].Closed; closed += entryEvery {
 				want = append(want, slices.DeleteFunc(eventsAt(closed), func(e event.Event) bool { return e.Cell.Range(ranges) != r })...)
 			}
-			if lag := s.Now() - s.at[r].Closed; !slices.Equal(s.got[r], want) || lag > LagNoticed {
+			if lag := s.Now() - s.at[r].Closed; !slices.Equal(s.got[r], want) || lag > timing.Lagging {
 				t.Fatalf("seed %d: range %d got %d events, not %d, and lags by %d ms", seed, r, len(s.got[r]), len(want), lag)
 			}
 		}
@@ -138,8 +139,8 @@ func TestAReplayRestsOnlyIfItCanWaitAndEitherEndIsBusy(t *testing.T) {
 		s.follower.Follow(1, []Position{{}})
 		s.RunUntil(time.Second, func() bool { return s.at[1].Closed > 0 })
 		began := s.Now()
-		s.RunUntil(time.Minute, func() bool { return s.Now()-s.at[1].Closed < LagNoticed })
-		if s.Now()-s.at[0].Closed > LagNoticed {
+		s.RunUntil(time.Minute, func() bool { return s.Now()-s.at[1].Closed < timing.Lagging })
+		if s.Now()-s.at[0].Closed > timing.Lagging {
 			t.Errorf("it held up the other ranges, which are at %v", s.at)
 		}
 		return time.Duration(s.Now()-began) * time.Millisecond
@@ -242,7 +243,7 @@ func TestTheLeaderHearsOfTheBusierOfAReaderAndItsServer(t *testing.T) {
 	}
 	for _, busy := range [][2]float64{{0.25, 0.5}, {0.75, 0.5}, {0.125, 0}} {
 		s.busy, s.logsBusy = busy[0], busy[1]
-		if s.Run(2 * reportEvery); tracker.Busy() != max(busy[0], busy[1]) {
+		if s.Run(2 * timing.Report); tracker.Busy() != max(busy[0], busy[1]) {
 			t.Errorf("of %v, the leader has heard %v", busy, tracker.Busy())
 		}
 	}

@@ -13,22 +13,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	beat = 100 * time.Millisecond
-
-	// A range this far behind the node's foremost reads apart, so as not to hold it back.
-	behindBy event.Millis = 1000
-	// A replica whose log ends this long ago is passed over for another.
-	staleAfter event.Millis = 500
-	// How long before the preferred replica gets another chance.
-	returnAfter = 5 * time.Second
-
-	// A replay that can wait rests for restFactor times as long as it has worked, while either end is busy.
-	restFactor  = 7
-	longestRest = time.Second
-)
+// A replay that can wait rests for restFactor times as long as it has worked, while either end is busy.
+const restFactor = 7
 
 // Follower keeps a node's ranges level with every shard, and tells the shards'
 // leaders how far they have come. It lives inside the state actor, which
@@ -78,7 +67,7 @@ func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink, rules *rul
 	f.reporter = newReporter(env, cluster)
 	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
 	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart
-	actor.OnBeat(env, beat, f.onBeat)
+	actor.OnBeat(env, timing.Poll, f.onBeat)
 	return f
 }
 
@@ -138,8 +127,8 @@ func (f *Follower) onBeat() {
 	f.room = f.sink.Room()
 	for s := range f.shards {
 		shard, src := event.Shard(s), &f.shards[s]
-		if src.choice != 0 && f.env.Uptime()-src.chosen > returnAfter {
-			src.choice = 0
+		if src.choice != 0 && f.env.Uptime()-src.chosen > timing.Stuck {
+			src.choice = 0 // the preferred replica gets another chance
 		}
 		for i := range src.lanes {
 			switch l := &src.lanes[i]; {
@@ -150,7 +139,7 @@ func (f *Follower) onBeat() {
 				f.sendPull(shard, l)
 			}
 		}
-		if f.env.Uptime()-f.last[s].answered > 2*beat*time.Duration(f.pace) { // else it is done on an answer, when positions are fresh
+		if f.env.Uptime()-f.last[s].answered > 2*timing.Poll*time.Duration(f.pace) { // else it is done on an answer, when positions are fresh
 			f.report(shard, false)
 		}
 	}
@@ -172,7 +161,8 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 	}
 	var list cursors
 	for _, r := range f.ranges {
-		if behind := r.at[s].Closed < foremost-behindBy; r.pull[s] == 0 && behind == (laneIndex == 1) {
+		// A range far behind the foremost reads apart, so as not to hold it back.
+		if behind := r.at[s].Closed < foremost-timing.Overloaded; r.pull[s] == 0 && behind == (laneIndex == 1) {
 			list.add(r.id, r.at[s])
 			r.pull[s] = f.pulls + 1
 		}
@@ -233,7 +223,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 	stranded := slices.DeleteFunc(slices.Clone(answer.stranded), func(id uint32) bool {
 		// A replica on an old disk may be of an earlier incarnation. It can't speak of what came after it.
 		r := waiting(event.Range(id))
-		return r == nil || answer.head < min(r.at[s].Closed, f.env.Now()-staleAfter)
+		return r == nil || answer.head < min(r.at[s].Closed, f.env.Now()-timing.Late)
 	})
 	for _, r := range f.ranges {
 		if r.pull[s] == answer.id {
@@ -255,10 +245,10 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer *stretch, moved bool) {
 	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
 	f.last[s].leader = answer.leader
-	if answer.head < now-staleAfter && from.Node == src.replica() {
+	if answer.head < now-timing.Late && from.Node == src.replica() {
 		f.passOver(src)
 	}
-	if moved && answer.through.Closed < answer.head-event.Millis(beat.Milliseconds()) {
+	if moved && answer.through.Closed < answer.head-event.Millis(timing.Poll.Milliseconds()) {
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))
 	}
 	if moved && laneIndex == 0 {
@@ -268,7 +258,7 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 		if answer.through.behindTwin() {
 			last.busy = max(answer.busy, float32(f.sink.Busy()))
 		}
-		f.report(s, draining || answer.through.Closed < now-LagNoticed)
+		f.report(s, draining || answer.through.Closed < now-timing.Lagging)
 	}
 }
 
@@ -292,5 +282,5 @@ func (f *Follower) restAfter(asked lane, answer *stretch) time.Duration {
 	if slices.ContainsFunc(answer.parts, urgent) || max(float64(answer.busy), f.sink.Busy()) < actor.BusyEnough {
 		return 0
 	}
-	return min(restFactor*(f.env.Uptime()-asked.sent), longestRest)
+	return min(restFactor*(f.env.Uptime()-asked.sent), timing.Report)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Position is how far a range has read one shard's log. A range's positions,
@@ -23,10 +24,7 @@ type Position struct {
 	TwinClosed event.Millis
 }
 
-// Hiccup is how long a change of leader may hold up the twin's events. Any that are older are a backlog.
-const Hiccup event.Millis = 2500
-
-func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= Hiccup }
+func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }
 
 // Frame is the next stretch of one shard's log, for some of a node's ranges.
 type Frame struct {

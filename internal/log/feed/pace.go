@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -27,7 +28,7 @@ func (f *Follower) hedgeAfter() time.Duration {
 }
 
 // Round returns the time from one round of a node's pulls to the next.
-func Round(p *plan.Plan) time.Duration { return time.Duration(paceOf(p)) * beat }
+func Round(p *plan.Plan) time.Duration { return time.Duration(paceOf(p)) * timing.Poll }
 
 // paceOf returns the beats from one round of pulls to the next. Every node with
 // ranges pulls from every shard, so a large region pays for its size in

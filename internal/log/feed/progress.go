@@ -11,19 +11,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	// LagNoticed is the lag from which a node reports early, and a shard eases off its backlog.
-	LagNoticed event.Millis = 250
-
-	reportEvery = time.Second // for each nodesPerReportPeriod nodes in the region
-	urgentEvery = 200 * time.Millisecond
-
 	nodesPerReportPeriod = 50
-	// Intake stops long before a range lags this much, so one that does is replaying
-	// the log after a load. Senders shouldn't wait for every such range in turn.
-	replayingFrom event.Millis = 8000
 	// A range that lags more than this no longer keeps the log from being trimmed.
 	waitForLaggard event.Millis = 5 * 60 * 1000
 )
@@ -88,11 +80,11 @@ func (f *Follower) report(s event.Shard, urgent bool) {
 	last, now := &f.last[s], f.env.Uptime()
 	urgent = urgent || f.strained
 	scale := time.Duration(1 + len(f.plan.Members)/nodesPerReportPeriod)
-	due := reportEvery * scale
+	due := timing.Report * scale
 	if urgent || shrunk(last.room, f.room) {
-		due = urgentEvery * scale
+		due = timing.Heartbeat * scale
 	} else if last.urgent {
-		due = urgentEvery // intake may be waiting for this
+		due = timing.Heartbeat // intake may be waiting for this
 	}
 	if now-last.at < due || len(f.ranges)+len(f.saved) == 0 {
 		return
@@ -103,7 +95,7 @@ func (f *Follower) report(s event.Shard, urgent bool) {
 	for _, r := range f.ranges {
 		applied.add(r.id, r.at[s])
 	}
-	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * reportEvery / time.Millisecond),
+	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * timing.Report / time.Millisecond),
 		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s), Room: f.room, Busy: last.busy}
 	nodes := []string{last.leader}
 	if last.leader == "" {
@@ -183,7 +175,8 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 	}
 	for r := range t.ranges {
 		checkpointed = min(checkpointed, best[r][0])
-		if lags[r] < replayingFrom && (readers[r] > 1 || now >= t.canvassed) {
+		// Senders shouldn't wait for every range that replays the log after a load.
+		if lags[r] < timing.Replaying && (readers[r] > 1 || now >= t.canvassed) {
 			lag = max(lag, lags[r])
 		}
 	}

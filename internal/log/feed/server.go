@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -144,7 +145,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
 	}
-	replays := func(c *feedpb.Cursor) bool { return positionOf(c.At).Closed < answer.head-behindBy }
+	replays := func(c *feedpb.Cursor) bool { return positionOf(c.At).Closed < answer.head-timing.Overloaded }
 	if extent.Head.behindTwin() || slices.ContainsFunc(pull.Cursors, replays) {
 		answer.busy = float32(s.busy.Share())
 	}
@@ -178,7 +179,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 		// A range that has just been loaded replays many seconds of every log, which no
 		// other node wants. To unpack all of that for it would fill every follower's machine.
 		only := wanted
-		if keep && (next.Closed >= extent.Head.Closed-behindBy || 4*len(readers) > s.cluster.Ranges) {
+		if keep && (next.Closed >= extent.Head.Closed-timing.Overloaded || 4*len(readers) > s.cluster.Ranges) {
 			only = nil
 		}
 		entry, err := s.read(next.Closed, only == nil, only)

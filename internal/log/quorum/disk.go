@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // disk is the part of a Group that waits on its log's files.
@@ -23,9 +24,6 @@ type disk struct {
 	advancing  bool
 	quiet      bool
 }
-
-// slowFlush is how long a flush may take before this replica would rather not lead.
-const slowFlush = time.Second
 
 func (g *Group) stopped() bool { return g.err != nil }
 
@@ -145,7 +143,7 @@ func (g *Group) release(waiting []func()) {
 // diskStuck reports whether the disk is so far behind that another replica should lead.
 func (g *Group) diskStuck() bool {
 	now := g.env.Uptime()
-	if _, bytes := g.log.Unflushed(); bytes > maxUnflushed/2 && now-g.flushStart > slowFlush {
+	if _, bytes := g.log.Unflushed(); bytes > maxUnflushed/2 && now-g.flushStart > timing.Silence {
 		g.slowUntil = now + time.Minute
 	}
 	return now < g.slowUntil

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A unanimous election starts a log, and restarts one that has lost its quorum
@@ -24,9 +25,8 @@ import (
 // and tie.go for the one case in which a node may be missing.
 
 const (
-	leaderlessAfter = 1500 * time.Millisecond
+	leaderlessAfter = timing.Failover / 2
 	surveyEvery     = 150 * time.Millisecond // to twice this
-	pledgeTimeout   = 3 * time.Second
 
 	// A unanimous election opens an era: the next multiple of this many terms.
 	// The electors may have forgotten terms that an entry somewhere still bears.
@@ -122,7 +122,7 @@ func (g *Group) seekElection() {
 	if now < g.nextSurvey {
 		return
 	}
-	maps.DeleteFunc(g.callers, func(_ string, at time.Duration) bool { return now-at > abandonFor })
+	maps.DeleteFunc(g.callers, func(_ string, at time.Duration) bool { return now-at > timing.Restart })
 	if c := g.campaign; c != nil && g.leaderless() {
 		g.waitingFor = slices.DeleteFunc(slices.Clone(c.electors), func(n string) bool { return c.answers[n] != nil })
 		if len(g.waitingFor) > 0 { // so that the operator's next word names them all
@@ -231,7 +231,7 @@ func (g *Group) tally() {
 		c.term = forkEra(term/eraTerms, append(c.clocks, g.env.Now())) * eraTerms
 	}
 	g.pledge(c.term, nobody)
-	g.nextSurvey += pledgeTimeout
+	g.nextSurvey += timing.Failover
 	g.tallyAfterSync(c)
 	g.canvass(c)
 }

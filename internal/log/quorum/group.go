@@ -25,10 +25,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-// TickInterval is how often the owner calls Tick.
-const TickInterval = 50 * time.Millisecond
 
 const (
 	heartbeatTicks = 2
@@ -175,7 +173,7 @@ func (g *Group) SetDown(nodes []string) { g.down = nodes }
 // SetDiskLow says whether this node is short of room; see DiskLow.
 func (g *Group) SetDiskLow(low bool) { g.diskLow = low }
 
-// Tick moves the replica's timers on.
+// Tick moves the replica's timers on. The owner calls it at each timing.Beat.
 func (g *Group) Tick() {
 	if g.stopped() {
 		return
@@ -288,7 +286,7 @@ func (g *Group) noteRole() {
 // voterPeers returns the other voters that have been heard from lately.
 func (g *Group) voterPeers() (peers []*peer) {
 	for _, m := range g.roster {
-		if p := g.peers[m.id]; m.voter && p != nil && g.env.Uptime()-p.heard < silentAfter {
+		if p := g.peers[m.id]; m.voter && p != nil && g.env.Uptime()-p.heard < timing.Silence {
 			peers = append(peers, p)
 		}
 	}

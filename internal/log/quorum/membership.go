@@ -11,13 +11,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	helloInterval = 200 * time.Millisecond
-	silentAfter   = time.Second
-	// A learner that says nothing for this long is dropped.
-	abandonLearnerAfter = 10 * time.Second
 	// A replica this many entries behind the commit index counts as level.
 	levelWithin = 8
 	// Leadership goes to the preferred node only once it has been level this long.
@@ -76,7 +73,7 @@ func (g *Group) wanted() bool {
 // seekAdmission tells whoever leads about this replica, while no leader is in touch.
 func (g *Group) seekAdmission() {
 	now := g.env.Uptime()
-	if now-g.heard < helloInterval*2 || now-g.greeted < helloInterval {
+	if now-g.heard < timing.Heartbeat*2 || now-g.greeted < timing.Heartbeat {
 		return
 	}
 	g.greeted = now
@@ -125,7 +122,7 @@ func (g *Group) level(id uint64) bool {
 		return true
 	}
 	p, progress := g.peers[id], g.progress(id)
-	return p != nil && g.env.Uptime()-p.heard < silentAfter/2 &&
+	return p != nil && g.env.Uptime()-p.heard < timing.Silence/2 &&
 		progress.State == tracker.StateReplicate && progress.Match+levelWithin >= g.applied
 }
 
@@ -174,12 +171,12 @@ func (g *Group) nextRoster() roster {
 		}
 		p := g.peer(m.id, m.node)
 		if p.heard == 0 {
-			p.heard = now - silentAfter
+			p.heard = now - timing.Silence
 		}
 		s, restarted := g.strangers[m.node]
-		restarted = restarted && s.id != m.id && s.heard > p.heard+silentAfter/2
+		restarted = restarted && s.id != m.id && s.heard > p.heard+timing.Silence/2
 		switch {
-		case restarted || now-p.heard > abandonLearnerAfter:
+		case restarted || now-p.heard > timing.Gone:
 			return g.roster.without(m.id)
 		case g.level(m.id):
 			return g.roster.with(member{m.id, m.node, true})
@@ -187,7 +184,7 @@ func (g *Group) nextRoster() roster {
 	}
 	for _, node := range g.others(g.wish.Nodes, g.roster.nodes(true)) {
 		s, ok := g.strangers[node]
-		if ok && now-s.heard < silentAfter && g.roster.find(s.id) == nil && !slices.Contains(g.roster.nodes(false), node) {
+		if ok && now-s.heard < timing.Silence && g.roster.find(s.id) == nil && !slices.Contains(g.roster.nodes(false), node) {
 			return g.roster.with(member{s.id, node, false})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Receive takes a message from the replica on another node.
@@ -52,7 +53,7 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		// A peer that wakes answers its whole backlog, and each answer would have us read from the disk.
-		if now-p.replied < TickInterval/2 {
+		if now-p.replied < timing.Beat/2 {
 			return
 		}
 		p.replied = now
@@ -134,7 +135,7 @@ func (g *Group) needless(m *raftpb.Message) bool {
 		return false
 	}
 	p := g.peers[m.GetTo()]
-	return p != nil && g.env.Uptime()-p.acked < (heartbeatTicks+1)*TickInterval &&
+	return p != nil && g.env.Uptime()-p.acked < (heartbeatTicks+1)*timing.Beat &&
 		g.progress(m.GetTo()).State == tracker.StateReplicate
 }
 

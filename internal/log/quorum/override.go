@@ -4,15 +4,14 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A log waits where going on could lose a committed entry: for a node that is
 // silent, or because every disk that held the entry has lost it, while a replica
 // still remembers that there was one (wal.State.Floor). Only an operator can end
 // either wait, and the election that follows starts a lineage.
-
-// abandonFor is how long an operator's word is heeded.
-const abandonFor = 30 * time.Second
 
 // word is what an operator has lately said that the log may do without.
 type word struct {
@@ -25,14 +24,14 @@ type word struct {
 // Abandon lets the next election do without those nodes, on an operator's word.
 // Entries that only they hold are lost.
 func (g *Group) Abandon(nodes, planned []string) {
-	g.abandoned, g.planned, g.abandonEnd = nodes, planned, g.env.Uptime()+abandonFor
+	g.abandoned, g.planned, g.abandonEnd = nodes, planned, g.env.Uptime()+timing.Restart
 }
 
 // AbandonLostEntries lets the next election do without entries that no elector
 // holds. A log that misses none takes no notice.
 func (g *Group) AbandonLostEntries(planned []string) {
 	if g.lost {
-		g.planned, g.giveUpEnd = planned, g.env.Uptime()+abandonFor
+		g.planned, g.giveUpEnd = planned, g.env.Uptime()+timing.Restart
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // diary is a replica whose state is the list of its entries.
@@ -77,7 +78,7 @@ func (w *trio) start(diaries ...*diary) {
 		w.World.Start(actor.Addr{Node: d.name}, func(env actor.Env) actor.Actor {
 			names := []string{"a", "b", "c"}
 			d.Start(env, d, plan.Shard{Nodes: names, Founders: names})
-			actor.OnBeat(env, TickInterval, d.Tick)
+			actor.OnBeat(env, timing.Beat, d.Tick)
 			return d
 		})
 	}
@@ -171,7 +172,7 @@ func TestTwoVotersLeftByAnOverrideOutliveOneRestartButNotTwo(t *testing.T) {
 		w.b.Abandon([]string{"a"}, nil)
 		w.c.Abandon([]string{"a"}, nil)
 		w.write("after")
-		w.Run(abandonFor)
+		w.Run(timing.Restart)
 		w.cutPower(w.b)
 		w.start(w.b)
 		w.Run(5 * time.Second)
@@ -256,7 +257,7 @@ func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 	w := newTrio(t, 1)
 	for range 40 {
 		w.write(strings.Repeat("x", 512))
-		w.Run(TickInterval)
+		w.Run(timing.Beat)
 	}
 	d := w.leader()
 	files := func() int {
@@ -268,12 +269,12 @@ func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 	if !d.Trim(d.Mark(), func(io.Writer) error { return nil }, func() {}) {
 		t.Fatal("not trimmed")
 	}
-	w.Run(10 * sweepEvery)
+	w.Run(10 * timing.Heartbeat)
 	if gone := before - files(); gone < 5 || gone > 10 {
 		t.Fatalf("%d of %d files went in ten sweeps", gone, before)
 	}
 	d.SetDiskLow(true)
-	if w.Run(2 * sweepEvery); files() > 3 {
+	if w.Run(2 * timing.Heartbeat); files() > 3 {
 		t.Fatalf("%d files are left on a disk that is low", files())
 	}
 }
@@ -283,7 +284,7 @@ func TestARetiredReplicaLeavesNoSegments(t *testing.T) {
 	w := newTrio(t, 1)
 	for range 40 {
 		w.write(strings.Repeat("x", 512))
-		w.Run(TickInterval)
+		w.Run(timing.Beat)
 	}
 	d := &diary{name: "d", disk: vfs.NewCrashableMem()}
 	w.start(d)

@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// This node's own clock is used while it is this close to the voters' median.
-	clockTolerance event.Millis = 250
+	clockTolerance event.Millis = event.Millis(timing.Skew / time.Millisecond)
 	// A step forward of more than leap is believed only once it has stood for leapStandsFor.
 	leap          event.Millis = 1000
-	leapStandsFor              = 2 * silentAfter
+	leapStandsFor              = 2 * timing.Silence
 )
 
 // timeOfDay is the part of a Group that keeps wrong clocks from carrying commit
 // time, which never goes back, into the future.
 //
-// A peer's reading counts for up to silentAfter, so one clock that was wrong a
+// A peer's reading counts for up to timing.Silence, so one clock that was wrong a
 // moment ago and another that is wrong now look like a majority. A leap that
 // outlasts every such reading comes from clocks that are wrong together, or right.
 type timeOfDay struct {

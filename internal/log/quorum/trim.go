@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Mark is a point that the log can later be trimmed to.
@@ -51,14 +52,14 @@ func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
 	return true
 }
 
-// One obsolete segment is deleted in each sweepEvery, and another for each sweepBacklog that wait.
-const sweepEvery, sweepBacklog = 200 * time.Millisecond, 512
+// One obsolete segment is deleted in each timing.Heartbeat, and another for each sweepBacklog that wait.
+const sweepBacklog = 512
 
 // sweep deletes what trims have left, slowly unless the room is needed. The end of a drain
 // frees gigabytes, and deleting them keeps a core in the kernel for seconds, for each shard.
 func (g *Group) sweep() {
 	n, now := g.log.Obsolete(), g.env.Uptime()
-	if n == 0 || g.sweeping || now-g.sweptAt < sweepEvery {
+	if n == 0 || g.sweeping || now-g.sweptAt < timing.Heartbeat {
 		return
 	}
 	if !g.diskLow {
@@ -72,7 +73,7 @@ func (g *Group) sweep() {
 func (g *Group) catchingUpBefore(index uint64) bool {
 	for _, m := range g.roster {
 		p := g.peers[m.id]
-		if g.leading && !g.diskLow && p != nil && g.env.Uptime()-p.heard < silentAfter && g.progress(m.id).Match < index {
+		if g.leading && !g.diskLow && p != nil && g.env.Uptime()-p.heard < timing.Silence && g.progress(m.id).Match < index {
 			return true
 		}
 	}

@@ -6,9 +6,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
-	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -98,14 +97,14 @@ func (l *leader) commitWait() time.Duration {
 // regulate sets the pace of intake for a beat, and refuses requests if that leaves too many waiting.
 func (l *leader) regulate() {
 	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked)*time.Millisecond
-	l.throttle.ceiling = l.leash.beat(quorum.TickInterval, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
+	l.throttle.ceiling = l.leash.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		twinBehindHere := l.tip.closed - l.tip.twinClosed
-		twinWaits := twinBehindHere < millis(shortBacklog) && l.received-l.tip.twinClosed > feed.LagNoticed
+		twinWaits := twinBehindHere < millis(shortBacklog) && l.received-l.tip.twinClosed > timing.Lagging
 		p.hogging, p.strained = next.Backlog.bytes, twinWaits || l.readers.Strained(l.tip.pairing.GetIncarnation())
 	}
-	l.throttle.beat(quorum.TickInterval, p)
+	l.throttle.beat(timing.Beat, p)
 	l.waiting.forgive(l.env.Uptime())
 	l.shed(l.env.Uptime())
 }

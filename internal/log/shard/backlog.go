@@ -4,15 +4,14 @@ import (
 	"math"
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// A backlog may keep the busiest node's cores actor.BusyEnough, have the ranges lag by lagTarget, and an entry wait
 	// slowCommit for its quorum. The last two show the limits that aren't the cores': one thread, a disk or the network.
-	lagTarget  = time.Duration(feed.LagNoticed) * time.Millisecond * 3 / 4
+	lagTarget  = time.Duration(timing.Lagging) * time.Millisecond * 3 / 4
 	slowCommit = 50 * time.Millisecond
 	// With nothing in use the rate grows e-fold in growthSpan. That is about the time from
 	// a merge to the report of what it cost; with much less the rate would swing.
@@ -31,9 +30,9 @@ const (
 // the rate grows in proportion to the room that the region reports, and shrinks likewise.
 //
 // It must give way before throttle does, which knows a lag but not its cause, and
-// would hold the senders back. So from feed.LagNoticed on, a backlog gets nothing.
+// would hold the senders back. So from timing.Lagging on, a backlog gets nothing.
 type backlog struct {
-	draining bool    // from when events older than a hiccup come, until the inbox is empty and none are
+	draining bool    // from when events older than timing.Backlog come, until the inbox is empty and none are
 	rate     float64 // bytes a second, as weigh counts them
 	credit   float64 // bytes; the last entry taken may overdraw it
 	short    bool    // an entry has waited for credit since the last beat
@@ -61,7 +60,7 @@ func (s strain) room(stall time.Duration) float64 {
 }
 
 func (b *backlog) beat(period time.Duration, s strain) {
-	if !b.draining && s.queued && millis(s.behind) >= hiccup {
+	if !b.draining && s.queued && millis(s.behind) >= timing.Backlog {
 		*b = backlog{draining: true, behind: s.behind}
 	}
 	b.stall = max(b.stall-b.stall*period/growthSpan, min(s.commitWait, growthSpan))
@@ -69,7 +68,7 @@ func (b *backlog) beat(period time.Duration, s strain) {
 		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
 	}
 	b.rate, b.short = max(b.rate, s.least), false
-	if b.credit = earn(b.credit, b.rate, period); millis(max(s.lag, s.commitWait)) > feed.LagNoticed {
+	if b.credit = earn(b.credit, b.rate, period); millis(max(s.lag, s.commitWait)) > timing.Lagging {
 		b.credit = min(b.credit, 0)
 	}
 	fade := 1 - period.Seconds()/speedMemory.Seconds()
@@ -103,5 +102,5 @@ func (l *leader) paceBacklog() {
 			s.busy = max(s.busy, actor.BusyEnough)
 		}
 	}
-	l.backlog.beat(quorum.TickInterval, s)
+	l.backlog.beat(timing.Beat, s)
 }

@@ -12,14 +12,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	// chargeEvery is how often a leader writes what it has charged into the log.
-	chargeEvery = time.Second
-	// An event is in a window for eventLife. Its cell leaves memory at the first base piece after that.
-	eventLife, cellLife = 15 * time.Minute, 25 * time.Minute
-)
+// An event is in a window for eventLife. Its cell leaves memory at the first base piece after that.
+const eventLife, cellLife = 15 * time.Minute, 25 * time.Minute
 
 // budgets is what a leader needs to hold its clients to the rule of package budget.
 //
@@ -37,7 +34,7 @@ type budgets struct {
 	recent, earlier spell // since charges were last written, and the time before
 }
 
-// spell is what clients have sent in about chargeEvery.
+// spell is what clients have sent since the leader last wrote its charges into the log.
 type spell struct {
 	since  time.Duration
 	usage  map[admission.Client]usage
@@ -172,7 +169,7 @@ func (l *leader) chargeOthers(events uint64, at event.Millis) {
 
 // writeCharges tells the other replicas, though not in every entry: a client's name is as long as a few events.
 func (l *leader) writeCharges(p *proposal) {
-	if now := l.env.Uptime(); now-l.recent.since >= chargeEvery {
+	if now := l.env.Uptime(); now-l.recent.since >= timing.Report {
 		for _, client := range slices.Sorted(maps.Keys(l.recent.usage)) {
 			p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(l.recent.usage[client].charged)[:]})
 		}

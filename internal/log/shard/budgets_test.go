@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // try sends spans as a client, and again only if the leader changes.
@@ -87,7 +88,7 @@ func TestOnlyTheClientWithTheMostIdentitiesIsRefused(t *testing.T) {
 	}
 	stillHolds("at first")
 
-	w.Run(2 * chargeEvery)
+	w.Run(2 * timing.Report)
 	old := w.nodes[east][slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.leader != nil })]
 	w.kill(old)
 	stillHolds("under a new leader")
@@ -104,7 +105,7 @@ func TestOnlyTheClientWithTheMostIdentitiesIsRefused(t *testing.T) {
 	}
 	w.await("the charges to be trimmed", time.Minute, func() bool {
 		w.reportCheckpoints(east)
-		return !slices.ContainsFunc(w.nodes[east], func(n *testNode) bool { return n.history.Extent().Trimmed < charged-millis(chargeEvery) })
+		return !slices.ContainsFunc(w.nodes[east], func(n *testNode) bool { return n.history.Extent().Trimmed < charged-millis(timing.Report) })
 	})
 	for _, n := range w.nodes[east] {
 		w.kill(n)
@@ -138,7 +139,7 @@ func TestAClientIsTakenAgainOnceItsIdentitiesAreForgotten(t *testing.T) {
 func (w *twins) reportRoom(region event.Region, room *feedpb.Room) {
 	l := w.leader(region)
 	l.Receive(w.nodes[region][0].addr, &feedpb.Progress{Seq: uint64(l.ledger.closed), ValidForMs: 3_600_000, Room: room})
-	w.Run(2 * assessEvery)
+	w.Run(2 * timing.Poll)
 }
 
 func TestFullWindowsRefuseTheLargestSenderAndThenHoldTheMergeBack(t *testing.T) {

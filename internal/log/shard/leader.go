@@ -21,13 +21,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	maxProposedBytes   = 16 << 20
 	maxProposedEntries = 128
 	maxRenewalsWaiting = 4096
-	assessEvery        = 100 * time.Millisecond
 	// A burst of requests is over when none has come for lull.
 	lull, longestLinger = 2 * time.Millisecond, 12 * time.Millisecond
 )
@@ -152,7 +152,7 @@ func (l *leader) tick() {
 	if !l.active() {
 		return
 	}
-	if now := l.env.Uptime(); now-l.assessedAt >= assessEvery {
+	if now := l.env.Uptime(); now-l.assessedAt >= timing.Poll {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
@@ -174,7 +174,7 @@ func (l *leader) tick() {
 		l.commitShadow()
 	case shardpb.Phase_PHASE_OPEN:
 		// A backlog gets no entries of its own, after which a sender would have to wait CommitEvery.
-		if l.env.Uptime()-l.lastAt > l.CloseEvery-quorum.TickInterval/2 {
+		if l.env.Uptime()-l.lastAt > l.CloseEvery-timing.Beat/2 {
 			l.commit()
 		}
 	}
@@ -268,7 +268,7 @@ func (l *leader) mayCommitBehindTwin() bool {
 	if l.twinHas != 0 || count == 0 || era == l.tip.pairing.GetOverrideEra() {
 		return false
 	}
-	return l.env.Uptime()-l.ledAt < linkTimeout || l.group.Time() < l.tip.closed
+	return l.env.Uptime()-l.ledAt < timing.LinkSilence || l.group.Time() < l.tip.closed
 }
 
 func (l *leader) propose(p *proposal) {

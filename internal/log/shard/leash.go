@@ -1,13 +1,17 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
 
 const (
 	// The twin is falling behind once it is this much further back than it has been.
-	leashLength = 2 * time.Second
+	leashLength = timing.Fresh
 	// Intake is then held to leashGain times its average over leashMemory.
 	leashGain   = 2
-	leashMemory = 5 * time.Minute
+	leashMemory = timing.Lately
 )
 
 // leash keeps a flood from outrunning the twin.

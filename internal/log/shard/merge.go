@@ -7,22 +7,13 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
-	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	maxMergedPerEntry = 4 << 20
 	maxQueuedBytes    = 2 * shipWindow
-
-	// The pace skips a gap in the twin's commit times, such as an outage leaves, down to this.
-	maxPaceWait event.Millis = 250
-
-	// What a change of leader holds up is still live traffic, and goes in at once.
-	hiccup = feed.Hiccup
-
-	// At this lag even the twin's live traffic waits.
-	haltLag event.Millis = 3000
 )
 
 // inbox holds the twin's entries that have come and are not merged yet.
@@ -82,14 +73,14 @@ func (l *leader) dequeue() *shardpb.Shipped {
 // merge moves as much of the inbox into an entry as there is room for.
 func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	// Two regions that each filled their windows in a cut would not fit in one. Room comes back as events age.
-	if l.lag > haltLag || l.noRoomToMerge() || l.windows.Free < 0 {
+	if l.lag > timing.Backlog || l.noRoomToMerge() || l.windows.Free < 0 {
 		return nil
 	}
 	if len(l.queue) > 0 {
-		l.pace = max(l.pace, event.Millis(l.queue[0].Closed)-maxPaceWait)
+		l.pace = max(l.pace, event.Millis(l.queue[0].Closed)-timing.Lagging) // skips a gap, such as an outage leaves
 	}
 	l.pace = min(max(l.pace, l.tip.twinClosed)+millis(elapsed)*9/8+1, l.received)
-	if !l.backlog.draining && event.Millis(p.Closed)-l.tip.twinClosed < hiccup && l.lag <= feed.LagNoticed {
+	if !l.backlog.draining && event.Millis(p.Closed)-l.tip.twinClosed < timing.Backlog && l.lag <= timing.Lagging {
 		l.pace = l.received
 	}
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
@@ -113,7 +104,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	}
 	if len(l.queue) == 0 {
 		l.own = copies{}
-		l.backlog.draining = l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) >= hiccup
+		l.backlog.draining = l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) >= timing.Backlog
 	}
 	return nil
 }

@@ -12,12 +12,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	repeatOrderEvery = 200 * time.Millisecond
-	maxOrders        = 64
-)
+const maxOrders = 64
 
 // orders is the operators' commands that a leader has taken on, oldest first.
 type orders []*order
@@ -47,11 +45,11 @@ func (l *leader) objection(msg *shardpb.Order) string {
 	}
 	switch msg.What.(type) {
 	case *shardpb.Order_HandOver:
-		if !l.linked() && l.env.Uptime()-l.heardAt > 3*linkTimeout && l.heardAt > 0 {
+		if !l.linked() && l.env.Uptime()-l.heardAt > 3*timing.LinkSilence && l.heardAt > 0 {
 			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
 		}
 	case *shardpb.Order_RebuildTwin:
-		if l.theirs == nil || l.env.Uptime()-l.heardAt > 3*linkTimeout {
+		if l.theirs == nil || l.env.Uptime()-l.heardAt > 3*timing.LinkSilence {
 			return "the other region can't be reached; start its nodes on empty disks first"
 		}
 		if l.theirs.Incarnation != l.tip.pairing.TwinIncarnation && l.theirs.Phase != shardpb.Phase_PHASE_PAIRING {
@@ -75,7 +73,7 @@ func (l *leader) ripe(msg *shardpb.Order) bool {
 }
 
 func (l *leader) twinCanPrice() bool {
-	return l.theirsHeld && l.linked() && l.ledger.closed-l.acked < hiccup
+	return l.theirsHeld && l.linked() && l.ledger.closed-l.acked < timing.Backlog
 }
 
 // settled reports whether a committed order has had its whole effect.
@@ -196,7 +194,7 @@ func (h *Herald) repeat(id uint64, deadline time.Duration) {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}
 	}
-	h.env.After(repeatOrderEvery, func() { h.repeat(id, deadline) })
+	h.env.After(timing.Heartbeat, func() { h.repeat(id, deadline) })
 }
 
 func (h *Herald) finish(id uint64, err error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // registrar is a leader's part in keeping the caps and the policy.
@@ -44,7 +45,7 @@ func (l *leader) amend(p *proposal) {
 	l.petitions = slices.DeleteFunc(l.petitions, func(w petition) bool {
 		request := w.order.GetRegister()
 		// What the twin had acknowledged when this came is about to arrive, unless the link is cut.
-		if l.draft.Unheard(request) && l.linked() && l.received < w.came && at.Commit-w.came < hiccup {
+		if l.draft.Unheard(request) && l.linked() && l.received < w.came && at.Commit-w.came < timing.Backlog {
 			return false
 		}
 		var reply *registerpb.Reply

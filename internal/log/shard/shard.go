@@ -33,6 +33,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Tuning holds the numbers that may differ from node to node.
@@ -47,7 +48,7 @@ type Tuning struct {
 
 // DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
-	return Tuning{CommitEvery: settings.SendBeat * 2 / 5, CloseEvery: 100 * time.Millisecond, TrimSlack: 20 * time.Second,
+	return Tuning{CommitEvery: timing.Beat * 2 / 5, CloseEvery: timing.Poll, TrimSlack: 20 * time.Second,
 		DiskReserve: 512 << 20, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
 }
 
@@ -80,9 +81,8 @@ type Ack struct {
 }
 
 const (
-	reopenAfter = time.Second
-	choreTicks  = 5   // chores are done once in this many of the group's ticks
-	warmTicks   = 400 // and warmLinks in this many
+	choreTicks = 5   // chores are done once in this many of the group's ticks
+	warmTicks  = 400 // and warmLinks in this many
 )
 
 var errRetired = errors.New("retired")
@@ -268,7 +268,7 @@ func (s *Shard) Failed(err error) {
 	s.env.Logger().Error("the log replica stopped, and will start again", "error", err)
 	s.failure = err
 	s.publishStatus()
-	s.env.After(reopenAfter, s.open)
+	s.env.After(timing.Report, s.open)
 }
 
 func (s *Shard) tick(r *replica, count int) {
@@ -296,7 +296,7 @@ func (s *Shard) tick(r *replica, count int) {
 			r.group.Stop(errRetired)
 		}
 	}
-	s.env.After(actor.UntilBeat(s.env, quorum.TickInterval), func() { s.tick(r, count+1) })
+	s.env.After(actor.UntilBeat(s.env, timing.Beat), func() { s.tick(r, count+1) })
 }
 
 // Restore implements quorum.State.

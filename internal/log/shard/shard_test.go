@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Clients send overlapping batches to either region while the link flaps, and
@@ -385,9 +386,9 @@ func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
 		w.Run(300 * time.Millisecond) // until then the leader takes most clocks to be wrong
 		l := w.leader(west)
 		order := &shardpb.Order{Id: 1, What: &shardpb.Order_TakeOver{TakeOver: true}}
-		for range 3 * time.Second / repeatOrderEvery {
+		for range 3 * time.Second / timing.Heartbeat {
 			w.Tell(l.env.Self(), order)
-			w.Run(repeatOrderEvery)
+			w.Run(timing.Heartbeat)
 		}
 		return uint64(l.ledger.ownership.Zones().Terms[0])
 	}
@@ -410,7 +411,7 @@ func TestAZoneDoesNotMoveOnTheBidsOfDeadHolders(t *testing.T) {
 				l := w.leader(region)
 				l.receive(l.env.Self(), &leasepb.Renewal{Session: 1, Node: "a", Seq: seq, Bids: []*leasepb.Bid{{Load: 1}}})
 			}
-			if w.Run(repeatOrderEvery); order != nil {
+			if w.Run(timing.Heartbeat); order != nil {
 				w.Tell(w.leader(east).env.Self(), order)
 			}
 		}

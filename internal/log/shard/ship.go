@@ -6,22 +6,18 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// What is sent and not yet merged is at most shipWindow bytes. Beyond one shipment
-	// it also spans no more than a hiccup, so that a heal doesn't begin with a flood.
+	// it also spans no more than timing.Backlog, so that a heal doesn't begin with a flood.
 	shipWindow       = 8 << 20
 	maxShipmentBytes = 256 << 10
 	maxShipmentLines = 4096
 
-	probeEvery   = 200 * time.Millisecond
-	receiptEvery = 200 * time.Millisecond
-	linkTimeout  = 700 * time.Millisecond
-	rewindEvery  = 300 * time.Millisecond // about the time that a rewind takes to show
+	rewindEvery = 300 * time.Millisecond // about the time that a rewind takes to show
 
-	// A twin that answers but has merged nothing for this long is as good as cut off.
-	stalledAfter = 5 * time.Second
 )
 
 // outbox sends this region's committed events and prices to the twin shard. It keeps no
@@ -58,7 +54,8 @@ func (s *Shard) twinReplicas() []string {
 
 func (l *leader) linked() bool { return l.target != "" }
 
-func (l *leader) twinMerges() bool { return l.linked() && l.env.Uptime()-l.ackedAt < stalledAfter }
+// twinMerges is false of a twin that answers but has long merged nothing, which is as good as cut off.
+func (l *leader) twinMerges() bool { return l.linked() && l.env.Uptime()-l.ackedAt < timing.Stuck }
 
 func (l *leader) receiveFromTwin(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
@@ -137,10 +134,10 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 // tendLink does the link's periodic work.
 func (l *leader) tendLink() {
 	now := l.env.Uptime()
-	if now-l.receiptAt > linkTimeout {
+	if now-l.receiptAt > timing.LinkSilence {
 		l.target = ""
 	}
-	if !l.linked() && now-l.probedAt >= probeEvery && l.view.Twin != nil && l.ledger.pairing != nil {
+	if !l.linked() && now-l.probedAt >= timing.Heartbeat && l.view.Twin != nil && l.ledger.pairing != nil {
 		l.probedAt = now
 		probe := &shardpb.Shipment{Greeting: l.greeting(), Probe: true}
 		if trimmed := int64(l.history.Extent().Trimmed); trimmed > l.ledger.pairing.ShadowFrom {
@@ -154,14 +151,14 @@ func (l *leader) tendLink() {
 		}
 	}
 	draining := l.backlog.draining && l.ledger.twinClosed > l.replied
-	if l.shipmentAt > 0 && (now-l.shipmentAt < linkTimeout || l.queuedBytes > 0) && (draining || now-l.repliedAt >= receiptEvery) {
+	if l.shipmentAt > 0 && (now-l.shipmentAt < timing.LinkSilence || l.queuedBytes > 0) && (draining || now-l.repliedAt >= timing.Heartbeat) {
 		l.sendReceipt(l.sender, false)
 	}
 }
 
 func (l *leader) windowOpen() bool {
 	out := l.history.acceptedAfter(l.acked) - l.history.acceptedAfter(l.sent)
-	return l.linked() && !l.reading && out < shipWindow && (out < maxShipmentBytes || l.sent-l.acked < hiccup)
+	return l.linked() && !l.reading && out < shipWindow && (out < maxShipmentBytes || l.sent-l.acked < timing.Backlog)
 }
 
 // shipFresh sends an entry that was just committed, if the twin has been sent all before it.

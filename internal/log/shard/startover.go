@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // After an override, a region may lack events that its twin has, and its ranges may
@@ -19,7 +20,7 @@ import (
 // forgets the events and identities before it, and is then refused like an empty one.
 
 // drainLasts outlasts an order to drain and the next, to start over.
-const drainLasts = 10 * time.Second
+const drainLasts = timing.SlowCall
 
 type drain struct {
 	drainUntil time.Duration
@@ -46,7 +47,7 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 		return false, "the other region knows a later life of this one; stop all its nodes, and start them on empty disks"
 	case l.env.Uptime() < l.twinDrainsUntil:
 		return false, "the other region is about to be rebuilt too, and only one can be"
-	case !l.twinMerges() || l.ledger.closed-l.acked > hiccup:
+	case !l.twinMerges() || l.ledger.closed-l.acked > timing.Backlog:
 		return false, "the other region must first catch up with this one; see its status"
 	case len(l.group.Status().Voters) < plan.Copies:
 		return false, "a rebuild ends only once it is on three disks; start or add nodes first"

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // plant is a throttled shard and its ranges, as fluids, in made-up time.
@@ -21,26 +21,26 @@ type plant struct {
 }
 
 const (
-	beatsPerSecond = int(time.Second / quorum.TickInterval)
+	beatsPerSecond = int(time.Second / timing.Beat)
 	newsBeats      = beatsPerSecond / 2 // until the shard hears of a lag
 )
 
 func newPlant(capacity int) *plant {
-	past := int(usualSpan / quorum.TickInterval)
+	past := int(usualSpan / timing.Beat)
 	return &plant{capacity: capacity, accepted: make([]int, past+1), entered: make([]int, past+1), lags: make([]time.Duration, past)}
 }
 
 // run offers so many bytes a second, and returns the rate applied and the worst lag.
 func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration) {
 	before := p.applied
-	for range d / quorum.TickInterval {
+	for range d / timing.Beat {
 		last := len(p.accepted) - 1
 		total := p.accepted[last]
 		hogging := p.waiting
 		if offered < p.flood { // and so is modest
 			hogging = 0
 		}
-		p.beat(quorum.TickInterval, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/quorum.TickInterval)]), queued: p.waiting > 0, hogging: hogging})
+		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]), queued: p.waiting > 0, hogging: hogging})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
@@ -53,7 +53,7 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		p.applied = min(p.applied+p.capacity/beatsPerSecond, total+taken+p.merged)
 		var lag time.Duration
 		for i := last + 1; p.entered[i] > p.applied; i-- {
-			lag += quorum.TickInterval
+			lag += timing.Beat
 		}
 		p.lags, worst = append(p.lags, lag), max(worst, lag)
 	}
@@ -133,8 +133,8 @@ type twinPlant struct {
 
 // run offers so many bytes a second, and reports whether any were held back.
 func (p *twinPlant) run(d time.Duration, offered float64) (held bool) {
-	for range d / quorum.TickInterval {
-		ceiling := p.beat(quorum.TickInterval, p.rate, !p.cut, p.behind())
+	for range d / timing.Beat {
+		ceiling := p.beat(timing.Beat, p.rate, !p.cut, p.behind())
 		if p.rate = offered; ceiling > 0 && ceiling < offered {
 			p.rate, held = ceiling, true
 		}
@@ -149,7 +149,7 @@ func (p *twinPlant) run(d time.Duration, offered float64) (held bool) {
 }
 
 func (p *twinPlant) behind() time.Duration {
-	return time.Duration(len(p.backlog)) * quorum.TickInterval
+	return time.Duration(len(p.backlog)) * timing.Beat
 }
 
 func TestOnlyAFloodThatOutrunsTheTwinIsHeldForIt(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Of returns the running children of a process.
@@ -29,7 +31,7 @@ func Of(pid int) (pids []int) {
 }
 
 // Meter measures one process's children. Finding them takes a file for each of its threads, so it
-// looks again only when one that it knows has ended, or lookEvery has passed.
+// looks again only when one that it knows has ended, or timing.Housekeeping has passed.
 type Meter struct {
 	mu       sync.Mutex
 	pids     []int
@@ -37,15 +39,13 @@ type Meter struct {
 	reaped   float64 // the CPU time of those that had ended by then
 }
 
-const lookEvery = 5 * time.Second
-
 // Usage returns the CPU time of the children, past and present, and the memory
 // that they add. That leaves out the program's own pages, which the parent has too.
 func (m *Meter) Usage(parent procfs.ProcStat) (cpuSeconds float64, rssBytes uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	cpuSeconds = procfs.ProcStat{UTime: uint(parent.CUTime), STime: uint(parent.CSTime)}.CPUTime()
-	if cpuSeconds != m.reaped || time.Since(m.lookedAt) >= lookEvery {
+	if cpuSeconds != m.reaped || time.Since(m.lookedAt) >= timing.Housekeeping {
 		m.pids, m.lookedAt, m.reaped = Of(parent.PID), time.Now(), cpuSeconds
 	}
 	for _, pid := range m.pids {

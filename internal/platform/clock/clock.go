@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// AdjustEvery is how often the owner calls Adjust.
-	AdjustEvery = 200 * time.Millisecond
-
 	agreement    = 2 * time.Second // clocks this close tell the same time
 	remembered   = 5 * time.Second // how long a peer's reading counts
 	maxPeers     = 16

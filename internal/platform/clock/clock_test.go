@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // bench is a clock whose machine, and whose five peers, can each be wrong.
@@ -27,7 +29,7 @@ func (b *bench) machine(i int) time.Time {
 func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
 	t.Helper()
 	for end := b.uptime + after; b.uptime < end; b.Adjust() {
-		b.uptime += AdjustEvery
+		b.uptime += timing.Heartbeat
 		for i := 1; i < len(b.wrong); i++ {
 			b.Observe(fmt.Sprint(i), b.machine(i), i >= len(b.wrong)-b.witnesses)
 		}
@@ -83,7 +85,7 @@ func TestAStepForwardInBothRegionsIsFollowedSoon(t *testing.T) {
 			t.Errorf("%+v: vouched is %t", c, vouched)
 		}
 		b.wrong[0] += time.Hour
-		b.expect(t, AdjustEvery, c.step)
+		b.expect(t, timing.Heartbeat, c.step)
 		if _, vouched := b.Wall(); vouched {
 			t.Errorf("%+v: it vouches for a second jump", c)
 		}

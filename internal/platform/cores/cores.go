@@ -15,11 +15,10 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	// sampleEvery is a beat on which the node wakes anyway.
-	sampleEvery = 100 * time.Millisecond
 	// The mean of calmSamples chooses one thread if it is under calm, few if it is under crowded, and
 	// otherwise all. A sample that is late, or crowded for the threads that it had, is answered at once.
 	crowded, calm = 0.5, 0.3
@@ -93,7 +92,7 @@ func (g *Governor) Run(ctx context.Context, clock actor.Clock, onDelay func(time
 	defer g.change(func() { g.need(g.wide) })
 	alarm, wide := time.NewTimer(0), false
 	for at, cpu := clock.Uptime(), Used(); ; {
-		due := at.Truncate(sampleEvery) + sampleEvery
+		due := at.Truncate(timing.Poll) + timing.Poll
 		alarm.Reset(due - clock.Uptime())
 		select {
 		case <-alarm.C:

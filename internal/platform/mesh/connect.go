@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // An upgrade says who calls whom.
@@ -61,7 +62,7 @@ func (m *Mesh) dial(r route) (net.Conn, error) {
 	if !ok {
 		return nil, errors.New("not a member")
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, timing.Silence)
 	defer cancel()
 	conn, err := m.Dial(ctx, "tcp", addr)
 	if err != nil {
@@ -90,7 +91,7 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 	if to.region != m.Region {
 		replyTo = m.WANAddr
 	}
-	conn.SetDeadline(time.Now().Add(dialTimeout))
+	conn.SetDeadline(time.Now().Add(timing.Silence))
 	defer conn.SetDeadline(time.Time{})
 	request, err := http.NewRequest(http.MethodGet, "http://"+addr+Path, nil)
 	if err != nil {
@@ -125,7 +126,7 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node can't read the cluster's version", http.StatusConflict)
 		return
 	}
-	conn, err := socket.AcceptUpgrade(w, protocol, dialTimeout)
+	conn, err := socket.AcceptUpgrade(w, protocol, timing.Silence)
 	if err != nil {
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -27,10 +28,6 @@ const (
 
 	maxQueuedBytes = 64 << 20 // for one link; a single message may be larger
 	bulkBytes      = 8 << 20  // a larger message goes where it holds up nothing urgent
-	dialTimeout    = time.Second
-	redialAfter    = 100 * time.Millisecond
-	stallTimeout   = 5 * time.Second // without an acknowledgement, a connection is given up
-	idleTimeout    = time.Minute
 )
 
 // Config connects a Mesh to its node.
@@ -146,7 +143,7 @@ func (m *Mesh) write(r route, l *link) {
 			conn.Close()
 		}
 	}()
-	idle := time.NewTicker(idleTimeout)
+	idle := time.NewTicker(timing.Idle)
 	defer idle.Stop()
 	var frames []frame
 	var buf []byte
@@ -177,7 +174,7 @@ func (m *Mesh) write(r route, l *link) {
 		if clear(frames); err != nil {
 			m.Logger.Debug("cannot reach a peer", "peer", r.node, "error", err)
 			conn = nil
-			time.Sleep(redialAfter)
+			time.Sleep(timing.Poll)
 		}
 	}
 }
@@ -200,7 +197,7 @@ func (m *Mesh) writeFrames(conn net.Conn, frames []frame, buf []byte) (_ []byte,
 		}
 		if len(buf) >= 256<<10 || i == len(frames)-1 {
 			const slowestBytesPerSecond = 1 << 20
-			conn.SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(len(buf)/slowestBytesPerSecond)*time.Second))
+			conn.SetWriteDeadline(time.Now().Add(timing.Stuck + time.Duration(len(buf)/slowestBytesPerSecond)*time.Second))
 			if _, err = conn.Write(buf); err != nil {
 				return nil, err
 			}

@@ -6,12 +6,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	// A replica is late if a tick, or a round of the feed, is overdue by a quarter of a watermark's two seconds.
-	lateBy       = 500 * time.Millisecond
-	laggingAfter = 3 * time.Second
+	// A replica is late if a tick, or a round of the feed, is overdue by lateBy.
+	lateBy = timing.Fresh / 4
 	// recovery is how long a replica must go without being late before it takes a lease from
 	// another. A holder needs half as long, so one that was late together with its standby keeps it.
 	recovery = 10 * time.Second
@@ -25,7 +25,7 @@ func (p *Publisher) fitness(id event.Range, r *priced, locked replica.Locked, te
 	}
 	calm := p.tickedAt - max(r.lateAt, p.stalledAt)
 	switch {
-	case span(tenure.Stamp-p.read(id, locked)) > laggingAfter:
+	case span(tenure.Stamp-p.read(id, locked)) > timing.Failover:
 		return lease.Lagging
 	case calm >= recovery || calm >= recovery/2 && tenure.Term != 0:
 		return lease.Steady

@@ -27,11 +27,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// tickPhase puts a tick late in a send beat: that beat's acks are out, and the steps ride in the next one's entry.
-	tickPhase = event.Millis(settings.SendBeat * 7 / 10 / time.Millisecond)
+	tickPhase = event.Millis(timing.Beat * 7 / 10 / time.Millisecond)
 
 	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for longer than the history.
 	forgetTicks = 256

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // tellPlan gives the Host alone a plan in which every range is placed alike.
@@ -79,7 +80,7 @@ func TestARangeThatNobodyServesStartsWithinASecondOfTheClock(t *testing.T) {
 		g.start().speed = 0
 		g.tellPlan(plan.Member{Warming: true}, plan.Member{Warming: otherWarming}, plan.Range{Replicas: []string{"a", "b"}})
 		g.Run(2 * time.Second)
-		g.speed, g.hidden = 1000, g.TrueTime()-freshWithin-100
+		g.speed, g.hidden = 1000, g.TrueTime()-timing.Lagging-100
 		g.Run(500 * time.Millisecond)
 		if _, err := g.read(); (err == nil) != otherWarming {
 			t.Errorf("with the other replica warming %v: %v", otherWarming, err)

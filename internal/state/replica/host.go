@@ -19,11 +19,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// linger is how long a range that has moved is still served, while routes catch up.
-	linger = 2 * time.Second
+	linger = timing.Fresh
 	// parallelEvents is the amount of work that repays waking another core.
 	parallelEvents = 16 << 10
 	// A frame that is younger than this gets two cores at most, however large.

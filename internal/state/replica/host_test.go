@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func TestARestartReplaysOnlyTheTail(t *testing.T) {
@@ -77,7 +78,7 @@ func TestAWrongClockOnlyDelaysServing(t *testing.T) {
 		if g.start().Run(25 * time.Second); g.host.Ready() {
 			t.Fatalf("skew %v: serving while far behind", skew)
 		}
-		g.ready(10*time.Second + settleTime).checkLevel()
+		g.ready(10*time.Second + timing.Failover).checkLevel()
 		g.Skew = 0
 		g.Run(3 * time.Second)
 		g.checkLevel()

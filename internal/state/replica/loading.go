@@ -8,10 +8,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-// maxHeadStart is how long a loaded range that doesn't yet serve holds up later turns.
-const maxHeadStart = 30 * time.Second
 
 // Ranges load in turns. When a whole region starts, that has every range
 // served in half the time, and no reader waiting on the slowest node.
@@ -38,7 +36,7 @@ func (h *Host) earlierTurnBusy(turn int) bool {
 	return slices.ContainsFunc(h.loading[:turn], func(n int) bool { return n > 0 }) ||
 		slices.ContainsFunc(h.parked, func(p parked) bool { return h.turn(p.Range) < turn }) ||
 		slices.ContainsFunc(h.running, func(r *running) bool {
-			return !r.serving && h.turn(r.id) < turn && h.env.Uptime()-r.loadedAt < maxHeadStart
+			return !r.serving && h.turn(r.id) < turn && h.env.Uptime()-r.loadedAt < timing.Restart
 		})
 }
 
@@ -77,7 +75,7 @@ func (h *Host) loadNext() {
 	h.unpark()
 	if len(h.queued) > 0 && h.underWay() == 0 && !h.retrying {
 		h.retrying = true
-		h.env.After(tickEvery, func() {
+		h.env.After(timing.Poll, func() {
 			h.retrying = false
 			h.loadNext()
 		})

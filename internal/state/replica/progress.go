@@ -4,17 +4,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-)
-
-const (
-	// levelWithin is how near a range must be to the head of every log to be level.
-	levelWithin event.Millis = 1000
-	// freshWithin is how near the clock it must be to serve at once, so that a move shows no reader an older answer.
-	freshWithin event.Millis = 300
-	// laggingBy is how far behind it must fall to stop being so.
-	laggingBy event.Millis = 3000
-	// settleTime is how long a range must be level before it serves against the clock's word.
-	settleTime = 3 * time.Second
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // progress is how a range stands against the logs' heads. Those are known only
@@ -35,17 +25,18 @@ func (r *running) measure(heads []event.Millis, uptime time.Duration) {
 		r.progress.head = max(r.progress.head, heads[s])
 	}
 	switch p := &r.progress; {
-	case r.unheard != nil || r.paused || behind > laggingBy:
+	case r.unheard != nil || r.paused || behind > timing.Backlog:
 		p.level = false
-	case !p.level && behind <= levelWithin:
+	case !p.level && behind <= timing.Overloaded:
 		p.level, p.since = true, uptime
 	}
 }
 
+// mayStart holds a range that moves to a stricter age than one that is awaited, so that no reader sees an older answer.
 func (r *running) mayStart(now event.Millis, uptime time.Duration) bool {
-	age, within := now-r.at.Least(), freshWithin
+	age, within := now-r.at.Least(), timing.Lagging
 	if r.progress.awaited {
-		within = levelWithin
+		within = timing.Overloaded
 	}
-	return r.progress.level && !r.retired && (max(age, -age) <= within || uptime-r.progress.since >= settleTime)
+	return r.progress.level && !r.retired && (max(age, -age) <= within || uptime-r.progress.since >= timing.Failover)
 }

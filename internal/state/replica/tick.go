@@ -5,10 +5,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	tickEvery = 100 * time.Millisecond
 	// A tick comes this long after the beat, when that beat's pulls have been answered.
 	afterPulls = 10 * time.Millisecond
 
@@ -21,7 +21,7 @@ func (h *Host) keepTicking() {
 		return
 	}
 	h.ticking = true
-	h.env.After(actor.UntilBeat(h.env, tickEvery)+afterPulls, func() {
+	h.env.After(actor.UntilBeat(h.env, timing.Poll)+afterPulls, func() {
 		h.ticking = false
 		h.tick()
 		h.keepTicking()
@@ -32,7 +32,7 @@ func (h *Host) tick() {
 	now, uptime := h.env.Now(), h.env.Uptime()
 	for _, r := range h.running {
 		r.measure(h.heads, uptime)
-		if r.serving && uptime-r.ratedAt >= time.Second || !r.serving && r.mayStart(now, uptime) {
+		if r.serving && uptime-r.ratedAt >= timing.Report || !r.serving && r.mayStart(now, uptime) {
 			r.keepUp(now, uptime)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // warnIfBehind has checkpoints start early enough to end on time.
 func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
 	behind := func(r *running) bool { return r.serving && now-r.at.Least() > behindBy }
-	if uptime-h.warnedAt >= time.Second && slices.ContainsFunc(h.running, behind) {
+	if uptime-h.warnedAt >= timing.Report && slices.ContainsFunc(h.running, behind) {
 		h.warnedAt = uptime
 		h.tellCustodian(checkpoint.Behind{})
 	}
