@@ -44,4 +44,4 @@ reference:
 
 # This needs Node.js. Its output is committed.
 console:
-	cd internal/console/web && npm ci --ignore-scripts --no-audit --no-fund && node build.js
+	cd internal/gateway/console/web && npm ci --ignore-scripts --no-audit --no-fund && node build.js

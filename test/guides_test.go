@@ -55,7 +55,7 @@ func TestTheBackupGuide(t *testing.T) {
 
 // buildNextRelease builds twinsurge as if it read one more cluster version.
 func buildNextRelease(t *testing.T) string {
-	source, err := filepath.Abs("../internal/format/format.go")
+	source, err := filepath.Abs("../internal/platform/format/format.go")
 	must(t, err)
 	text, err := os.ReadFile(source)
 	must(t, err)

@@ -42,7 +42,7 @@ type Flow struct {
 	Priority Priority
 }
 
-// Controller is a node's admission control. A request enters, holds Memory, and computes in turns of CPU.
+// Controller is a node's admission control. A request enters, holds Memory, and computes while it has a Permit.
 type Controller struct {
 	Memory *Budget
 	CPU    *Queue
@@ -71,7 +71,7 @@ type debt struct {
 
 // New returns the controller of a node with so many cores, and bytes for its requests.
 func New(cores int, bytes int64) *Controller {
-	// The spare slot keeps one turn that waits for a lock from stopping a small node.
+	// The spare slot keeps one permit that waits for a lock from stopping a small node.
 	return &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
 		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
 		cores: cores, inside: map[Flow]int{}, debts: map[Flow]debt{}}
@@ -102,12 +102,12 @@ func (c *Controller) fits(f Flow) bool {
 	return c.total < window || c.inside[f]*len(c.inside) < window
 }
 
-// Handshake waits for a turn to compute a TLS handshake, and returns once it has begun. A few
+// Handshake waits for a permit to compute a TLS handshake, and returns once it has begun. A few
 // thousand at once would stop the node for seconds. The library doesn't say when that work is done,
-// so the turn ends by a timer, which is as late as the node is busy.
+// so the permit ends by a timer, which is as late as the node is busy.
 func (c *Controller) Handshake(from Client) {
-	turn := c.CPU.Resume(from)
-	time.AfterFunc(handshakeCost, func() { turn.End() })
+	permit := c.CPU.Resume(from)
+	time.AfterFunc(handshakeCost, func() { permit.End() })
 }
 
 // Leave ends what Enter began.
@@ -124,7 +124,7 @@ func (c *Controller) Leave(f Flow) {
 // had to wait to run. It halves the window of requests in progress while the node is
 // starved, and otherwise widens it until it is out of sight. Background work gives way first, and comes back last.
 //
-// The queue sees only what requests compute in their turns. Once logs lose their
+// The queue sees only what requests compute under their permits. Once logs lose their
 // leaders, most of the cost is outside those: each request goes from peer to peer for
 // seconds, over connections that time out and are dialled again. That keeps the logs
 // from being heard, and so the outage would last as long as clients keep coming.
@@ -169,7 +169,7 @@ func (c *Controller) Starved() bool {
 type Waste struct {
 	Arrived   time.Time
 	BodyBytes int
-	Computed  time.Duration // in its turns
+	Computed  time.Duration // under its permits
 }
 
 // Refuse charges a flow for a request that ends in a refusal, and returns how long to hold the answer.

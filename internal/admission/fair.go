@@ -57,7 +57,7 @@ func (f *Fair[B]) Done(s *Share[B]) {
 	}
 }
 
-// Next returns the waiting client whose turn it is, or nil.
+// Next returns the waiting client that is due, or nil.
 func (f *Fair[B]) Next() *Share[B] {
 	if len(f.waiting) == 0 {
 		return nil

@@ -14,26 +14,26 @@ type Priority int
 // The priorities. Resumed work goes first, and the others share by their weights,
 // since senders behind one address must not be shut out by a reader among them.
 const (
-	Resumed Priority = iota // it was let in before, so it is never refused
-	Relayed                 // another node let it in, and refusing it wastes what it cost there
-	Glance                  // a read of a few cells, which shouldn't wait behind one of hundreds
+	Resumed   Priority = iota // it was let in before, so it is never refused
+	Relayed                   // another node let it in, and refusing it wastes what it cost there
+	SmallRead                 // a read of a few cells, which shouldn't wait behind one of hundreds
 	Read
 	Write
-	Control // routes and an operator's calls. They compute little, and take no turns.
+	Control // routes and an operator's calls. They compute little, and need no permit.
 	priorities
 )
 
-var weights = [priorities]time.Duration{Resumed: 1, Relayed: 4, Glance: 4, Read: 2, Write: 1, Control: 1}
+var weights = [priorities]time.Duration{Resumed: 1, Relayed: 4, SmallRead: 4, Read: 2, Write: 1, Control: 1}
 
 const (
-	// turnSlice is how much work a slot does before it lets the rest of the node run.
-	turnSlice = 10 * time.Millisecond
-	// requestCost is about what a request costs outside its turn, in HTTP and system calls.
+	// timeSlice is how much work a slot does before it lets the rest of the node run.
+	timeSlice = 10 * time.Millisecond
+	// requestCost is about what a request costs outside its permit, in HTTP and system calls.
 	requestCost = 100 * time.Microsecond
-	// turnMemory is how much of each slot's work counts as lately.
-	turnMemory = 250 * time.Millisecond
+	// usageMemory is how much of each slot's work counts as lately.
+	usageMemory = 250 * time.Millisecond
 	// A lane that hasn't emptied for standingAfter is an overload, not a burst. No
-	// one gap between turns counts for more than longestGap, so a stall isn't either.
+	// one gap between permits counts for more than longestGap, so a stall isn't either.
 	standingAfter, longestGap = time.Second, 100 * time.Millisecond
 	// Those who have waited standingPatience are sent away from such a lane, and after longestPatience from any.
 	standingPatience, longestPatience = 200 * time.Millisecond, 3 * time.Second
@@ -41,7 +41,7 @@ const (
 	awayFactor, longestAway = 4, 9 * time.Second
 )
 
-// Queue hands out turns to compute, a few at a time, fairly among clients.
+// Queue hands out permits to compute, a few at a time, fairly among clients.
 //
 // Go shares the CPU equally among goroutines, so a thousand handlers would leave
 // a log's actor a thousandth, and it would miss its heartbeats. Parked here they
@@ -49,7 +49,7 @@ const (
 // the log comes before all requests. Waiters have no timers, whose firing would
 // be a flood of its own.
 //
-// A turn is charged by the time that it took, whatever the request's size was.
+// A permit is charged by the time that it took, whatever the request's size was.
 // Nobody holds one while waiting for a client, a peer or a log.
 type Queue struct {
 	resource string
@@ -59,7 +59,7 @@ type Queue struct {
 	free           []time.Duration // slots, each as how much of its slice is used
 	slots, surplus int             // how many there should be, and how many more are still in use
 	clients        Fair[backlog]
-	clock          time.Duration // moves as turns end, by the time between them, except in stalls
+	clock          time.Duration // moves as permits end, by the time between them, except in stalls
 	readAt         time.Time     // when clock was last moved
 }
 
@@ -79,10 +79,10 @@ type waiter struct {
 
 // NewQueue returns a queue whose refusals name resource.
 func NewQueue(resource string, slots int) *Queue {
-	return &Queue{resource: resource, memory: time.Duration(slots) * turnMemory, free: make([]time.Duration, slots), slots: slots}
+	return &Queue{resource: resource, memory: time.Duration(slots) * usageMemory, free: make([]time.Duration, slots), slots: slots}
 }
 
-// resize changes the number of slots. Those in use go as their turns end.
+// resize changes the number of slots. Those in use go as their permits end.
 func (q *Queue) resize(slots int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -98,8 +98,8 @@ func (q *Queue) resize(slots int) {
 	}
 }
 
-// Turn is the right to compute. The zero value is none.
-type Turn struct {
+// Permit is the right to compute. The zero value is none.
+type Permit struct {
 	queue    *Queue
 	client   Client
 	priority Priority
@@ -107,8 +107,8 @@ type Turn struct {
 	slice    time.Duration // how much of its slot's was used before
 }
 
-// Join waits for a turn. It refuses a client that keeps asking for more than its share.
-func (q *Queue) Join(c Client, p Priority) (Turn, *refusal.Error) {
+// Join waits for a permit. It refuses a client that keeps asking for more than its share.
+func (q *Queue) Join(c Client, p Priority) (Permit, *refusal.Error) {
 	t, waited := q.wait(c, p)
 	if t.Held() {
 		return t, nil
@@ -116,17 +116,17 @@ func (q *Queue) Join(c Client, p Priority) (Turn, *refusal.Error) {
 	refused := refusal.Exhausted(q.resource, "%v is asking for more than its share of this node's %s: wait a moment and send it again", c, q.resource)
 	// A node that is slow even to refuse must be asked less often, or refusing is all that it will do.
 	refused.Wait = min(awayFactor*waited, longestAway)
-	return Turn{}, refused
+	return Permit{}, refused
 }
 
-// Resume waits for another turn for work that has had one.
-func (q *Queue) Resume(c Client) Turn {
+// Resume waits for another permit for work that has had one.
+func (q *Queue) Resume(c Client) Permit {
 	t, _ := q.wait(c, Resumed)
 	return t
 }
 
-// wait returns a turn, or else how long it waited in vain.
-func (q *Queue) wait(c Client, p Priority) (Turn, time.Duration) {
+// wait returns a permit, or else how long it waited in vain.
+func (q *Queue) wait(c Client, p Priority) (Permit, time.Duration) {
 	q.mu.Lock()
 	if last := len(q.free) - 1; last >= 0 {
 		slice := q.free[last]
@@ -144,17 +144,17 @@ func (q *Queue) wait(c Client, p Priority) (Turn, time.Duration) {
 	if slice, ok := <-w.slot; ok {
 		return q.begin(c, p, slice), 0
 	}
-	return Turn{}, time.Since(w.since)
+	return Permit{}, time.Since(w.since)
 }
 
-// begin yields, turn in hand, if the slot's slice is used up. On one core that is
+// begin yields, permit in hand, if the slot's slice is used up. On one core that is
 // also what forms a queue at all: handlers would otherwise wait in Go's scheduler.
-func (q *Queue) begin(c Client, p Priority, slice time.Duration) Turn {
-	if slice >= turnSlice {
+func (q *Queue) begin(c Client, p Priority, slice time.Duration) Permit {
+	if slice >= timeSlice {
 		runtime.Gosched()
 		slice = 0
 	}
-	return Turn{q, c, p, time.Now(), slice}
+	return Permit{q, c, p, time.Now(), slice}
 }
 
 func (q *Queue) tick(now time.Time) {
@@ -180,7 +180,7 @@ func (l *lane) pop() *waiter {
 	return w
 }
 
-// next returns the lane whose turn it is, or nil if all are empty.
+// next returns the lane that is due, or nil if all are empty.
 func (b *backlog) next() (next *lane) {
 	if len(b[Resumed].waiters) > 0 {
 		return &b[Resumed]
@@ -199,11 +199,11 @@ func (b *backlog) next() (next *lane) {
 	return next
 }
 
-// Held reports whether the turn has begun and not ended.
-func (t *Turn) Held() bool { return t.queue != nil }
+// Held reports whether the permit has begun and not ended.
+func (t *Permit) Held() bool { return t.queue != nil }
 
-// End passes the turn on, unless it has been already, and returns how long it took.
-func (t *Turn) End() (took time.Duration) {
+// End passes the permit on, unless it has been already, and returns how long it took.
+func (t *Permit) End() (took time.Duration) {
 	q := t.queue
 	if q == nil {
 		return 0

@@ -33,12 +33,12 @@ const slowWait = 20 * time.Millisecond
 func (r *rig) send(f Flow, work time.Duration, o *outcome) {
 	r.running.Go(func() {
 		start := time.Now()
-		turn, refused := r.Join(f.Client, f.Priority)
+		permit, refused := r.Join(f.Client, f.Priority)
 		if refused != nil {
 			o.refused.Add(1)
 			return
 		}
-		defer turn.End()
+		defer permit.End()
 		if time.Since(start) > slowWait {
 			o.slow.Add(1)
 		}
@@ -99,7 +99,7 @@ func TestAStallRefusesNobody(t *testing.T) {
 
 func TestAFloodOfEveryPriorityLeavesAnotherClientItsShare(t *testing.T) {
 	inRig(t, 2, func(r *rig) {
-		for _, p := range []Priority{Relayed, Glance, Read, Write} {
+		for _, p := range []Priority{Relayed, SmallRead, Read, Write} {
 			r.offer(Flow{flooder.Client, p}, 5*time.Millisecond, 1000, 5)
 		}
 		time.Sleep(time.Second)
@@ -123,13 +123,13 @@ func TestFloodersShareTimeAndNotRequests(t *testing.T) {
 func TestAClientsOwnReadsComeBeforeItsWritesAndDoNotShutThemOut(t *testing.T) {
 	inRig(t, 1, func(r *rig) {
 		reads, writes := r.offer(Flow{writer.Client, Read}, time.Millisecond, 3000, 5), r.offer(writer, time.Millisecond, 3000, 5)
-		glances := r.offer(Flow{writer.Client, Glance}, 100*time.Microsecond, 500, 5)
+		smallReads := r.offer(Flow{writer.Client, SmallRead}, 100*time.Microsecond, 500, 5)
 		r.running.Wait()
 		if reads, writes := reads.served.Load(), writes.served.Load(); reads < writes*3/2 || writes < reads/3 {
 			t.Errorf("%d reads and %d writes were served", reads, writes)
 		}
-		if glances.refused.Load()+glances.slow.Load() > 0 {
-			t.Errorf("%d small reads were refused, and %d waited", glances.refused.Load(), glances.slow.Load())
+		if smallReads.refused.Load()+smallReads.slow.Load() > 0 {
+			t.Errorf("%d small reads were refused, and %d waited", smallReads.refused.Load(), smallReads.slow.Load())
 		}
 	})
 }

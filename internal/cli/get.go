@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
-	"github.com/twinsurge/twinsurge/internal/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 )
 
 // usualResolution serves for a point of which only the zone matters.

@@ -15,7 +15,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
-	"github.com/twinsurge/twinsurge/internal/export"
+	"github.com/twinsurge/twinsurge/internal/connector/export"
 )
 
 // timeValue is a flag that is a time, or zero if it wasn't given.

@@ -21,7 +21,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/twinsurge/twinsurge/client"
-	"github.com/twinsurge/twinsurge/internal/kafka"
+	"github.com/twinsurge/twinsurge/internal/connector/kafka"
 )
 
 func newKafkaCommand() *cobra.Command {

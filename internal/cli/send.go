@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinsurge/twinsurge/internal/mapping"
-	"github.com/twinsurge/twinsurge/internal/trace"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/trace"
 )
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON

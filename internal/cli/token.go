@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 func newTokenCommand() *cobra.Command {

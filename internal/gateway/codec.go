@@ -21,9 +21,9 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema/quick"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/schema"
-	"github.com/twinsurge/twinsurge/internal/schema/quick"
 )
 
 // Packed events and counters hardly compress, and a small compressed body

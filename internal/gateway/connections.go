@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 // A visit is charged from the check of its token to the end of its handler. This

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 var expressMethods = map[express.Method]protoreflect.Name{express.Send: "Send", express.GetCell: "GetCell", express.ReadCells: "ReadCells",

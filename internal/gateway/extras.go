@@ -14,9 +14,9 @@ import (
 
 	"github.com/twinsurge/twinsurge/api"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
-	"github.com/twinsurge/twinsurge/internal/console"
+	"github.com/twinsurge/twinsurge/internal/gateway/console"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 var services = []string{apiv1connect.SurgeName, apiv1connect.AdminName, apiv1connect.PricingName}

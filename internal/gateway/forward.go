@@ -111,21 +111,21 @@ func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.Appends]
 
 var errGarbled = refusal.New(refusal.Elsewhere, "the events were malformed when they reached the leader")
 
-// append gives one request's parts to this node's logs, in a turn of its client's.
+// append gives one request's parts to this node's logs, in a permit of its client's.
 func (r relay) append(ctx context.Context, req *relaypb.AppendRequest, done func([]receipt)) {
 	refuse := func(refused *refusal.Error) { done(slices.Repeat([]receipt{{refused: refused}}, len(req.Parts))) }
 	client := admission.Client(req.Client)
-	turn, refused := r.g.Admission.CPU.Join(client, admission.Relayed)
+	permit, refused := r.g.Admission.CPU.Join(client, admission.Relayed)
 	if refused != nil {
 		refuse(refused)
 		return
 	}
 	if ctx.Err() != nil {
-		turn.End()
+		permit.End()
 		return
 	}
 	parts, size, ok := r.parts(req)
-	if turn.End(); !ok {
+	if permit.End(); !ok {
 		refuse(errGarbled)
 		return
 	}

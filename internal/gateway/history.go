@@ -14,11 +14,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/schema"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
@@ -159,7 +159,7 @@ func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *r
 	return &relaypb.RecallResponse{Refusal: encodeRefusal(refusalOf(err))}
 }
 
-// readHistory waits its turn behind live reads.
+// readHistory waits for a permit behind live reads.
 func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
 	q, err := g.parseRecall(req)
 	if err != nil {
@@ -180,11 +180,11 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {
 		return nil, tooOld(q.field, q.start)
 	}
-	turn, refused := g.Admission.Background.Join(admission.Client(req.Client), admission.Read)
+	permit, refused := g.Admission.Background.Join(admission.Client(req.Client), admission.Read)
 	if refused != nil {
 		return nil, refused
 	}
-	defer turn.End()
+	defer permit.End()
 	res := new(relaypb.RecallResponse)
 	switch req.Question.(type) {
 	case *relaypb.RecallRequest_At:

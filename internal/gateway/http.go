@@ -13,8 +13,8 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // slowClientLimit is how long a client may take to send a request, or to take
@@ -53,7 +53,7 @@ func (g *Gateway) Server() *http.Server {
 	}
 }
 
-// clientTLS has each handshake wait for its turn. No token has been shown yet, so they are shared out by address.
+// clientTLS has each handshake wait for its permit. No token has been shown yet, so they are shared out by address.
 func (g *Gateway) clientTLS() *tls.Config {
 	config := g.Credentials.ForClients()
 	if config != nil {

@@ -7,9 +7,9 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/schema"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
@@ -112,7 +112,7 @@ func (g *Gateway) quote(ctx context.Context, cells []event.Cell) []quote {
 }
 
 // askOwners fills in the open quotes. It asks this region, then the twin about
-// the cells that this region disowned, and so on by turns while a handover leaves
+// the cells that this region disowned, and so on to and fro while a handover leaves
 // both disowning some. No value is ever kept: a read is in order with all others
 // because the owner answered it after it began.
 func (g *Gateway) askOwners(ctx context.Context, quotes []quote, open []int) {
@@ -122,7 +122,7 @@ func (g *Gateway) askOwners(ctx context.Context, quotes []quote, open []int) {
 		if len(open) == 0 || time.Since(start) >= ownerPatience {
 			return
 		}
-		if endTurn(ctx); !sleep(ctx, handoverPause) {
+		if releasePermit(ctx); !sleep(ctx, handoverPause) {
 			return
 		}
 	}

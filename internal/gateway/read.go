@@ -9,8 +9,8 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/schema"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -28,9 +28,9 @@ const (
 	// the replica: in a cut it is old everywhere.
 	staleAge = 750 * time.Millisecond
 
-	// A read waits up to watermarkWait for min_watermark_ms, in turns of
-	// watermarkTurn at each replica, so that a stuck one can't use it all up.
-	watermarkWait, watermarkTurn = 2 * time.Second, 100 * time.Millisecond
+	// A read waits up to watermarkWait for min_watermark_ms, in slices of
+	// watermarkSlice at each replica, so that a stuck one can't use it all up.
+	watermarkWait, watermarkSlice = 2 * time.Second, 100 * time.Millisecond
 
 	fewCells = 32 // about the most that a client gathers from single reads
 
@@ -215,10 +215,10 @@ func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live b
 	}
 }
 
-// readHere answers from this node's replicas, waiting one watermarkTurn for minWatermark.
+// readHere answers from this node's replicas, waiting one watermarkSlice for minWatermark.
 func (g *Gateway) readHere(ctx context.Context, client admission.Client, priority admission.Priority, queries []query, minWatermark event.Millis) []reading {
 	if minWatermark > 0 {
-		waiting, cancel := context.WithTimeout(ctx, watermarkTurn)
+		waiting, cancel := context.WithTimeout(ctx, watermarkSlice)
 		for i := 0; i < len(queries) && waiting.Err() == nil; i++ {
 			g.State.Await(waiting, queries[i].cell.Range(g.Cluster.Ranges), minWatermark)
 		}
@@ -231,11 +231,11 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 		defer cancel()
 		queue, priority = g.Admission.Background, admission.Read
 	}
-	turn, refused := queue.Join(client, priority)
+	permit, refused := queue.Join(client, priority)
 	if refused != nil {
 		return slices.Repeat([]reading{{refused: refused}}, len(queries))
 	}
-	defer turn.End()
+	defer permit.End()
 	readings := make([]reading, len(queries))
 	for i, q := range queries {
 		if ctx.Err() != nil {
@@ -243,8 +243,8 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 			continue
 		}
 		if past && i > 0 { // a thousand crowded cells would keep the slot for minutes
-			turn.End()
-			turn = queue.Resume(client)
+			permit.End()
+			permit = queue.Resume(client)
 		}
 		readings[i].refused = refusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
 	}

@@ -21,8 +21,8 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 // router serves each method of the schema twice: through Connect, which speaks
@@ -53,13 +53,13 @@ type frame interface {
 // token, its limits, the budget, the queue and the metrics.
 type framedHandler func(ctx context.Context, call frame, address admission.Client, authorization string, size int64)
 
-// serve mounts a method that has one answer. Its requests wait for turns, unless
+// serve mounts a method that has one answer. Its requests wait for permits, unless
 // their priority is Control: routes and an operator's calls are most wanted in an overload.
 func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority, answer func(context.Context, *Req) (*Res, error)) {
 	overConnect := func(ctx context.Context, req *connect.Request[decoded[Req]]) (*connect.Response[Res], error) {
 		v := visitOf(ctx)
-		defer v.endTurn()
-		if err := cmp.Or(v.awaitTurn(), req.Msg.err); err != nil {
+		defer v.releasePermit()
+		if err := cmp.Or(v.awaitPermit(), req.Msg.err); err != nil {
 			return nil, connectError(v.refuse(err))
 		}
 		res, err := answer(ctx, &req.Msg.request)
@@ -74,7 +74,7 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		if err := r.decoder.rest(hr, path, any(req).(proto.Message)); err != nil {
 			return err
 		}
-		if err := v.awaitTurn(); err != nil {
+		if err := v.awaitPermit(); err != nil {
 			return err
 		}
 		res, err := answer(v, req)
@@ -103,7 +103,7 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 			call.Refuse(refused)
 			return
 		}
-		v.endTurn()
+		v.releasePermit()
 		call.Answer(any(res).(proto.Message))
 	}
 }
@@ -234,7 +234,7 @@ func writeJSON(v *visit, m proto.Message) error {
 	defer answers.Put(buffer)
 	body, err := appendJSON((*buffer)[:0], m)
 	*buffer = body
-	if v.endTurn(); err != nil {
+	if v.releasePermit(); err != nil {
 		return err
 	}
 	w := v.writer

@@ -69,11 +69,11 @@ func (g *Gateway) scanAt(client admission.Client, node *peer, req *apiv1.ScanRan
 	if err != nil {
 		return nil, err
 	}
-	turn, refused := g.Admission.Background.Join(client, admission.Read)
+	permit, refused := g.Admission.Background.Join(client, admission.Read)
 	if refused != nil {
 		return nil, refused
 	}
-	defer turn.End()
+	defer permit.End()
 	rows, watermarks, err := g.State.Scan(event.Range(req.Range), after, limit)
 	if err != nil {
 		return nil, err

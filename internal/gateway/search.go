@@ -14,7 +14,7 @@ const firstPause, longestPause = 10 * time.Millisecond, 100 * time.Millisecond
 // Appends, reads, multipliers and scans all fail over through it.
 //
 // It goes in laps. In a lap, each open question visits its nodes in order, in
-// waves: one call to each node, carrying all the questions whose turn it is. A
+// waves: one call to each node, carrying all the questions that are due there. A
 // wave ends when its calls have, or after the hedge. A call that outlives its
 // wave still counts when it returns, and until then its node isn't asked again.
 // So a frozen node costs one hedge, and a slow one is never sent anything twice.
@@ -150,7 +150,7 @@ func (s *search[Q, A]) await(ctx context.Context, limit time.Duration, over func
 	start, before, late := time.Now(), s.listened, false
 	s.timer.Reset(limit)
 	for s.collect(); s.open > 0 && !over() && !late; s.collect() {
-		endTurn(ctx)
+		releasePermit(ctx)
 		select {
 		case <-s.wake:
 		case <-s.timer.C:

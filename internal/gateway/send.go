@@ -105,7 +105,7 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 			return r.refused == nil || r.refused.Reason != refusal.Unavailable
 		}}
 	s.run(ctx)
-	endTurn(ctx)
+	releasePermit(ctx)
 	res, refused := sum(receipts)
 	switch {
 	case refused == nil:

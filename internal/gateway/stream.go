@@ -18,8 +18,8 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 const (
@@ -72,7 +72,7 @@ func fieldOfType(in, kind protoreflect.MessageDescriptor) protoreflect.FieldDesc
 	return nil
 }
 
-// envelope is a message of a stream, with its request still encoded: that is decoded in a turn.
+// envelope is a message of a stream, with its request still encoded: that is decoded in a permit.
 type envelope struct {
 	id      uint64
 	field   protowire.Number // zero unless there is exactly one besides the id

@@ -76,7 +76,7 @@ func (l *latest) at(slot int) quote {
 //
 // It holds no values, only a bit for each cell that has changed since it was last
 // sent. So however slowly it reads, it costs about a byte a cell, and is given what
-// is newest when a cell's turn comes. Pages take turns, so that no cell starves.
+// is newest when a cell is due. Pages alternate, so that no cell starves.
 type subscriber struct {
 	zone   event.Cell // zero for every zone
 	client admission.Client

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/security"
 )
 
 const (
@@ -16,8 +16,8 @@ const (
 	bytesPerVisit = 16 << 10
 	// bodyCopies is how many times over a body is in memory while it is decoded.
 	bodyCopies = 3
-	// glanceBytes is about the size of a request for fewCells.
-	glanceBytes = 20 * fewCells
+	// smallReadBytes is about the size of a request for fewCells.
+	smallReadBytes = 20 * fewCells
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5
 	// maxDiscardBytes is how much of a refused body is still read.
@@ -39,11 +39,11 @@ type visit struct {
 	start         time.Time
 	held          int
 	bodyBytes     int
-	turn          admission.Turn
-	computed      time.Duration  // in the turns that have ended
+	permit        admission.Permit
+	computed      time.Duration  // in the permits that have ended
 	small         bool           // by its announced size
 	entered       bool           // the controller counts it as in progress
-	queued        bool           // it has waited for its first turn
+	queued        bool           // it has waited for its first permit
 	charged       bool           // for its refusal
 	refused       *refusal.Error // the outcome, for the metrics
 }
@@ -73,7 +73,7 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
-	v.client, v.small = clientOf(v.grant, address), announced >= 0 && announced <= glanceBytes
+	v.client, v.small = clientOf(v.grant, address), announced >= 0 && announced <= smallReadBytes
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
@@ -102,34 +102,34 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 // flow keeps a client's small reads apart from its large ones, as far as their size is known beforehand.
 func (v *visit) flow() admission.Flow {
 	if v.priority == admission.Read && v.small {
-		return admission.Flow{Client: v.client, Priority: admission.Glance}
+		return admission.Flow{Client: v.client, Priority: admission.SmallRead}
 	}
 	return admission.Flow{Client: v.client, Priority: v.priority}
 }
 
-// awaitTurn waits in the queue, the first time that it is called: once the body has been read.
-func (v *visit) awaitTurn() error {
+// awaitPermit waits in the queue, the first time that it is called: once the body has been read.
+func (v *visit) awaitPermit() error {
 	if v.priority == admission.Control || v.queued {
 		return nil
 	}
 	v.queued = true
 	priority := v.priority
-	if priority == admission.Read && v.bodyBytes <= glanceBytes {
-		priority = admission.Glance
+	if priority == admission.Read && v.bodyBytes <= smallReadBytes {
+		priority = admission.SmallRead
 	}
 	var refused *refusal.Error
-	if v.turn, refused = v.gateway.Admission.CPU.Join(v.client, priority); refused != nil {
+	if v.permit, refused = v.gateway.Admission.CPU.Join(v.client, priority); refused != nil {
 		return refused
 	}
 	return v.Err() // the client may have gone meanwhile
 }
 
-func (v *visit) endTurn() { v.computed += v.turn.End() }
+func (v *visit) releasePermit() { v.computed += v.permit.End() }
 
-// endTurn is called before waiting. Work that no request asked for has no turn to end.
-func endTurn(ctx context.Context) {
+// releasePermit is called before waiting. Work that no request asked for has no permit to end.
+func releasePermit(ctx context.Context) {
 	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
-		v.endTurn()
+		v.releasePermit()
 	}
 }
 
@@ -141,17 +141,17 @@ func clientIn(ctx context.Context) admission.Client {
 	return ""
 }
 
-// resume takes a turn again after waiting for others, if there is much to encode.
+// resume takes a permit again after waiting for others, if there is much to encode.
 func (v *visit) resume(cells int) {
-	if cells > 1 && !v.turn.Held() {
-		v.turn = v.gateway.Admission.CPU.Resume(v.client)
+	if cells > 1 && !v.permit.Held() {
+		v.permit = v.gateway.Admission.CPU.Resume(v.client)
 	}
 }
 
 // refuse records err as the visit's outcome, and returns when it may be sent.
 // Those refusals that a client is likely to come straight back from are charged to it.
 func (v *visit) refuse(err error) *refusal.Error {
-	v.endTurn()
+	v.releasePermit()
 	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading) && !v.charged {
 		v.charged = true
 		v.leave()
@@ -165,7 +165,7 @@ type visitKey struct{}
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
 // withoutVisit is the context to hand to another goroutine. A visit has no lock:
-// if two goroutines ended its turn at once, the queue would gain a turn for good.
+// if two goroutines ended its permit at once, the queue would gain a permit for good.
 func withoutVisit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, visitKey{}, nil)
 }
@@ -187,7 +187,7 @@ func (v *visit) hold(n int) error {
 	return nil
 }
 
-// Read reads the body, and at its end waits for a turn to decode it.
+// Read reads the body, and at its end waits for a permit to decode it.
 // Its refusals are Connect's errors, which that library passes on as they are.
 func (v *visit) Read(p []byte) (int, error) {
 	n, err := v.ReadCloser.Read(p)
@@ -198,7 +198,7 @@ func (v *visit) Read(p []byte) (int, error) {
 		return 0, connectError(v.refuse(err))
 	}
 	if err == io.EOF {
-		if err := v.awaitTurn(); err != nil {
+		if err := v.awaitPermit(); err != nil {
 			return 0, connectError(v.refuse(err))
 		}
 	}
@@ -222,7 +222,7 @@ func (v *visit) end() {
 }
 
 func (v *visit) release() {
-	v.endTurn()
+	v.releasePermit()
 	v.gateway.Admission.Memory.Give(v.client, v.held)
 	v.held = 0
 	v.leave()

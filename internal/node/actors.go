@@ -33,7 +33,7 @@ type Core struct {
 	CheckpointEvery time.Duration
 	HistoryShare    float64 // of the disk; zero for no limit
 	Loaders         int     // ranges loaded at once
-	Courtesy        actor.Courtesy
+	Background      actor.Background
 	Busy            actor.Busy
 	Memory          func() budget.Memory // nil sets no limits
 	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
@@ -44,7 +44,7 @@ type Core struct {
 type Actors struct {
 	Shards      []*shard.Shard
 	State       *replica.Host
-	Checkpoints *checkpoint.Custodian
+	Checkpoints *checkpoint.Manager
 	Prices      *publisher.Publisher
 }
 
@@ -65,15 +65,15 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		})
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History(), c.Busy) })
 	}
-	spawn(c.Addr(actor.Orders, 0), func(env actor.Env) actor.Actor { return shard.NewHerald(env) })
+	spawn(c.Addr(actor.Orders, 0), func(env actor.Env) actor.Actor { return shard.NewDispatcher(env) })
 	var leases *lease.Holder
 	spawn(c.Addr(actor.Lease, 0), func(env actor.Env) actor.Actor {
 		leases = lease.NewHolder(env, c.Wall, c.Cluster)
 		return leases
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
-		a.Checkpoints = checkpoint.NewCustodian(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
-			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Courtesy: c.Courtesy})
+		a.Checkpoints = checkpoint.NewManager(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
+			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background})
 		return a.Checkpoints
 	})
 	rules, share := new(rule.Source), new(history.Share)
@@ -82,7 +82,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
-			Rules: rules, Memory: c.Memory, Busy: c.Busy, Loaders: c.Loaders, Courtesy: c.Courtesy})
+			Rules: rules, Memory: c.Memory, Busy: c.Busy, Loaders: c.Loaders, Background: c.Background})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 

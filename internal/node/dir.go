@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 // The folders of a data directory.

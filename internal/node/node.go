@@ -21,19 +21,19 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/metrics"
+	"github.com/twinsurge/twinsurge/internal/node/metrics"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/children"
 	"github.com/twinsurge/twinsurge/internal/platform/clock"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
-	"github.com/twinsurge/twinsurge/internal/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -118,7 +118,7 @@ func (n *node) build() (err error) {
 	n.FS = n.faults.FS(vfs.Default)
 	n.runtime = actor.NewRuntime(n.clock, n.logger, n.send)
 	n.witness = n.newWitnessClient()
-	n.Courtesy, n.Wall = cores.Courtesy, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
+	n.Background, n.Wall = cores.Background, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
 	n.memory.told, n.Memory = n.MaxMemory, n.memory.read
 	n.memory.measure()
 	n.Busy = n.busy(cores.NewMeter(n.cores.All()))

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
-	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
 

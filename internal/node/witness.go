@@ -16,11 +16,11 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/metrics"
+	"github.com/twinsurge/twinsurge/internal/node/metrics"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 

@@ -15,8 +15,8 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway"
-	"github.com/twinsurge/twinsurge/internal/metrics"
-	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/node/metrics"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 

@@ -7,12 +7,14 @@
 package clusterpb
 
 import (
-	v1 "github.com/twinsurge/twinsurge/api/v1"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "github.com/twinsurge/twinsurge/api/v1"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 )
 
 // The settings that a node insists on, by the names of their flags.
-type Stance struct {
+type Declaration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Insisted map[string]string      `protobuf:"bytes,2,rep,name=insisted,proto3" json:"insisted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -33,20 +35,20 @@ type Stance struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Stance) Reset() {
-	*x = Stance{}
+func (x *Declaration) Reset() {
+	*x = Declaration{}
 	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Stance) String() string {
+func (x *Declaration) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Stance) ProtoMessage() {}
+func (*Declaration) ProtoMessage() {}
 
-func (x *Stance) ProtoReflect() protoreflect.Message {
+func (x *Declaration) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -58,26 +60,26 @@ func (x *Stance) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Stance.ProtoReflect.Descriptor instead.
-func (*Stance) Descriptor() ([]byte, []int) {
+// Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
+func (*Declaration) Descriptor() ([]byte, []int) {
 	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Stance) GetName() string {
+func (x *Declaration) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Stance) GetInsisted() map[string]string {
+func (x *Declaration) GetInsisted() map[string]string {
 	if x != nil {
 		return x.Insisted
 	}
 	return nil
 }
 
-func (x *Stance) GetFixed() bool {
+func (x *Declaration) GetFixed() bool {
 	if x != nil {
 		return x.Fixed
 	}
@@ -1585,10 +1587,10 @@ var File_twinsurge_cluster_cluster_proto protoreflect.FileDescriptor
 
 const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"\xb4\x01\n" +
-	"\x06Stance\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12C\n" +
-	"\binsisted\x18\x02 \x03(\v2'.twinsurge.cluster.Stance.InsistedEntryR\binsisted\x12\x14\n" +
+	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"\xbe\x01\n" +
+	"\vDeclaration\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12H\n" +
+	"\binsisted\x18\x02 \x03(\v2,.twinsurge.cluster.Declaration.InsistedEntryR\binsisted\x12\x14\n" +
 	"\x05fixed\x18\x03 \x01(\bR\x05fixed\x1a;\n" +
 	"\rInsistedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1720,14 +1722,14 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"CachedView\x12/\n" +
 	"\x05owner\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x05owner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +
-	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.DeltaR\x04twin2\xd0\x03\n" +
+	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.DeltaR\x04twin2\xda\x03\n" +
 	"\vCoordinator\x12J\n" +
 	"\x05Hello\x12\x1f.twinsurge.cluster.HelloRequest\x1a .twinsurge.cluster.HelloResponse\x12G\n" +
 	"\x04Sync\x12\x1e.twinsurge.cluster.SyncRequest\x1a\x1f.twinsurge.cluster.SyncResponse\x12J\n" +
 	"\x05Fetch\x12\x1f.twinsurge.cluster.FetchRequest\x1a .twinsurge.cluster.FetchResponse\x12P\n" +
 	"\aInspect\x12!.twinsurge.cluster.InspectRequest\x1a\".twinsurge.cluster.InspectResponse\x12M\n" +
-	"\x06Remove\x12 .twinsurge.cluster.RemoveRequest\x1a!.twinsurge.cluster.RemoveResponse\x12?\n" +
-	"\aCompare\x12\x19.twinsurge.cluster.Stance\x1a\x19.twinsurge.cluster.StanceB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
+	"\x06Remove\x12 .twinsurge.cluster.RemoveRequest\x1a!.twinsurge.cluster.RemoveResponse\x12I\n" +
+	"\aCompare\x12\x1e.twinsurge.cluster.Declaration\x1a\x1e.twinsurge.cluster.DeclarationB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_twinsurge_cluster_cluster_proto_rawDescOnce sync.Once
@@ -1743,7 +1745,7 @@ func file_twinsurge_cluster_cluster_proto_rawDescGZIP() []byte {
 
 var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twinsurge_cluster_cluster_proto_goTypes = []any{
-	(*Stance)(nil),          // 0: twinsurge.cluster.Stance
+	(*Declaration)(nil),     // 0: twinsurge.cluster.Declaration
 	(*Sender)(nil),          // 1: twinsurge.cluster.Sender
 	(*Planner)(nil),         // 2: twinsurge.cluster.Planner
 	(*Generation)(nil),      // 3: twinsurge.cluster.Generation
@@ -1764,7 +1766,7 @@ var file_twinsurge_cluster_cluster_proto_goTypes = []any{
 	(*Shard)(nil),           // 18: twinsurge.cluster.Shard
 	(*Range)(nil),           // 19: twinsurge.cluster.Range
 	(*CachedView)(nil),      // 20: twinsurge.cluster.CachedView
-	nil,                     // 21: twinsurge.cluster.Stance.InsistedEntry
+	nil,                     // 21: twinsurge.cluster.Declaration.InsistedEntry
 	nil,                     // 22: twinsurge.cluster.SyncResponse.EtcdPeersEntry
 	nil,                     // 23: twinsurge.cluster.InspectResponse.DisputesEntry
 	(*v1.NodeStatus)(nil),   // 24: twinsurge.v1.NodeStatus
@@ -1773,7 +1775,7 @@ var file_twinsurge_cluster_cluster_proto_goTypes = []any{
 	(*v1.Problem)(nil),      // 27: twinsurge.v1.Problem
 }
 var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
-	21, // 0: twinsurge.cluster.Stance.insisted:type_name -> twinsurge.cluster.Stance.InsistedEntry
+	21, // 0: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
 	3,  // 1: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
 	1,  // 2: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
 	2,  // 3: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
@@ -1813,13 +1815,13 @@ var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
 	9,  // 37: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
 	11, // 38: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
 	13, // 39: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
-	0,  // 40: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Stance
+	0,  // 40: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
 	5,  // 41: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
 	8,  // 42: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
 	10, // 43: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
 	12, // 44: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
 	14, // 45: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
-	0,  // 46: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Stance
+	0,  // 46: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
 	41, // [41:47] is the sub-list for method output_type
 	35, // [35:41] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name

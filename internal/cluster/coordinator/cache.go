@@ -14,8 +14,8 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/format"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 // The format is described in docs/formats/view.md.
@@ -60,7 +60,7 @@ func Labels(disk vfs.FS, dir string) []format.Label {
 	return []format.Label{{Path: path, Format: format.View, Version: format.Version(binary.BigEndian.Uint16(data[versionAt:])), Proven: sound(data)}}
 }
 
-// loadCache shelves the cached plans. One that can't be read is as good as
+// loadCache reads the cached plans. One that can't be read is as good as
 // none; one that is another node's, or another cluster's, is an operator's slip.
 func (c *Coordinator) loadCache() error {
 	view, err := c.readCache()

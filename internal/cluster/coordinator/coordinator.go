@@ -3,7 +3,7 @@
 // Each node reports to its region's planner, and is answered with what has
 // changed in the two plans (sync.go). A node that has lost the planner asks a
 // few others for it, and if there is none, the best placed of them founds a
-// new etcd (seek.go). Whichever node etcd elects (seat.go) runs the planner
+// new etcd (seek.go). Whichever node etcd elects (etcd.go) runs the planner
 // (term.go), and fetches the other region's plan for everyone (twin.go).
 //
 // None of this is on the path of a request. A node starts from the view on its
@@ -38,7 +38,7 @@ type Coordinator struct {
 	self *pb.Sender
 	boot uint64
 
-	local, twin *shelf
+	local, twin *planCache
 	viewChanged signal
 	following   atomic.Uint64 // the version last given to OnView
 	marked      atomic.Uint32 // the format.Version last given to MarkVersion
@@ -48,8 +48,8 @@ type Coordinator struct {
 
 	syncNow  signal
 	stopping atomic.Bool
-	seat     atomic.Pointer[seat] // nil unless this node has a part in etcd
-	term     atomic.Pointer[term] // nil unless it is the planner
+	etcdRole atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
+	term     atomic.Pointer[term]     // nil unless it is the planner
 
 	mu         sync.Mutex
 	planner    *pb.Planner        // whom to report to; nil if unknown
@@ -70,8 +70,8 @@ func New(cfg Config) (*Coordinator, error) {
 		disputes: map[string]dispute{}, ending: make(chan error, 1),
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
 	c.fixed.Store(cfg.FixSettings == nil)
-	c.local = &shelf{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
-	c.twin = &shelf{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
+	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
+	c.twin = &planCache{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
 	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}

@@ -216,7 +216,7 @@ func TestAQuorumIsLostAndItsMembersReplaced(t *testing.T) {
 	r.awaitWhole(r.nodes...)
 	var dead, alive []*testNode
 	for _, n := range r.nodes {
-		if n.seat.Load().taken() && len(dead) < 2 {
+		if n.etcdRole.Load().taken() && len(dead) < 2 {
 			dead = append(dead, n)
 		} else {
 			alive = append(alive, n)

@@ -46,15 +46,15 @@ func randomPlan(rng *rand.Rand, version uint64) *plan.Plan {
 	return p
 }
 
-func newShelf() *shelf { return &shelf{cluster: small, supersedes: laterVersion} }
+func newPlanCache() *planCache { return &planCache{cluster: small, supersedes: laterVersion} }
 
 func TestDeltasGiveThePlannersPlan(t *testing.T) {
-	rng, ours, theirs := rand.New(rand.NewPCG(1, 1)), newShelf(), newShelf()
+	rng, ours, theirs := rand.New(rand.NewPCG(1, 1)), newPlanCache(), newPlanCache()
 	for version := range uint64(2000) {
 		want := randomPlan(rng, version+1)
 		ours.put(newEdition(want))
 		if rng.IntN(4) > 0 {
-			continue // and sometimes so often that the base has left the shelf
+			continue // and sometimes so often that the base has left the cache
 		}
 		if err := theirs.apply(ours.deltaFor(theirs.latest().stamp)); err != nil {
 			t.Fatal(err)
@@ -118,7 +118,7 @@ func FuzzView(f *testing.F) {
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if view, err := decodeView(data); err == nil {
-			_ = newShelf().apply(view.Local)
+			_ = newPlanCache().apply(view.Local)
 		}
 	})
 }

@@ -18,7 +18,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -233,7 +233,7 @@ func (r *testRegion) awaitWhole(nodes ...*testNode) {
 			if !listed || m.Down || m.PeerAddr != n.addr || !sameStamp(n.local.latest().stamp, stamp) {
 				return false
 			}
-			if len(n.cfg.EtcdEndpoints) == 0 && m.Coordinator != n.seat.Load().taken() {
+			if len(n.cfg.EtcdEndpoints) == 0 && m.Coordinator != n.etcdRole.Load().taken() {
 				return false
 			}
 			if t := n.term.Load(); t != nil {

@@ -33,7 +33,7 @@ func BenchmarkRegionOf500(b *testing.B) {
 		r.awaitWhole(alive...)
 	})
 	r.countCalls("all of etcd stops", func() {
-		coordinates := func(n *testNode) bool { return n.seat.Load().taken() }
+		coordinates := func(n *testNode) bool { return n.etcdRole.Load().taken() }
 		members := slices.DeleteFunc(slices.Clone(alive), func(n *testNode) bool { return !coordinates(n) })
 		alive = slices.DeleteFunc(alive, coordinates)
 		stop(members...)

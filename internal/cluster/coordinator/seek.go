@@ -179,7 +179,7 @@ func (s *seeker) found(ctx context.Context, answers []answer) {
 		return
 	}
 	s.since = time.Now()
-	s.foundSeat(ctx)
+	s.foundEtcd(ctx)
 }
 
 // fetchNewest returns nil if it gets no plan past that version. The planner

@@ -68,7 +68,7 @@ func (c *Coordinator) introduce() *pb.HelloResponse {
 	local := c.local.latest()
 	self, _ := local.member(c.self.Name)
 	h := &pb.HelloResponse{Name: c.self.Name, Version: local.version(), Lineage: local.stamp.GetLineage(),
-		Coordinator: self.Coordinator, RunsEtcd: c.seat.Load().taken()}
+		Coordinator: self.Coordinator, RunsEtcd: c.etcdRole.Load().taken()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil)
@@ -97,7 +97,7 @@ func (s service) Sync(ctx context.Context, request *connect.Request[pb.SyncReque
 		reply.Local = s.c.local.deltaFor(r.Local)
 	}
 	if t.etcd != nil && listed {
-		reply.EtcdId, reply.EtcdPeers = t.etcd.Seat(ctx, etcdNode(member, r))
+		reply.EtcdId, reply.EtcdPeers = t.etcd.MemberID(ctx, etcdNode(member, r))
 	}
 	reply.Settled = reply.Settled && listed && reply.EtcdPeers == nil
 	return connect.NewResponse(reply), nil

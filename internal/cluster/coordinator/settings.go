@@ -35,14 +35,14 @@ type dispute struct {
 	at   time.Time
 }
 
-func (c *Coordinator) stance() *pb.Stance {
+func (c *Coordinator) declaration() *pb.Declaration {
 	if c.fixed.Load() {
-		return &pb.Stance{Name: c.self.Name, Insisted: c.cfg.Cluster.Values(), Fixed: true}
+		return &pb.Declaration{Name: c.self.Name, Insisted: c.cfg.Cluster.Values(), Fixed: true}
 	}
 	if c.cfg.Adopted != nil {
-		return &pb.Stance{Name: c.self.Name, Insisted: c.cfg.Adopted.Insisted}
+		return &pb.Declaration{Name: c.self.Name, Insisted: c.cfg.Adopted.Insisted}
 	}
-	return &pb.Stance{Name: c.self.Name, Insisted: c.cfg.Insisted}
+	return &pb.Declaration{Name: c.self.Name, Insisted: c.cfg.Insisted}
 }
 
 // awaitAgreement returns once no seed of either region that answers is at odds
@@ -66,21 +66,21 @@ const (
 )
 
 func (c *Coordinator) compare(ctx context.Context, addr string) outcome {
-	theirs, err := call(ctx, timing.Silence, c.peer(addr).Compare, c.stance())
+	theirs, err := call(ctx, timing.Silence, c.peer(addr).Compare, c.declaration())
 	if err != nil {
 		return noObjection
 	}
 	return c.reconcile(theirs)
 }
 
-func (s service) Compare(_ context.Context, r *connect.Request[pb.Stance]) (*connect.Response[pb.Stance], error) {
+func (s service) Compare(_ context.Context, r *connect.Request[pb.Declaration]) (*connect.Response[pb.Declaration], error) {
 	// A node that is about to stop may not get its answer out; its caller asks again.
 	s.c.reconcile(r.Msg)
-	return connect.NewResponse(s.c.stance()), nil
+	return connect.NewResponse(s.c.declaration()), nil
 }
 
-func (c *Coordinator) reconcile(theirs *pb.Stance) outcome {
-	ours := c.stance()
+func (c *Coordinator) reconcile(theirs *pb.Declaration) outcome {
+	ours := c.declaration()
 	if theirs.Fixed && !ours.Fixed && c.cfg.Adopted != nil && !c.cfg.Adopted.fixed {
 		ours.Insisted = c.cfg.Insisted // another newcomer's slip is no reason to stop
 	}

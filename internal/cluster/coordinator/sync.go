@@ -59,7 +59,7 @@ func (c *Coordinator) reportOrSeek(ctx context.Context, s *seeker) (time.Duratio
 func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled bool, err error) {
 	local := c.local.latest()
 	request := &pb.SyncRequest{From: c.self, Report: c.report(), Local: local.stamp, Twin: c.twin.latest().stamp,
-		Boot: c.boot, EtcdUrl: c.etcdHost().URL(), EtcdId: c.seat.Load().memberID(), TwinAddr: c.takeTwinCaller()}
+		Boot: c.boot, EtcdUrl: c.etcdHost().URL(), EtcdId: c.etcdRole.Load().memberID(), TwinAddr: c.takeTwinCaller()}
 	timeout := 2 * planner.Interval(len(local.members()))
 	if local.plan == nil { // hundreds may be asking for a whole plan at once
 		request.Seeds, timeout = c.cfg.Join, timing.Stuck
@@ -75,7 +75,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 		c.viewChanged.raise() // the view has been waiting for this
 	}
 	if reply.Planner.GetName() != c.self.Name {
-		c.takeSeat(ctx, reply)
+		c.followEtcdRole(ctx, reply)
 	}
 	return reply.Settled, nil
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 // followVersion takes this node's step toward a new cluster version (see plan/version.go).

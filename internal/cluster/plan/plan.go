@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 // Copies is the number of disks that hold each range's checkpoint, and the least that hold a log.

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 // The cluster version is the newest version of format.Directory that may be

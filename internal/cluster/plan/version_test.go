@@ -3,7 +3,7 @@ package plan
 import (
 	"testing"
 
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 func TestTheClusterVersionWaitsForEveryNodeOfBothRegions(t *testing.T) {

@@ -79,17 +79,17 @@ func (r *round) unready(i int) []string {
 	for slot, name := range g.Goal {
 		c := r.copyOn(name, i)
 		ready := c.GetCheckpointMs() != 0 && c.GetState() != leaving && (slot >= replicas || c.GetState() == serving)
-		if !ready || !r.vouches(r.byName[name].report, g.Asked) {
+		if !ready || !r.reliable(r.byName[name].report, g.Asked) {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-// vouches reports whether a copy may be dropped on the word of this report. A
+// reliable reports whether a copy may be dropped on the word of this report. A
 // node that has missed a report may be dead, though it is not yet marked down.
 // During a move, nodes report at the Pace.
-func (r *round) vouches(h *heard, asked uint64) bool {
+func (r *round) reliable(h *heard, asked uint64) bool {
 	return !h.Stopping && h.Version >= asked && r.now-h.at <= Pace(len(r.nodes))+reportSlack
 }
 

@@ -26,7 +26,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/security"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 

@@ -33,15 +33,15 @@ type offer struct {
 	expires  time.Time
 }
 
-// Seat returns the member that a process should be running, or zero. If that is
+// MemberID returns the member that a process should be running, or zero. If that is
 // yet to be started, it also returns the peers to pass to Join.
-func (e *Embedded) Seat(ctx context.Context, n Node) (id uint64, peers map[string]string) {
+func (e *Embedded) MemberID(ctx context.Context, n Node) (id uint64, peers map[string]string) {
 	if !n.Wanted && n.ID == 0 { // as most nodes of a large region are
 		return 0, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Heartbeat)
 	defer cancel()
-	s, err := call[seat](ctx, e, "Seat", n)
+	s, err := call[memberID](ctx, e, "MemberID", n)
 	if err != nil {
 		return n.ID, nil // it carries on as it is
 	}
@@ -63,17 +63,17 @@ func (e *Embedded) Voters(ctx context.Context) int {
 
 // The rest runs in the member's process.
 
-type seat = struct {
+type memberID = struct {
 	ID    uint64
 	Peers map[string]string
 }
 
-func (m *member) Seat(n Node, reply *seat) error {
-	reply.ID, reply.Peers = m.seat(n)
+func (m *member) MemberID(n Node, reply *memberID) error {
+	reply.ID, reply.Peers = m.memberID(n)
 	return nil
 }
 
-func (m *member) seat(n Node) (id uint64, peers map[string]string) {
+func (m *member) memberID(n Node) (id uint64, peers map[string]string) {
 	members := m.etcd.Server.Cluster().Members()
 	i := slices.IndexFunc(members, func(p *membership.Member) bool { return p.Name == n.Name })
 	if i < 0 {

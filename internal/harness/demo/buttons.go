@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/console"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/console"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
 

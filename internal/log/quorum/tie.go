@@ -8,12 +8,12 @@ import "slices"
 // them they hold every committed entry. Then a unanimous election may go ahead
 // without a node that is silent. See models/restart.pml.
 
-// standing is who has answered a survey, and under which ID.
-type standing map[string]uint64
+// respondents are those who have answered a survey, and under which ID.
+type respondents map[string]uint64
 
 // count returns how many of r's voters there are, how many of them are still
 // running, and how many of their nodes have not answered.
-func (s standing) count(r roster) (voters, running, silent int) {
+func (s respondents) count(r roster) (voters, running, silent int) {
 	silentNodes := map[string]bool{}
 	for _, m := range r {
 		if !m.voter {
@@ -33,7 +33,7 @@ func (s standing) count(r roster) (voters, running, silent int) {
 // roster the running voters must meet every quorum, and the silent nodes must be
 // too few to say the same. That includes the roster before the one in force, since
 // its quorum may have committed entries beyond its successor's.
-func (s standing) breaksTie(recent []roster) bool {
+func (s respondents) breaksTie(recent []roster) bool {
 	tied := false
 	for i, r := range recent {
 		voters, running, silent := s.count(r)
@@ -50,7 +50,7 @@ func (g *Group) breakTie(c *campaign) {
 	if c.term != 0 || c.forks() || c.mayGiveUp {
 		return
 	}
-	answered := standing{g.env.Self().Node: g.id}
+	answered := respondents{g.env.Self().Node: g.id}
 	var willing, silent []string
 	for _, node := range c.electors {
 		switch answer := c.answers[node]; {

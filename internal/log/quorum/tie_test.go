@@ -33,7 +33,7 @@ func TestWhoMayBreakATie(t *testing.T) {
 		{"one node can't be two running voters", "abc abcC", "ab", true},
 		{"three voters never tie", "abc abc", "aB", false},
 	} {
-		answered := standing{}
+		answered := respondents{}
 		for _, m := range rostersOf(c.answered)[0] {
 			answered[m.node] = m.id
 		}

@@ -25,7 +25,7 @@ type intake struct {
 	waiting    waiting
 	admittedAt time.Duration // when the last of them came
 	throttle   throttle
-	leash      leash
+	twinLimit  twinLimit
 	heldBack   bool // the last entry left some waiting
 	timed      bool // a timer will commit them
 }
@@ -97,7 +97,7 @@ func (l *leader) commitWait() time.Duration {
 // regulate sets the pace of intake for a beat, and refuses requests if that leaves too many waiting.
 func (l *leader) regulate() {
 	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked)*time.Millisecond
-	l.throttle.ceiling = l.leash.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
+	l.throttle.ceiling = l.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		twinBehindHere := l.tip.closed - l.tip.twinClosed

@@ -31,11 +31,11 @@ type budgets struct {
 	cells, windows budget.Room // at the node that has least
 	known          knownCells
 
-	recent, earlier spell // since charges were last written, and the time before
+	recent, earlier charges // since charges were last written, and the time before
 }
 
-// spell is what clients have sent since the leader last wrote its charges into the log.
-type spell struct {
+// charges are what clients have sent since the leader last wrote such a record into the log.
+type charges struct {
 	since  time.Duration
 	usage  map[admission.Client]usage
 	events int64 // of all of them
@@ -47,7 +47,7 @@ type usage struct {
 }
 
 func newBudgets() budgets {
-	return budgets{cells: budget.Unlimited, windows: budget.Unlimited, recent: spell{usage: map[admission.Client]usage{}}}
+	return budgets{cells: budget.Unlimited, windows: budget.Unlimited, recent: charges{usage: map[admission.Client]usage{}}}
 }
 
 // holdings has the part of a ledger that says who holds each store.
@@ -173,7 +173,7 @@ func (l *leader) writeCharges(p *proposal) {
 		for _, client := range slices.Sorted(maps.Keys(l.recent.usage)) {
 			p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(l.recent.usage[client].charged)[:]})
 		}
-		l.earlier, l.recent = l.recent, spell{since: now, usage: map[admission.Client]usage{}}
+		l.earlier, l.recent = l.recent, charges{since: now, usage: map[admission.Client]usage{}}
 	}
 }
 

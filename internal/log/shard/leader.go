@@ -32,12 +32,12 @@ const (
 	lull, longestLinger = 2 * time.Millisecond, 12 * time.Millisecond
 )
 
-// leader is a replica's extra state for one spell of leading.
+// leader is a replica's extra state for one term as leader.
 //
 // For each commit it gathers whatever has come into one entry, in this order: the
 // commit time, the twin's events and prices, our own, then leases. It enters the entry's
 // identities in the dedupe table at once, so that the next entry is judged as
-// if this one were committed; if the spell ends first, it takes them back.
+// if this one were committed; if the term ends first, it takes them back.
 //
 // Nothing leaves because of an entry (an ack, a shipment, a receipt, a grant)
 // until that entry is committed. That goes for the ack of a duplicate too, which
@@ -49,7 +49,7 @@ type leader struct {
 	bytes    int // of those
 	lastAt   time.Duration
 	paidAt   time.Duration // when the next entry may be, for the average to hold
-	ledAt    time.Duration // when the spell began
+	ledAt    time.Duration // when the term began
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 

@@ -118,8 +118,8 @@ func (r *replica) abandon(what *shardpb.Abandonment, planned []string) {
 	}
 }
 
-// Command asks a Herald to have every shard of the region carry out an order.
-// Done is called once, as the Herald's actor.
+// Command asks a Dispatcher to have every shard of the region carry out an order.
+// Done is called once, as the Dispatcher's actor.
 type Command struct {
 	Order   *shardpb.Order
 	Timeout time.Duration
@@ -130,28 +130,30 @@ type Command struct {
 // ErrUnfinished means that a Command ran out of time. It may be given again.
 var ErrUnfinished = errors.New("not every log shard has finished")
 
-// Herald is the actor that takes operators' commands to the shards.
-type Herald struct {
+// Dispatcher is the actor that takes operators' commands to the shards.
+type Dispatcher struct {
 	env     actor.Env
 	view    *plan.View
-	errands map[uint64]*errand
+	pending map[uint64]*dispatch
 }
 
-type errand struct {
+type dispatch struct {
 	*Command
 	done []bool // by shard
 }
 
-// NewHerald returns an idle Herald.
-func NewHerald(env actor.Env) *Herald { return &Herald{env: env, errands: map[uint64]*errand{}} }
+// NewDispatcher returns an idle Dispatcher.
+func NewDispatcher(env actor.Env) *Dispatcher {
+	return &Dispatcher{env: env, pending: map[uint64]*dispatch{}}
+}
 
 // Receive implements actor.Actor.
-func (h *Herald) Receive(from actor.Addr, msg any) {
+func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *plan.View:
 		h.view = msg
 	case *Command:
-		if h.view == nil || len(h.errands) >= maxOrders {
+		if h.view == nil || len(h.pending) >= maxOrders {
 			msg.Done(ErrUnfinished)
 			return
 		}
@@ -160,10 +162,10 @@ func (h *Herald) Receive(from actor.Addr, msg any) {
 		for s := range done {
 			done[s] = msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
 		}
-		h.errands[msg.Order.Id] = &errand{msg, done}
+		h.pending[msg.Order.Id] = &dispatch{msg, done}
 		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
 	case *shardpb.Outcome:
-		e := h.errands[msg.Id]
+		e := h.pending[msg.Id]
 		if e == nil || int(from.Shard) >= len(e.done) {
 			return
 		}
@@ -176,8 +178,8 @@ func (h *Herald) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (h *Herald) repeat(id uint64, deadline time.Duration) {
-	e := h.errands[id]
+func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
+	e := h.pending[id]
 	if e == nil {
 		return
 	}
@@ -197,7 +199,7 @@ func (h *Herald) repeat(id uint64, deadline time.Duration) {
 	h.env.After(timing.Heartbeat, func() { h.repeat(id, deadline) })
 }
 
-func (h *Herald) finish(id uint64, err error) {
-	h.errands[id].Done(err)
-	delete(h.errands, id)
+func (h *Dispatcher) finish(id uint64, err error) {
+	h.pending[id].Done(err)
+	delete(h.pending, id)
 }

@@ -8,7 +8,7 @@
 // support.go deals with the witness.
 // ship.go carries entries to the twin, over connections that warm.go keeps ready.
 // budgets.go keeps any one client from filling the memory or the disk.
-// throttle.go paces intake to what this region can digest, and leash.go to what the twin can.
+// throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
 // backlog.go paces the merging of a backlog to what live traffic leaves.
 package shard
 
@@ -113,7 +113,7 @@ type replica struct {
 	disk         budget.Room // for this region's events
 	replicasHere int         // of any log, in the plan
 
-	ballasts ballasts
+	warmups warmups
 
 	// unmuted is true if this process knows that the region has not been wholly
 	// down since it last heard from its twin or the witness. If it has, the twin may have taken
@@ -226,7 +226,7 @@ func (s *Shard) planned() bool {
 func (s *Shard) open() {
 	s.awake = true
 	s.publishStatus()
-	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), ballasts: ballasts{}}
+	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), warmups: warmups{}}
 	r.ledger.dedupeBlock = s.DedupeBlock
 	var err error
 	s.env.Go(func() {
@@ -290,7 +290,7 @@ func (s *Shard) tick(r *replica, count int) {
 		s.checkDisk()
 		s.ledger.forgetCharges()
 		s.trim()
-		s.sendBallasts()
+		s.sendWarmups()
 		s.publishStatus()
 		if r.group.Status().Retired {
 			r.group.Stop(errRetired)

@@ -237,14 +237,14 @@ func TestIdleLinksCarryBallastOnceAndOnlyUnderLoad(t *testing.T) {
 	sent := map[[2]actor.Addr]int{}
 	w := newTwins(t, 1, func(w *twins) {
 		w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
-			if knock, ok := msg.(*shardpb.Knock); ok && len(knock.Ballast) > 0 {
+			if knock, ok := msg.(*shardpb.Knock); ok && len(knock.Warmup) > 0 {
 				sent[[2]actor.Addr{from, to}]++
 			}
 			return false
 		}
 	})
 	if w.Run(time.Minute); len(sent) > 0 {
-		t.Fatalf("an idle shard sent ballast: %v", sent)
+		t.Fatalf("an idle shard sent warmup: %v", sent)
 	}
 	for seq := 0; seq < 200*4096; seq += 4096 {
 		var spans []event.Span
@@ -257,7 +257,7 @@ func TestIdleLinksCarryBallastOnceAndOnlyUnderLoad(t *testing.T) {
 	for _, from := range w.nodes[east] {
 		for _, to := range w.nodes[west] {
 			if n := sent[[2]actor.Addr{from.addr, to.addr}]; (n == 0) != (from.leader != nil && to.leader != nil) || n > 3 {
-				t.Errorf("%v sent ballast to %v %d times", from.addr, to.addr, n)
+				t.Errorf("%v sent warmup to %v %d times", from.addr, to.addr, n)
 			}
 		}
 	}

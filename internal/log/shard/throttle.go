@@ -63,7 +63,7 @@ type throttle struct {
 	strict      time.Duration // and of strictSpan
 	leastLag    time.Duration
 	delayed     bool    // the delay is past calmDelay
-	ceiling     float64 // on the rate, unless zero; see leash
+	ceiling     float64 // on the rate, unless zero; see twinLimit
 
 	twinUsual, twinCredit float64
 }

@@ -122,9 +122,9 @@ func TestAJumpFromColdIsRefusedOnlyBriefly(t *testing.T) {
 	}
 }
 
-// twinPlant is a leashed region, and a twin that merges at its own speed, as fluids.
+// twinPlant is a limited region, and a twin that merges at its own speed, as fluids.
 type twinPlant struct {
-	leash
+	twinLimit
 	capacity float64 // bytes a second that the twin merges
 	cut      bool
 	backlog  []float64 // what is unmerged of each beat

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 const dir = "log/0" // Open syncs two directories up; above that is the node's job

@@ -70,7 +70,7 @@ type Holder struct {
 
 // tenancy is the dealings with one shard.
 type tenancy struct {
-	standing atomic.Pointer[standing]
+	granted atomic.Pointer[granted]
 
 	leader   string
 	seq      uint64
@@ -91,7 +91,7 @@ type bid struct {
 func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluster) *Holder {
 	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
-		h.shards[s].standing.Store(new(standing))
+		h.shards[s].granted.Store(new(granted))
 	}
 	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
 	return h
@@ -139,7 +139,7 @@ func (h *Holder) check() {
 	}
 	for s, ranges := range wants {
 		t := &h.shards[s]
-		held := t.standing.Load()
+		held := t.granted.Load()
 		if len(ranges) == 0 && len(t.bids) == 0 && (t.answered == t.seq || h.env.Uptime() > held.until.uptime) {
 			continue
 		}
@@ -158,7 +158,7 @@ func (h *Holder) check() {
 
 func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	t, self := &h.shards[s], h.env.Self()
-	held := *t.standing.Load()
+	held := *t.granted.Load()
 	t.seq++
 	t.asked[t.seq%checksPerLease] = h.now()
 	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest}
@@ -176,7 +176,7 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	}
 	t.bids, held.holdings = bids, maps.Clone(held.holdings)
 	maps.DeleteFunc(held.holdings, func(r event.Range, h holding) bool { return !t.stillBids(r, h.load, t.answered) })
-	t.standing.Store(&held)
+	t.granted.Store(&held)
 
 	nodes := []string{t.leader}
 	if t.leader == "" {
@@ -203,7 +203,7 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 
 func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	t := &h.shards[from.Shard]
-	last, stamp := t.standing.Load(), event.Millis(g.Stamp)
+	last, stamp := t.granted.Load(), event.Millis(g.Stamp)
 	if g.Session != h.session || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
 		g.Seq == t.answered && stamp <= last.Stamp {
 		return
@@ -232,7 +232,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		}
 	}
 	t.leader, t.answered, t.yield = from.Node, g.Seq, g.Yield
-	t.standing.Store(&next)
+	t.granted.Store(&next)
 }
 
 // stillBids reports whether every renewal from seq on has bid for that load of r.

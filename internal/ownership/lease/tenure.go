@@ -17,8 +17,8 @@ func EpochOf(zoneTerm zone.Term, rangeTerm uint64) Epoch {
 	return Epoch(zoneTerm)<<rangeTermBits | Epoch(rangeTerm)
 }
 
-// standing is what a shard's last grant allows. It is replaced, never changed.
-type standing struct {
+// granted is what a shard's last grant allows. It is replaced, never changed.
+type granted struct {
 	Leader    string        // who sent the grant
 	Stamp     event.Millis  // its commit time
 	StampedAt time.Duration // the Uptime when it came
@@ -39,7 +39,7 @@ type holding struct {
 
 // Tenure is this node's right to one range at one moment.
 type Tenure struct {
-	*standing
+	*granted
 	// Term is zero unless the node holds the range's lease.
 	Term uint64
 	// Since is the Stamp of the first grant with that Term. Every step of
@@ -49,7 +49,7 @@ type Tenure struct {
 
 // Tenure may be called from any goroutine. It is the fence for reads: call it while the price to be given out can't change.
 func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
-	t := Tenure{standing: h.shards[r.LeaseShard(len(h.shards))].standing.Load()}
+	t := Tenure{granted: h.shards[r.LeaseShard(len(h.shards))].granted.Load()}
 	if held := t.holdings[r]; held.load == load && h.now().before(t.until) {
 		t.Term, t.Since = held.term, held.since
 	}

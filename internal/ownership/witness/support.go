@@ -169,19 +169,19 @@ func (s *Support) Decide(table *lease.Table, change *leasepb.Change, commit even
 // nextStance returns nil for no change.
 func (s *Support) nextStance(stance *leasepb.Stance, commit event.Millis, byOperator bool, now time.Duration) *leasepb.Stance {
 	since := stance.GetSinceMs()
-	turn := func(mode leasepb.Mode) *leasepb.Stance {
+	become := func(mode leasepb.Mode) *leasepb.Stance {
 		return &leasepb.Stance{Mode: mode, SinceMs: max(int64(commit), since+1, s.recorded+1)}
 	}
 	switch mode := stance.GetMode(); {
 	case byOperator && mode == leasepb.Mode_MODE_EXEMPT && s.recorded <= since:
 	case byOperator:
-		return turn(leasepb.Mode_MODE_EXEMPT)
+		return become(leasepb.Mode_MODE_EXEMPT)
 	case s.recorded > since: // the log has gone back, by an override or to a backup
-		return turn(leasepb.Mode_MODE_ASKING)
+		return become(leasepb.Mode_MODE_ASKING)
 	case mode == leasepb.Mode_MODE_BOUND && (s.lacks(s.twin, now) || s.lacks(s.witness, now)):
-		return turn(leasepb.Mode_MODE_ASKING)
+		return become(leasepb.Mode_MODE_ASKING)
 	case mode != leasepb.Mode_MODE_BOUND && s.has(s.twin, now) && s.has(s.witness, now):
-		return turn(leasepb.Mode_MODE_BOUND)
+		return become(leasepb.Mode_MODE_BOUND)
 	case mode == leasepb.Mode_MODE_ASKING && (s.twin.stance == since || s.witness.stance == since):
 		return &leasepb.Stance{Mode: leasepb.Mode_MODE_EXEMPT, SinceMs: since}
 	}

@@ -107,12 +107,12 @@ func UntilBeat(clock Clock, interval time.Duration) time.Duration {
 // Receive. It is how the rest of a node reaches an actor's methods.
 type Call func()
 
-// Courtesy begins one piece of background work that can wait, and returns what
+// Background begins one piece of background work that can wait, and returns what
 // that calls between its steps so that live work goes first. Nil never gives way.
-type Courtesy func() (giveWay func())
+type Background func() (giveWay func())
 
 // While begins such work, which gives way only at the steps at which canWait says so.
-func (c Courtesy) While(canWait func() bool) (giveWay func()) {
+func (c Background) While(canWait func() bool) (giveWay func()) {
 	if c == nil {
 		return func() {}
 	}

@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	agreement    = 2 * time.Second // clocks this close tell the same time
-	remembered   = 5 * time.Second // how long a peer's reading counts
-	maxPeers     = 16
-	maxWitnesses = 3 // beyond those
+	agreement  = 2 * time.Second // clocks this close tell the same time
+	remembered = 5 * time.Second // how long a peer's reading counts
+	maxPeers   = 16
+	maxRemotes = 3 // beyond those
 	// A node that has been in step with its peers waits this long before it
 	// follows them in a jump. Commit time can't follow them back.
 	patience = 10 * time.Minute
 	// A step forward that the other region has seen too is most likely right, as after
 	// a pause of the machines. If it isn't, it costs its own length, so it is followed
 	// once it has stood for this share of that.
-	witnessedShare = 60
+	confirmedShare = 60
 	// A node that has followed such a step says so for this long, to nodes that don't hear the other region.
 	vouchFor = 30 * time.Second
 )
@@ -44,7 +44,7 @@ type Steady struct {
 
 type reading struct {
 	offset, at time.Duration
-	witness    bool
+	remote     bool
 }
 
 // New returns a clock that starts at the machine's time of day.
@@ -70,13 +70,13 @@ func (c *Steady) Wall() (now time.Time, vouched bool) { return c.wall(), c.vouch
 
 // Observe notes what a peer's machine says the time is. A message that was
 // held up makes its sender look slow, so the latest time lately seen counts.
-// A witness is a node of the other region, or one that vouches for its time.
-func (c *Steady) Observe(peer string, wall time.Time, witness bool) {
-	now := reading{c.offsetOf(wall), c.uptime(), witness}
+// A peer is remote if it is in the other region, or vouches for the time there.
+func (c *Steady) Observe(peer string, wall time.Time, remote bool) {
+	now := reading{c.offsetOf(wall), c.uptime(), remote}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last, known := c.peers[peer]
-	room := len(c.peers) < maxPeers || witness && len(c.peers) < maxPeers+maxWitnesses
+	room := len(c.peers) < maxPeers || remote && len(c.peers) < maxPeers+maxRemotes
 	if known && (now.offset > last.offset || now.at-last.at > remembered/2) || !known && room {
 		c.peers[peer] = now
 	}
@@ -101,7 +101,7 @@ func (c *Steady) Adjust() {
 		c.inStep = now
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
-	case step > 0 && stood > max(remembered, step/witnessedShare) && c.witnessed(median, wall):
+	case step > 0 && stood > max(remembered, step/confirmedShare) && c.confirmed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
 	}
 	if agree(steady, wall) {
@@ -111,12 +111,12 @@ func (c *Steady) Adjust() {
 	c.vouches.Store(now < c.vouchUntil && steady == wall)
 }
 
-// witnessed reports whether both regions tell that time: all witnesses, of which there
+// confirmed reports whether both regions tell that time: all remote peers, of which there
 // must be some, and most of the rest. The other region may be a majority by itself.
-func (c *Steady) witnessed(offset, wall time.Duration) bool {
+func (c *Steady) confirmed(offset, wall time.Duration) bool {
 	some, locals := false, []time.Duration{wall}
 	for _, r := range c.peers {
-		if !r.witness {
+		if !r.remote {
 			locals = append(locals, r.offset)
 		} else if some = true; !agree(r.offset, offset) {
 			return false

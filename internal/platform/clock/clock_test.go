@@ -11,9 +11,9 @@ import (
 // bench is a clock whose machine, and whose five peers, can each be wrong.
 type bench struct {
 	*Steady
-	uptime    time.Duration
-	wrong     [6]time.Duration // its own first
-	witnesses int              // the last so many
+	uptime  time.Duration
+	wrong   [6]time.Duration // its own first
+	remotes int              // the last so many
 }
 
 func newBench(wrong [6]time.Duration) *bench {
@@ -31,7 +31,7 @@ func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
 	for end := b.uptime + after; b.uptime < end; b.Adjust() {
 		b.uptime += timing.Heartbeat
 		for i := 1; i < len(b.wrong); i++ {
-			b.Observe(fmt.Sprint(i), b.machine(i), i >= len(b.wrong)-b.witnesses)
+			b.Observe(fmt.Sprint(i), b.machine(i), i >= len(b.wrong)-b.remotes)
 		}
 	}
 	if got := time.UnixMilli(int64(b.Now())).Sub(b.machine(0)) + b.wrong[0]; got != wantError {
@@ -74,7 +74,7 @@ func TestAStepForwardInBothRegionsIsFollowedSoon(t *testing.T) {
 		{28 * time.Second, patience, 5}, // one of the other region's has stayed
 	} {
 		b := newBench([6]time.Duration{})
-		b.witnesses = 2
+		b.remotes = 2
 		b.expect(t, time.Second, 0)
 		for i := range c.clocks {
 			b.wrong[i] = c.step
@@ -96,7 +96,7 @@ func TestAStepForwardInBothRegionsIsFollowedSoon(t *testing.T) {
 func TestAStepOfTheOtherRegionAloneIsNotFollowedSoon(t *testing.T) {
 	for _, own := range []time.Duration{0, time.Minute} {
 		b := newBench([6]time.Duration{})
-		b.witnesses = 4
+		b.remotes = 4
 		b.expect(t, time.Second, 0)
 		b.wrong = [6]time.Duration{own, 0, time.Minute, time.Minute, time.Minute, time.Minute}
 		b.expect(t, patience-time.Minute, 0)

@@ -29,7 +29,7 @@ const (
 	few = 4
 
 	// spareThreads may run beyond one for each core. The kernel lets a thread that wakes go ahead of one
-	// that computes; Go makes it wait its turn, and with no thread idle polls the network only every 10 ms.
+	// that computes; Go makes it wait in line, and with no thread idle polls the network only every 10 ms.
 	// A process that has a quota instead of its own cores gets none: it would only be throttled sooner.
 	spareThreads = 3
 )

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )

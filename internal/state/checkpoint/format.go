@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 

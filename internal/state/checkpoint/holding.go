@@ -11,7 +11,7 @@ import (
 
 const maxDeadEnds = 16
 
-// holding is what a Custodian knows of one range.
+// holding is what a Manager knows of one range.
 type holding struct {
 	id   event.Range
 	role Role

@@ -36,7 +36,7 @@ type offer struct {
 }
 
 // expireInquiries goes on without the peers that haven't answered in time.
-func (c *Custodian) expireInquiries() {
+func (c *Manager) expireInquiries() {
 	for _, h := range c.holdings {
 		if h.inquiry != nil && c.due(h.inquiry.deadline) {
 			c.conclude(h)
@@ -45,7 +45,7 @@ func (c *Custodian) expireInquiries() {
 }
 
 // inquire starts the inquiries that are due.
-func (c *Custodian) inquire() {
+func (c *Manager) inquire() {
 	var due []*holding
 	for _, h := range c.holdings {
 		if h.idle() && h.needsPeers() && c.due(h.askAt) {
@@ -57,7 +57,7 @@ func (c *Custodian) inquire() {
 	}
 }
 
-func (c *Custodian) survey(group []*holding) {
+func (c *Manager) survey(group []*holding) {
 	id, now, strangers := c.env.Rand().Uint64(), c.env.Uptime(), c.strangers()
 	var order []actor.Addr
 	asks := map[actor.Addr]*pb.Ask{}
@@ -81,16 +81,16 @@ func (c *Custodian) survey(group []*holding) {
 	c.due(now + c.patience)
 }
 
-func (c *Custodian) savedOrEmpty(h *holding) *Manifest { return cmp.Or(h.saved, c.empty(h.id)) }
+func (c *Manager) savedOrEmpty(h *holding) *Manifest { return cmp.Or(h.saved, c.empty(h.id)) }
 
 // empty is the checkpoint of a range before any event.
-func (c *Custodian) empty(r event.Range) *Manifest {
+func (c *Manager) empty(r event.Range) *Manifest {
 	return &Manifest{Range: r, At: make(Positions, c.cfg.Cluster.Shards)}
 }
 
 // strangers returns the next few members in turn: the plan may be stale, or
 // may have been lost with etcd, so a checkpoint can be anywhere.
-func (c *Custodian) strangers() (names []string) {
+func (c *Manager) strangers() (names []string) {
 	members := c.view.Local.Members
 	for range min(strangersPerAsk, len(members)) {
 		c.stranger = (c.stranger + 1) % len(members)
@@ -100,7 +100,7 @@ func (c *Custodian) strangers() (names []string) {
 }
 
 // peers returns whom to ask about h.
-func (c *Custodian) peers(h *holding, strangers []string) (peers []actor.Addr) {
+func (c *Manager) peers(h *holding, strangers []string) (peers []actor.Addr) {
 	following := h.role == Keeper && h.sound() && h.source.Node != ""
 	if following && c.env.Uptime()-h.adoptedAt < 2*c.cfg.Interval {
 		return []actor.Addr{h.source}
@@ -126,7 +126,7 @@ func (c *Custodian) peers(h *holding, strangers []string) (peers []actor.Addr) {
 }
 
 // answer says nothing until the store is verified: silence means "ask again".
-func (c *Custodian) answer(from actor.Addr, ask *pb.Ask) {
+func (c *Manager) answer(from actor.Addr, ask *pb.Ask) {
 	if !c.verified || c.view == nil || len(ask.Wanted)+len(ask.Leaving) > rangesPerAsk {
 		return
 	}
@@ -150,14 +150,14 @@ func (c *Custodian) answer(from actor.Addr, ask *pb.Ask) {
 }
 
 // hurryPast spares a leaving node the wait for our next checkpoint.
-func (c *Custodian) hurryPast(m *Manifest) {
+func (c *Manager) hurryPast(m *Manifest) {
 	if h := c.holding(m.Range); h != nil && !(h.sound() && h.saved.At.covers(m.At)) {
 		h.hurry = h.advancing()
 		h.askBy(c.env.Uptime() + c.patience)
 	}
 }
 
-func (c *Custodian) sourceAdvanced(from actor.Addr) {
+func (c *Manager) sourceAdvanced(from actor.Addr) {
 	for _, h := range c.holdings {
 		if h.role == Keeper && (h.source == from || h.source.Node == "") {
 			h.askAt = 0
@@ -165,7 +165,7 @@ func (c *Custodian) sourceAdvanced(from actor.Addr) {
 	}
 }
 
-func (c *Custodian) takeOffers(from actor.Addr, reply *pb.Offers) {
+func (c *Manager) takeOffers(from actor.Addr, reply *pb.Offers) {
 	offers := map[event.Range]offer{}
 	for _, in := range reply.Offers {
 		if m, err := parseManifest(in.GetManifest(), c.cfg.Cluster); err == nil {
@@ -189,7 +189,7 @@ func (c *Custodian) takeOffers(from actor.Addr, reply *pb.Offers) {
 }
 
 // conclude acts on what the peers said.
-func (c *Custodian) conclude(h *holding) {
+func (c *Manager) conclude(h *holding) {
 	q := h.inquiry
 	h.inquiry = nil
 	switch {
@@ -206,7 +206,7 @@ func (c *Custodian) conclude(h *holding) {
 	}
 }
 
-func (c *Custodian) leaveIfSpare(h *holding, offers []offer) {
+func (c *Manager) leaveIfSpare(h *holding, offers []offer) {
 	at, copies := c.savedOrEmpty(h).At, 0
 	for _, o := range offers {
 		if o.assigned && o.planVersion >= c.view.Local.Version && o.At.covers(at) {
@@ -222,7 +222,7 @@ func (c *Custodian) leaveIfSpare(h *holding, offers []offer) {
 	h.saved, h.damaged = nil, false
 }
 
-func (c *Custodian) takeBest(h *holding, q *inquiry) {
+func (c *Manager) takeBest(h *holding, q *inquiry) {
 	best, found := c.best(h, q.offers)
 	if len(q.answered) > 0 {
 		h.source = actor.Addr{}
@@ -245,7 +245,7 @@ func (c *Custodian) takeBest(h *holding, q *inquiry) {
 // best chooses among the offers that aren't far behind the newest. Two replicas
 // cut at different times and so share few pieces; preferring the fewest bytes
 // to fetch is what keeps a keeper with one of them.
-func (c *Custodian) best(h *holding, offers []offer) (best offer, found bool) {
+func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) })
 	abroad := func(o offer) bool { return o.from.Region != c.env.Self().Region }
 	if slices.ContainsFunc(offers, func(o offer) bool { return !abroad(o) }) {
@@ -270,7 +270,7 @@ func (c *Custodian) best(h *holding, offers []offer) (best offer, found bool) {
 }
 
 // makeDo is for a replica to which nobody offered anything of use.
-func (c *Custodian) makeDo(h *holding) {
+func (c *Manager) makeDo(h *holding) {
 	now := c.env.Uptime()
 	h.repairTried = false
 	h.askBy(now + c.patience/2)

@@ -5,7 +5,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
-// What a Custodian and its node's state actor tell each other. The Custodian
+// What a Manager and its node's state actor tell each other. The Manager
 // decides what is loaded; the state actor runs it.
 
 // Load asks for a range to be loaded and followed, in place of any loaded before.

@@ -18,7 +18,7 @@ import (
 
 const interval = 15 * time.Second
 
-// rig is a region of real Custodians, with the rest of each node made up. Its
+// rig is a region of real Managers, with the rest of each node made up. Its
 // log trims as early as the rules allow: to the third newest checkpoint reported.
 type rig struct {
 	*actortest.World
@@ -38,14 +38,14 @@ type rig struct {
 // node stands in for the state actor.
 type node struct {
 	*rig
-	name      string
-	disk      *vfs.MemFS
-	full      bool
-	env       actor.Env
-	custodian *Custodian // nil while the node is dead
-	reports   map[event.Range]Report
-	running   map[event.Range]*chain
-	loads     int
+	name    string
+	disk    *vfs.MemFS
+	full    bool
+	env     actor.Env
+	manager *Manager // nil while the node is dead
+	reports map[event.Range]Report
+	running map[event.Range]*chain
+	loads   int
 }
 
 func newRig(t testing.TB, world *actortest.World, region event.Region, names string) *rig {
@@ -103,8 +103,8 @@ func (g *rig) settle(limit time.Duration) {
 	g.t.Helper()
 	if !g.RunUntil(limit, g.settled) {
 		for _, n := range g.nodes {
-			if n.custodian != nil {
-				for _, h := range n.custodian.holdings {
+			if n.manager != nil {
+				for _, h := range n.manager.holdings {
 					g.t.Logf("%s: %+v", n.name, *h)
 				}
 			}
@@ -144,8 +144,8 @@ func (n *node) start() {
 	}))
 	n.Start(n.addr(actor.State), func(env actor.Env) actor.Actor { n.env = env; return n })
 	n.Start(n.addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
-		n.custodian = NewCustodian(env, Config{Cluster: testCluster, FS: fs, Dir: testDir, Interval: interval})
-		return n.custodian
+		n.manager = NewManager(env, Config{Cluster: testCluster, FS: fs, Dir: testDir, Interval: interval})
+		return n.manager
 	})
 	n.tell(n.view)
 }
@@ -154,7 +154,7 @@ func (n *node) start() {
 func (n *node) kill() {
 	n.Kill(n.addr(actor.State))
 	n.Kill(n.addr(actor.Checkpoints))
-	n.disk, n.custodian, n.reports, n.running = n.disk.CrashClone(vfs.CrashCloneCfg{}), nil, nil, nil
+	n.disk, n.manager, n.reports, n.running = n.disk.CrashClone(vfs.CrashCloneCfg{}), nil, nil, nil
 }
 
 func (n *node) restartOn(disk *vfs.MemFS) {

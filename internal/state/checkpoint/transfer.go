@@ -47,16 +47,16 @@ type request struct {
 	size     int64
 }
 
-func (c *Custodian) startTransfer(h *holding, m *Manifest, sources []actor.Addr) {
+func (c *Manager) startTransfer(h *holding, m *Manifest, sources []actor.Addr) {
 	h.pinned, h.transfer = m, &transfer{manifest: m, missing: c.store.lacking(m), sources: sources}
 }
 
-func (c *Custodian) failTransfer(h *holding) {
+func (c *Manager) failTransfer(h *holding) {
 	h.transfer = nil
 	h.askBy(c.env.Uptime() + c.patience/2)
 }
 
-func (c *Custodian) expireRequests() {
+func (c *Manager) expireRequests() {
 	for f := &c.fetcher; len(f.requests) > 0 && c.due(f.requests[0].deadline); {
 		c.settle(0, nil)
 	}
@@ -64,7 +64,7 @@ func (c *Custodian) expireRequests() {
 
 // fetch keeps a few requests in flight. It stops while stagedBytes wait for a commit,
 // and as commits give way to live work, so does copying.
-func (c *Custodian) fetch() {
+func (c *Manager) fetch() {
 	f := &c.fetcher
 	for len(f.requests) < fetchesInFlight && f.size < stagedBytes {
 		ready := c.readyTransfers()
@@ -85,7 +85,7 @@ func (c *Custodian) fetch() {
 }
 
 // readyTransfers puts first those that a range is waiting to run on.
-func (c *Custodian) readyTransfers() (ready []*transfer) {
+func (c *Manager) readyTransfers() (ready []*transfer) {
 	for _, role := range [...]Role{Replica, Keeper} {
 		for _, h := range c.holdings {
 			if t := h.transfer; h.role == role && t != nil && !t.asking && !t.done() {
@@ -109,7 +109,7 @@ func (r *request) add(t *transfer) {
 	}
 }
 
-func (c *Custodian) takeFetched(from actor.Addr, reply *pb.Fetched) {
+func (c *Manager) takeFetched(from actor.Addr, reply *pb.Fetched) {
 	i := slices.IndexFunc(c.fetcher.requests, func(r *request) bool { return r.Request == reply.Request && r.to == from })
 	if i >= 0 {
 		c.settle(i, reply.Parts)
@@ -118,7 +118,7 @@ func (c *Custodian) takeFetched(from actor.Addr, reply *pb.Fetched) {
 
 // settle ends the i-th request with what came back. The bytes need no checking
 // here: the store names a piece by its hash, so wrong ones fill no manifest.
-func (c *Custodian) settle(i int, parts [][]byte) {
+func (c *Manager) settle(i int, parts [][]byte) {
 	f := &c.fetcher
 	r := f.requests[i]
 	f.requests = slices.Delete(f.requests, i, i+1)
@@ -161,7 +161,7 @@ type queuedFetch struct {
 	expires time.Duration
 }
 
-func (c *Custodian) queueFetch(from actor.Addr, fetch *pb.Fetch) {
+func (c *Manager) queueFetch(from actor.Addr, fetch *pb.Fetch) {
 	if !c.verified || len(c.server.queue) == queuedFetches || len(fetch.Parts) > fetchParts {
 		return
 	}
@@ -175,7 +175,7 @@ func (c *Custodian) queueFetch(from actor.Addr, fetch *pb.Fetch) {
 	c.server.queue = append(c.server.queue, queuedFetch{fetch, from, c.env.Uptime() + fetchPatience*c.patience})
 }
 
-func (c *Custodian) serve() {
+func (c *Manager) serve() {
 	s, now := &c.server, c.env.Uptime()
 	s.queue = slices.DeleteFunc(s.queue, func(q queuedFetch) bool { return q.expires < now })
 	if s.busy || len(s.queue) == 0 {

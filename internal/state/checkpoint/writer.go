@@ -44,7 +44,7 @@ type entry struct {
 	err      error
 }
 
-func (c *Custodian) write() {
+func (c *Manager) write() {
 	w := &c.writer
 	if w.busy {
 		return
@@ -75,7 +75,7 @@ func (c *Custodian) write() {
 }
 
 // flushDue gathers finished transfers into few commits.
-func (c *Custodian) flushDue() bool {
+func (c *Manager) flushDue() bool {
 	var finished, running bool
 	for _, h := range c.holdings {
 		if t := h.transfer; t != nil {
@@ -88,12 +88,12 @@ func (c *Custodian) flushDue() bool {
 	return c.fetcher.size >= stagedBytes || finished && (!running || c.due(c.writer.flushAt))
 }
 
-func (c *Custodian) gather(round, hurry bool) *job {
+func (c *Manager) gather(round, hurry bool) *job {
 	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow}
 	// A commit between rounds can wait until the next round is near, unless a rebuild waits for it.
 	until := c.writer.roundAt - c.patience
 	urgent := round || slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.stuck.rebuiltFrom != 0 })
-	j.giveWay = c.cfg.Courtesy.While(func() bool { return !urgent && c.env.Uptime() < until })
+	j.giveWay = c.cfg.Background.While(func() bool { return !urgent && c.env.Uptime() < until })
 	c.fetcher.staged, c.fetcher.size = nil, 0
 	for _, h := range c.holdings {
 		if h.pinned != nil {
@@ -158,7 +158,7 @@ func (e *entry) encode(b *batch) {
 	}
 }
 
-func (c *Custodian) finish(j *job) {
+func (c *Manager) finish(j *job) {
 	var keepers []string
 	for _, e := range j.entries {
 		h := e.holding
@@ -188,7 +188,7 @@ func (c *Custodian) finish(j *job) {
 	}
 }
 
-func (c *Custodian) adopt(h *holding, m *Manifest) {
+func (c *Manager) adopt(h *holding, m *Manifest) {
 	if m == h.saved { // mended in place, under the range if it is running
 		h.pinned = nil
 		return
@@ -205,7 +205,7 @@ func (c *Custodian) adopt(h *holding, m *Manifest) {
 }
 
 // writeFailed tries the round again soon, and stops fetching what can't be stored.
-func (c *Custodian) writeFailed(err error) {
+func (c *Manager) writeFailed(err error) {
 	c.env.Logger().Error("can't save checkpoints; will try again", "err", err)
 	retry := c.env.Uptime() + c.cfg.Interval/3
 	c.writer.roundAt = min(c.writer.roundAt, retry)
@@ -217,7 +217,7 @@ func (c *Custodian) writeFailed(err error) {
 }
 
 // scrub runs beside the commits, so that it never delays one.
-func (c *Custodian) scrub() {
+func (c *Manager) scrub() {
 	w := &c.writer
 	if w.scrubbing || w.slow || !c.verified {
 		return

@@ -47,8 +47,8 @@ type Config struct {
 	Busy actor.Busy
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
-	// Courtesy is for loading a range that others serve meanwhile.
-	Courtesy actor.Courtesy
+	// Background is for loading a range that others serve meanwhile.
+	Background actor.Background
 }
 
 // follower is a *feed.Follower.
@@ -61,7 +61,7 @@ type follower interface {
 	Loading(event.Range, []feed.Position)
 }
 
-// Host is the actor.State actor. The checkpoint.Custodian beside it tells it
+// Host is the actor.State actor. The checkpoint.Manager beside it tells it
 // which ranges to run, and from what.
 //
 // Reads never pass through the actor: they take the lock of the one range that
@@ -81,7 +81,7 @@ type Host struct {
 	queued   []checkpoint.Load
 	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
 	queuedAt []time.Duration        // by range: when its last load was asked for
-	loading  [turns]int
+	loading  [priorities]int
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
@@ -140,7 +140,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (h *Host) tellCustodian(msg any) { h.env.Send(h.env.Self().Sibling(actor.Checkpoints, 0), msg) }
+func (h *Host) tellManager(msg any) { h.env.Send(h.env.Self().Sibling(actor.Checkpoints, 0), msg) }
 
 func (h *Host) record(reports []checkpoint.Report) {
 	for _, report := range reports {
@@ -225,7 +225,7 @@ func (h *Host) heard(r *running, shard event.Shard) {
 	}
 	if r.unheard[shard] = false; !slices.Contains(r.unheard, true) {
 		r.unheard = nil
-		h.tellCustodian(checkpoint.Loaded{Range: r.id, Attempt: r.origin.Attempt, Live: r})
+		h.tellManager(checkpoint.Loaded{Range: r.id, Attempt: r.origin.Attempt, Live: r})
 	}
 }
 
@@ -233,6 +233,6 @@ func (s *sink) Stranded(id event.Range, rebuiltFrom event.Millis) {
 	h := (*Host)(s)
 	if r := h.slots[id].Load(); r != nil {
 		h.drop(r)
-		h.tellCustodian(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, RebuiltFrom: rebuiltFrom})
+		h.tellManager(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, RebuiltFrom: rebuiltFrom})
 	}
 }

@@ -199,8 +199,8 @@ func TestALoadGivesWayOnlyWhileOthersServeTheRange(t *testing.T) {
 	} {
 		c.self.Name, c.other.Name = "a", "b"
 		g, got := newRig(t).start(), false
-		g.host.cfg.Courtesy = func() func() { return func() { got = true } }
-		giveWay := g.host.cfg.Courtesy.While(g.host.canWait(0))
+		g.host.cfg.Background = func() func() { return func() { got = true } }
+		giveWay := g.host.cfg.Background.While(g.host.canWait(0))
 		g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{c.self, c.other},
 			Ranges: slices.Repeat([]plan.Range{{Replicas: []string{"b", "a"}, Goal: c.goal}}, cluster.Ranges)}})
 		g.Run(time.Second)

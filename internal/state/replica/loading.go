@@ -11,16 +11,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// Ranges load in turns. When a whole region starts, that has every range
+// Ranges load by priority. When a whole region starts, that has every range
 // served in half the time, and no reader waiting on the slowest node.
 const (
 	preferred = iota // nobody serves it, and this node is to publish it
 	standIn          // nobody serves it, though another node is to
 	standby          // another node serves it
-	turns
+	priorities
 )
 
-func (h *Host) turn(id event.Range) int {
+func (h *Host) priority(id event.Range) int {
 	switch {
 	case h.servedElsewhere[id].Load():
 		return standby
@@ -30,17 +30,17 @@ func (h *Host) turn(id event.Range) int {
 	return standIn
 }
 
-// earlierTurnBusy reports whether ranges of an earlier turn are still on their way
+// higherPriorityBusy reports whether ranges of a higher priority are still on their way
 // to serving. This one's would take their cores, but don't wait for ever.
-func (h *Host) earlierTurnBusy(turn int) bool {
-	return slices.ContainsFunc(h.loading[:turn], func(n int) bool { return n > 0 }) ||
-		slices.ContainsFunc(h.parked, func(p parked) bool { return h.turn(p.Range) < turn }) ||
+func (h *Host) higherPriorityBusy(priority int) bool {
+	return slices.ContainsFunc(h.loading[:priority], func(n int) bool { return n > 0 }) ||
+		slices.ContainsFunc(h.parked, func(p parked) bool { return h.priority(p.Range) < priority }) ||
 		slices.ContainsFunc(h.running, func(r *running) bool {
-			return !r.serving && h.turn(r.id) < turn && h.env.Uptime()-r.loadedAt < timing.Restart
+			return !r.serving && h.priority(r.id) < priority && h.env.Uptime()-r.loadedAt < timing.Restart
 		})
 }
 
-// parked is a loaded range that waits for the rest of its turn. Catching up
+// parked is a loaded range that waits for the others of its priority. Catching up
 // unpacks the whole tail of the log however few ranges want it, so they go together.
 type parked struct {
 	checkpoint.Load
@@ -63,13 +63,13 @@ func (h *Host) endLoad(id event.Range) {
 
 func (h *Host) loadNext() {
 	for len(h.queued) > 0 {
-		next, turn := h.firstQueued()
+		next, priority := h.firstQueued()
 		m := h.queued[next]
-		if h.earlierTurnBusy(turn) || h.underWay() >= h.loaders(m.Range) {
+		if h.higherPriorityBusy(priority) || h.underWay() >= h.loaders(m.Range) {
 			break
 		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] == m.Attempt {
-			h.startLoad(m, turn)
+			h.startLoad(m, priority)
 		}
 	}
 	h.unpark()
@@ -82,42 +82,42 @@ func (h *Host) loadNext() {
 	}
 }
 
-// firstQueued returns the first load of the earliest turn. Turns change with the plan.
-func (h *Host) firstQueued() (index, turn int) {
-	turn = turns
+// firstQueued returns the first load of the highest priority. Priorities change with the plan.
+func (h *Host) firstQueued() (index, priority int) {
+	priority = priorities
 	for i, m := range h.queued {
-		if t := h.turn(m.Range); t < turn {
-			index, turn = i, t
+		if t := h.priority(m.Range); t < priority {
+			index, priority = i, t
 		}
 	}
-	return index, turn
+	return index, priority
 }
 
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
-func (h *Host) startLoad(m checkpoint.Load, turn int) {
-	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.cfg.Courtesy.While(h.canWait(m.Range))
-	h.loading[turn]++
+func (h *Host) startLoad(m checkpoint.Load, priority int) {
+	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.cfg.Background.While(h.canWait(m.Range))
+	h.loading[priority]++
 	h.env.Go(func() {
 		windows, prices := splitPieces(m.Pieces)
 		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err == nil {
 			p.windows, p.err = window.Load(windows, m.Disk, history, giveWay)
 		}
 	}, func() {
-		h.loading[turn]--
+		h.loading[priority]--
 		h.parked = append(h.parked, p)
 		h.loadNext()
 	})
 }
 
-// unpark starts the ranges whose turn has all been loaded.
+// unpark starts the ranges of each priority whose loads have all finished.
 func (h *Host) unpark() {
 	unfinished := h.loading
 	for _, m := range h.queued {
-		unfinished[h.turn(m.Range)]++
+		unfinished[h.priority(m.Range)]++
 	}
 	h.parked = slices.DeleteFunc(h.parked, func(p parked) bool {
-		if unfinished[h.turn(p.Range)] > 0 && p.err == nil {
+		if unfinished[h.priority(p.Range)] > 0 && p.err == nil {
 			return false
 		}
 		h.loaded(p)
@@ -136,7 +136,7 @@ func (h *Host) loaded(p parked) {
 	h.endLoad(m.Range)
 	if err != nil {
 		h.env.Logger().Warn("can't load a checkpoint; looking for another", "range", m.Range, "err", err)
-		h.tellCustodian(checkpoint.Lost{Range: m.Range, Attempt: m.Attempt, At: m.At})
+		h.tellManager(checkpoint.Lost{Range: m.Range, Attempt: m.Attempt, At: m.At})
 		return
 	}
 	h.drop(h.slots[m.Range].Load())

@@ -30,7 +30,7 @@ const (
 
 var cluster = &settings.Cluster{Shards: shards, Ranges: 3, History: time.Minute, Lease: 2 * time.Second}
 
-// rig is one node's Host and Custodian, with a made-up log.
+// rig is one node's Host and Manager, with a made-up log.
 // Every 100 ms each shard commits an entry of ride requests in the stadium.
 type rig struct {
 	*actortest.World
@@ -81,7 +81,7 @@ func (g *rig) start() *rig {
 	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
 	g.loading = map[event.Range][]feed.Position{}
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
-		return checkpoint.NewCustodian(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
+		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
 		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved})

@@ -16,7 +16,7 @@ import (
 // clock from emptying the windows that prices are made from.
 const maxLead event.Second = 3
 
-// sliceEvents is how many events are counted before readers get a turn at the lock.
+// sliceEvents is how many events are counted before readers get a chance at the lock.
 const sliceEvents = 2048
 
 // running is one load of a range. The actor changes it, readers and the

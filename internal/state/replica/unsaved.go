@@ -24,7 +24,7 @@ func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
 	behind := func(r *running) bool { return r.serving && now-r.at.Least() > behindBy }
 	if uptime-h.warnedAt >= timing.Report && slices.ContainsFunc(h.running, behind) {
 		h.warnedAt = uptime
-		h.tellCustodian(checkpoint.Behind{})
+		h.tellManager(checkpoint.Behind{})
 	}
 }
 
@@ -43,7 +43,7 @@ func (h *Host) boundUnsaved() {
 		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()*unsavedPercent/100))
 	}
 	if total > limit/3 {
-		h.tellCustodian(checkpoint.Hurry{})
+		h.tellManager(checkpoint.Hurry{})
 	}
 	h.follower.Strained(total > limit/2)
 	over := total > limit

@@ -5,12 +5,14 @@
 package clusterpbconnect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	clusterpb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	clusterpb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -60,7 +62,7 @@ type CoordinatorClient interface {
 	// Has the planner drain a node.
 	Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error)
 	// Trades settings with a node of either region, whatever its fingerprint.
-	Compare(context.Context, *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error)
+	Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error)
 }
 
 // NewCoordinatorClient constructs a client for the twinsurge.cluster.Coordinator service. By
@@ -104,7 +106,7 @@ func NewCoordinatorClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(coordinatorMethods.ByName("Remove")),
 			connect.WithClientOptions(opts...),
 		),
-		compare: connect.NewClient[clusterpb.Stance, clusterpb.Stance](
+		compare: connect.NewClient[clusterpb.Declaration, clusterpb.Declaration](
 			httpClient,
 			baseURL+CoordinatorCompareProcedure,
 			connect.WithSchema(coordinatorMethods.ByName("Compare")),
@@ -120,7 +122,7 @@ type coordinatorClient struct {
 	fetch   *connect.Client[clusterpb.FetchRequest, clusterpb.FetchResponse]
 	inspect *connect.Client[clusterpb.InspectRequest, clusterpb.InspectResponse]
 	remove  *connect.Client[clusterpb.RemoveRequest, clusterpb.RemoveResponse]
-	compare *connect.Client[clusterpb.Stance, clusterpb.Stance]
+	compare *connect.Client[clusterpb.Declaration, clusterpb.Declaration]
 }
 
 // Hello calls twinsurge.cluster.Coordinator.Hello.
@@ -149,7 +151,7 @@ func (c *coordinatorClient) Remove(ctx context.Context, req *connect.Request[clu
 }
 
 // Compare calls twinsurge.cluster.Coordinator.Compare.
-func (c *coordinatorClient) Compare(ctx context.Context, req *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error) {
+func (c *coordinatorClient) Compare(ctx context.Context, req *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error) {
 	return c.compare.CallUnary(ctx, req)
 }
 
@@ -166,7 +168,7 @@ type CoordinatorHandler interface {
 	// Has the planner drain a node.
 	Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error)
 	// Trades settings with a node of either region, whatever its fingerprint.
-	Compare(context.Context, *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error)
+	Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error)
 }
 
 // NewCoordinatorHandler builds an HTTP handler from the service implementation. It returns the path
@@ -255,6 +257,6 @@ func (UnimplementedCoordinatorHandler) Remove(context.Context, *connect.Request[
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Remove is not implemented"))
 }
 
-func (UnimplementedCoordinatorHandler) Compare(context.Context, *connect.Request[clusterpb.Stance]) (*connect.Response[clusterpb.Stance], error) {
+func (UnimplementedCoordinatorHandler) Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Compare is not implemented"))
 }

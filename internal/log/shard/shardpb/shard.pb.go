@@ -7,15 +7,17 @@
 package shardpb
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -1132,7 +1134,7 @@ type Knock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Back  bool                   `protobuf:"varint,1,opt,name=back,proto3" json:"back,omitempty"`
 	// Zeros, to open TCP's windows.
-	Ballast       []byte `protobuf:"bytes,2,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	Warmup        []byte `protobuf:"bytes,2,opt,name=warmup,proto3" json:"warmup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,9 +1176,9 @@ func (x *Knock) GetBack() bool {
 	return false
 }
 
-func (x *Knock) GetBallast() []byte {
+func (x *Knock) GetWarmup() []byte {
 	if x != nil {
-		return x.Ballast
+		return x.Warmup
 	}
 	return nil
 }
@@ -1740,10 +1742,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"5\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"3\n" +
 	"\x05Knock\x12\x12\n" +
-	"\x04back\x18\x01 \x01(\bR\x04back\x12\x18\n" +
-	"\aballast\x18\x02 \x01(\fR\aballast\"\x8a\x04\n" +
+	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
+	"\x06warmup\x18\x02 \x01(\fR\x06warmup\"\x8a\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +

@@ -8,7 +8,7 @@ import (
 	"math"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/format"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 )
 
 // The errors of this file follow the value that they are about.

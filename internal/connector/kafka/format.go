@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/mapping"
-	"github.com/twinsurge/twinsurge/internal/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 )
 
 // Format is how a record's value is written.

@@ -13,7 +13,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/mapping"
 )
 
 func readAll(input string) (records []Record, _ error) {

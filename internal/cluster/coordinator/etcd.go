@@ -13,9 +13,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// A seat is this node's part in etcd: a member of the embedded cluster, or a
-// client of the user's. Only the goroutine that reports takes and leaves seats.
-type seat struct {
+// An etcdRole is this node's part in etcd: a member of the embedded cluster, or a
+// client of the user's. Only the goroutine that reports changes it.
+type etcdRole struct {
 	generation *pb.Generation // nil with the user's etcd
 	id         atomic.Uint64  // of the embedded member
 	leave      context.CancelFunc
@@ -23,9 +23,9 @@ type seat struct {
 	closed     chan struct{}
 }
 
-func (s *seat) taken() bool { return s != nil && !s.left.Load() }
+func (s *etcdRole) taken() bool { return s != nil && !s.left.Load() }
 
-func (s *seat) memberID() uint64 {
+func (s *etcdRole) memberID() uint64 {
 	if !s.taken() {
 		return 0
 	}
@@ -37,8 +37,8 @@ func (c *Coordinator) etcdHost() registry.Host {
 		Listen: c.cfg.EtcdListen, Advertise: c.cfg.EtcdAdvertise, TLS: c.cfg.EtcdTLS}
 }
 
-// foundSeat starts a new generation, or stands for election in the user's etcd.
-func (c *Coordinator) foundSeat(ctx context.Context) {
+// foundEtcd starts a new generation, or stands for election in the user's etcd.
+func (c *Coordinator) foundEtcd(ctx context.Context) {
 	if len(c.cfg.EtcdEndpoints) > 0 {
 		c.occupy(ctx, nil, 0, func() (registry.Registry, error) {
 			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, fmt.Sprintf("/twinsurge/%s/", c.cfg.Region))
@@ -52,9 +52,9 @@ func (c *Coordinator) foundSeat(ctx context.Context) {
 	})
 }
 
-// takeSeat starts or stops this node's etcd member, as the planner says.
-func (c *Coordinator) takeSeat(ctx context.Context, told *pb.SyncResponse) {
-	if s := c.seat.Load(); told.EtcdId != 0 && s != nil && s.id.Load() == told.EtcdId {
+// followEtcdRole starts or stops this node's etcd member, as the planner says.
+func (c *Coordinator) followEtcdRole(ctx context.Context, told *pb.SyncResponse) {
+	if s := c.etcdRole.Load(); told.EtcdId != 0 && s != nil && s.id.Load() == told.EtcdId {
 		return // it is running, or has run: an ID is never started twice
 	}
 	if len(told.EtcdPeers) == 0 {
@@ -65,7 +65,7 @@ func (c *Coordinator) takeSeat(ctx context.Context, told *pb.SyncResponse) {
 }
 
 func (c *Coordinator) vacate(wait bool) {
-	if s := c.seat.Load(); s != nil {
+	if s := c.etcdRole.Load(); s != nil {
 		s.left.Store(true)
 		s.leave()
 		if wait {
@@ -77,9 +77,9 @@ func (c *Coordinator) vacate(wait bool) {
 func (c *Coordinator) occupy(ctx context.Context, generation *pb.Generation, id uint64, open func() (registry.Registry, error)) {
 	c.vacate(false)
 	ctx, leave := context.WithCancel(ctx)
-	s := &seat{generation: generation, leave: leave, closed: make(chan struct{})}
+	s := &etcdRole{generation: generation, leave: leave, closed: make(chan struct{})}
 	s.id.Store(id)
-	previous := c.seat.Swap(s)
+	previous := c.etcdRole.Swap(s)
 	go func() {
 		defer close(s.closed)
 		defer s.left.Store(true)
@@ -96,7 +96,7 @@ func (c *Coordinator) occupy(ctx context.Context, generation *pb.Generation, id 
 }
 
 // sit plans whenever this node is elected, until the registry fails or ctx ends.
-func (c *Coordinator) sit(ctx context.Context, s *seat, open func() (registry.Registry, error)) error {
+func (c *Coordinator) sit(ctx context.Context, s *etcdRole, open func() (registry.Registry, error)) error {
 	reg, err := open()
 	if err != nil {
 		if s.id.Load() == 0 {

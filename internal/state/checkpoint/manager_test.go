@@ -54,7 +54,7 @@ func TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns(t *testing.T) {
 	g.Run(4 * interval)
 	keeper.kill()
 	for _, n := range []*node{g.node("a"), g.node("b")} {
-		for r, h := range n.custodian.holdings {
+		for r, h := range n.manager.holdings {
 			delete(n.running, event.Range(r))
 			n.Tell(n.addr(actor.Checkpoints), Lost{Range: h.id, Attempt: h.attempt, At: h.saved.At})
 		}
@@ -84,7 +84,7 @@ func TestCheckpointsComeWithinTheInterval(t *testing.T) {
 func TestAKeeperOutlivesItsSource(t *testing.T) {
 	g := steadyRig(t, 1)
 	keeper := g.node("c")
-	g.node(keeper.custodian.holding(0).source.Node).kill()
+	g.node(keeper.manager.holding(0).source.Node).kill()
 	died := g.Now()
 	if !g.RunUntil(4*interval, func() bool { return keeper.reports[0].Saved.At.Least() > died }) {
 		t.Error("the keeper didn't turn to the other replica")
@@ -182,10 +182,10 @@ func TestAKeeperNeverStepsBack(t *testing.T) {
 	g := steadyRig(t, 1)
 	keeper := g.node("c")
 	for _, n := range g.nodes[:2] {
-		n.full = n.name != keeper.custodian.holding(0).source.Node
+		n.full = n.name != keeper.manager.holding(0).source.Node
 	}
 	g.Run(2 * interval)
-	g.node(keeper.custodian.holding(0).source.Node).kill()
+	g.node(keeper.manager.holding(0).source.Node).kill()
 	before := keeper.reports[0].Saved
 	if g.Run(4 * interval); keeper.reports[0].Saved != before {
 		t.Fatal("the keeper took an older checkpoint")
@@ -232,7 +232,7 @@ func TestEmptyAndOldDisksAreRefilled(t *testing.T) {
 // damage flips a bit in the i-th piece of each of the node's checkpoints.
 func (n *node) damage(i int) {
 	n.protected = false
-	s := n.custodian.store
+	s := n.manager.store
 	for _, m := range s.held() {
 		at, _ := s.find(m.Pieces[i].ID)
 		flipBit(n.disk, s.path(at.pack.number, packSuffix), at.offset)
@@ -256,7 +256,7 @@ func TestDamageIsFoundAndMended(t *testing.T) {
 func TestDamagedCopiesMendEachOther(t *testing.T) {
 	g := steadyRig(t, 1)
 	keeper := g.node("c")
-	source := g.node(keeper.custodian.holding(0).source.Node)
+	source := g.node(keeper.manager.holding(0).source.Node)
 	for _, n := range g.nodes[:2] {
 		if n != source {
 			n.kill()
@@ -320,7 +320,7 @@ func TestRandomFaults(t *testing.T) {
 			}
 			g.Lose = nil
 			for _, n := range g.nodes {
-				if n.full = false; n.custodian == nil {
+				if n.full = false; n.manager == nil {
 					n.start()
 				}
 				n.tell(g.view)
@@ -332,7 +332,7 @@ func TestRandomFaults(t *testing.T) {
 
 func (g *rig) randomFault() {
 	switch n := g.nodes[g.Rand.IntN(len(g.nodes))]; {
-	case n.custodian == nil:
+	case n.manager == nil:
 		n.start()
 	case g.Rand.IntN(4) == 0:
 		n.kill()

@@ -8,35 +8,35 @@ import (
 
 const (
 	// The twin is falling behind once it is this much further back than it has been.
-	leashLength = timing.Fresh
-	// Intake is then held to leashGain times its average over leashMemory.
-	leashGain   = 2
-	leashMemory = timing.Lately
+	twinSlack = timing.Fresh
+	// Intake is then held to twinLimitGain times its average over twinLimitMemory.
+	twinLimitGain   = 2
+	twinLimitMemory = timing.Lately
 )
 
-// leash keeps a flood from outrunning the twin.
+// twinLimit keeps a flood from outrunning the twin.
 //
 // Both regions count every event, so what the stronger takes beyond the other's
 // capacity becomes a backlog, and keeps reads partial long after the flood.
 // But a region must not depend on its twin: its ordinary traffic is never held,
 // and nor is any in a cut or a stall, or while a backlog is shrinking.
-type leash struct {
+type twinLimit struct {
 	age     time.Duration
 	average float64       // bytes a second
 	excused time.Duration // the least that the twin has been behind, and the time without merging since
 }
 
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
-func (l *leash) beat(period time.Duration, usual float64, merging bool, behind time.Duration) (ceiling float64) {
+func (l *twinLimit) beat(period time.Duration, usual float64, merging bool, behind time.Duration) (ceiling float64) {
 	if l.age == 0 {
 		l.excused = behind
 	} else if !merging {
 		l.excused += period
 	}
-	l.age, l.excused = min(l.age+period, leashMemory), min(l.excused, behind)
+	l.age, l.excused = min(l.age+period, twinLimitMemory), min(l.excused, behind)
 	l.average += (usual - l.average) * period.Seconds() / l.age.Seconds()
-	if !merging || behind-l.excused < leashLength {
+	if !merging || behind-l.excused < twinSlack {
 		return 0
 	}
-	return max(leashGain*l.average, leastUsualRate)
+	return max(twinLimitGain*l.average, leastUsualRate)
 }

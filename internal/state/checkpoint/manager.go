@@ -17,18 +17,18 @@ import (
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 )
 
-// Config sets up a Custodian. Numbers left at zero take their defaults.
+// Config sets up a Manager. Numbers left at zero take their defaults.
 type Config struct {
 	Cluster *settings.Cluster
 	FS      vfs.FS
-	Dir     string // made if missing; the Custodian's alone
+	Dir     string // made if missing; the Manager's alone
 
 	Interval time.Duration // between checkpoints; 15 s. Every other period follows from it.
 
-	Courtesy actor.Courtesy // for commits between rounds
+	Background actor.Background // for commits between rounds
 }
 
-// Custodian is the actor.Checkpoints actor. It saves the ranges that run on this
+// Manager is the actor.Checkpoints actor. It saves the ranges that run on this
 // node, fetches those that it lacks or only keeps, and drops those that have moved.
 //
 // Once a log is trimmed, checkpoints are the only copy of its events. So,
@@ -42,7 +42,7 @@ type Config struct {
 //     that count on each other, at most one can hear that.
 //
 // Every message and timer only records a fact; reconcile then decides what to do.
-type Custodian struct {
+type Manager struct {
 	env      actor.Env
 	cfg      Config
 	patience time.Duration // how long a peer is waited for
@@ -65,10 +65,10 @@ const never = time.Duration(math.MaxInt64)
 // damageFound is sent by a reader that met a damaged piece.
 type damageFound struct{}
 
-// NewCustodian returns at once, and opens the store in the background.
-func NewCustodian(env actor.Env, cfg Config) *Custodian {
+// NewManager returns at once, and opens the store in the background.
+func NewManager(env actor.Env, cfg Config) *Manager {
 	cfg.Interval = cmp.Or(cfg.Interval, 15*time.Second)
-	c := &Custodian{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
+	c := &Manager{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
 	// A random phase keeps nodes from writing all at once.
 	c.writer.roundAt = env.Uptime() + time.Duration(env.Rand().Int64N(int64(cfg.Interval)))
 	env.After(0, c.open)
@@ -76,14 +76,14 @@ func NewCustodian(env actor.Env, cfg Config) *Custodian {
 }
 
 // Close releases the store's files. Call it once the node's actors have stopped.
-func (c *Custodian) Close() {
+func (c *Manager) Close() {
 	if c.store != nil {
 		c.store.close()
 	}
 }
 
 // Receive implements actor.Actor.
-func (c *Custodian) Receive(from actor.Addr, msg any) {
+func (c *Manager) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *plan.View:
 		c.replan(m)
@@ -114,7 +114,7 @@ func (c *Custodian) Receive(from actor.Addr, msg any) {
 }
 
 // background runs work outside the actor, then done and whatever follows from it.
-func (c *Custodian) background(work, done func()) {
+func (c *Manager) background(work, done func()) {
 	c.env.Go(work, func() {
 		done()
 		c.reconcile()
@@ -123,7 +123,7 @@ func (c *Custodian) background(work, done func()) {
 
 // open lets ranges load while the store is still being verified, since every
 // read is checked anyway.
-func (c *Custodian) open() {
+func (c *Manager) open() {
 	var s *store
 	var err error
 	env, self := c.env, c.env.Self()
@@ -145,7 +145,7 @@ func (c *Custodian) open() {
 	})
 }
 
-func (c *Custodian) verifiedAll() {
+func (c *Manager) verifiedAll() {
 	c.verified = true
 	c.assess()
 	for _, h := range c.holdings {
@@ -156,7 +156,7 @@ func (c *Custodian) verifiedAll() {
 }
 
 // assess brings each holding up to date with what the store knows of its pieces.
-func (c *Custodian) assess() {
+func (c *Manager) assess() {
 	for _, h := range c.holdings {
 		damaged := h.saved != nil && len(c.store.lacking(h.saved)) > 0
 		switch {
@@ -169,19 +169,19 @@ func (c *Custodian) assess() {
 	}
 }
 
-func (c *Custodian) search(r event.Range) (int, bool) {
+func (c *Manager) search(r event.Range) (int, bool) {
 	return slices.BinarySearchFunc(c.holdings, r, func(h *holding, r event.Range) int { return cmp.Compare(h.id, r) })
 }
 
 // holding returns nil if this node has nothing to do with r.
-func (c *Custodian) holding(r event.Range) *holding {
+func (c *Manager) holding(r event.Range) *holding {
 	if i, ok := c.search(r); ok {
 		return c.holdings[i]
 	}
 	return nil
 }
 
-func (c *Custodian) hold(r event.Range) *holding {
+func (c *Manager) hold(r event.Range) *holding {
 	i, ok := c.search(r)
 	if !ok {
 		c.holdings = slices.Insert(c.holdings, i, &holding{id: r, role: Leaving})
@@ -189,7 +189,7 @@ func (c *Custodian) hold(r event.Range) *holding {
 	return c.holdings[i]
 }
 
-func (c *Custodian) replan(view *plan.View) {
+func (c *Manager) replan(view *plan.View) {
 	if view == nil || view.Local == nil || len(view.Local.Ranges) != c.cfg.Cluster.Ranges {
 		return
 	}
@@ -219,7 +219,7 @@ func roleIn(placed plan.Range, node string) Role {
 	return Leaving
 }
 
-func (c *Custodian) reconcile() {
+func (c *Manager) reconcile() {
 	if c.store == nil || c.view == nil {
 		return
 	}
@@ -239,7 +239,7 @@ func (c *Custodian) reconcile() {
 }
 
 // due reports whether the time t has come, and if not, arranges to reconcile then.
-func (c *Custodian) due(t time.Duration) bool {
+func (c *Manager) due(t time.Duration) bool {
 	wait := t - c.env.Uptime()
 	if wait > 0 && t < c.wakeAt {
 		c.wakeAt = t
@@ -254,7 +254,7 @@ func (c *Custodian) due(t time.Duration) bool {
 }
 
 // direct loads or unloads a range as its role asks.
-func (c *Custodian) direct(h *holding) {
+func (c *Manager) direct(h *holding) {
 	if h.inCommit {
 		return
 	}
@@ -271,22 +271,22 @@ func (c *Custodian) direct(h *holding) {
 	}
 }
 
-func (c *Custodian) tellState(msg any) { c.env.Send(c.env.Self().Sibling(actor.State, 0), msg) }
+func (c *Manager) tellState(msg any) { c.env.Send(c.env.Self().Sibling(actor.State, 0), msg) }
 
-func (c *Custodian) load(h *holding, m *Manifest) {
+func (c *Manager) load(h *holding, m *Manifest) {
 	c.attempts++
 	h.attempt, h.live, h.inquiry = c.attempts, nil, nil
 	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store})
 }
 
-func (c *Custodian) unload(h *holding) {
+func (c *Manager) unload(h *holding) {
 	if h.attempt != 0 {
 		h.attempt, h.live = 0, nil
 		c.tellState(Unload{h.id})
 	}
 }
 
-func (c *Custodian) loaded(m Loaded) {
+func (c *Manager) loaded(m Loaded) {
 	if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
 		h.live, h.hurry = m.Live, !h.sound()
 		if h.sound() {
@@ -295,7 +295,7 @@ func (c *Custodian) loaded(m Loaded) {
 	}
 }
 
-func (c *Custodian) lost(m Lost) {
+func (c *Manager) lost(m Lost) {
 	h := c.holding(m.Range)
 	if h == nil || h.attempt != m.Attempt {
 		return
@@ -311,7 +311,7 @@ func (c *Custodian) lost(m Lost) {
 	}
 }
 
-func (c *Custodian) report() {
+func (c *Manager) report() {
 	var changed []Report
 	for _, h := range c.holdings {
 		report := Report{Range: h.id, Role: h.role}

@@ -6,30 +6,30 @@ import (
 )
 
 const (
-	// turn is the longest that anything waits behind courteous work.
-	turn = 200 * time.Microsecond
-	// If a turn or a yield took this much too long, others want the cores, and it rests.
+	// slice is the longest that anything waits behind background work.
+	slice = 200 * time.Microsecond
+	// If a slice or a yield took this much too long, others want the cores, and it rests.
 	// Yielding alone leaves no core idle, so the kernel has nowhere to wake their threads.
-	lateTurn, lateYield, rest = 800 * time.Microsecond, 100 * time.Microsecond, 4 * time.Millisecond
+	lateSlice, lateYield, rest = 800 * time.Microsecond, 100 * time.Microsecond, 4 * time.Millisecond
 	// It gives away at most generosity times what it has used, and saves up no more than mostCredit.
 	generosity, mostCredit = 7, 250 * time.Millisecond
 )
 
-// Courtesy returns a function for one goroutine's long work to call between its
+// Background gives work background priority. It returns a function for one goroutine's long work to call between its
 // steps, with no lock held. Whatever else is ready to run then goes first, in
 // this process or another. The work has its full speed on a core that nobody
 // wants, and an eighth of its fair share on a machine that is always busy.
 //
 // A thread of low priority could be set aside while it holds a lock or holds
 // up the collector, and so stall what it was meant to spare.
-func Courtesy() (giveWay func()) {
+func Background() (giveWay func()) {
 	start := time.Now()
-	c := &courtesy{now: func() time.Duration { return time.Since(start) }, sleep: time.Sleep,
+	c := &background{now: func() time.Duration { return time.Since(start) }, sleep: time.Sleep,
 		yield: func() { runtime.Gosched(); yieldCore() }, credit: mostCredit}
 	return c.giveWay
 }
 
-type courtesy struct {
+type background struct {
 	now   func() time.Duration
 	sleep func(time.Duration)
 	yield func()
@@ -37,14 +37,14 @@ type courtesy struct {
 	resumed, credit time.Duration
 }
 
-func (c *courtesy) giveWay() {
+func (c *background) giveWay() {
 	paused := c.now()
 	worked := paused - c.resumed
-	if worked < turn {
+	if worked < slice {
 		return
 	}
 	if c.credit = min(c.credit+generosity*worked, mostCredit); c.credit > 0 {
-		if c.yield(); c.now()-paused > lateYield || worked > turn+lateTurn {
+		if c.yield(); c.now()-paused > lateYield || worked > slice+lateSlice {
 			c.sleep(rest)
 		}
 	}

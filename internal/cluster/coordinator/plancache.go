@@ -10,7 +10,7 @@ import (
 )
 
 // A node that is more plans behind than this is sent a whole one.
-const shelfLength = 8
+const plansCached = 8
 
 // An edition is a plan and its stamp. The zero edition is no plan at all.
 type edition struct {
@@ -47,8 +47,8 @@ func (e edition) since(base edition) *pb.Delta {
 	return d
 }
 
-// A shelf holds one region's last few plans, so that nodes can be sent deltas.
-type shelf struct {
+// A planCache holds one region's last few plans, so that nodes can be sent deltas.
+type planCache struct {
 	cluster *settings.Cluster
 	// supersedes says whether a plan with stamp a should replace one with b.
 	supersedes func(a, b *pb.Stamp) bool
@@ -67,7 +67,7 @@ func laterOrRefounded(a, b *pb.Stamp) bool {
 	return laterVersion(a, b) || a != nil && a.GetLineage() != b.GetLineage()
 }
 
-func (s *shelf) latest() edition {
+func (s *planCache) latest() edition {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.editions) == 0 {
@@ -76,19 +76,19 @@ func (s *shelf) latest() edition {
 	return s.editions[0]
 }
 
-func (s *shelf) put(e edition) {
+func (s *planCache) put(e edition) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.editions) > 0 && !s.supersedes(e.stamp, s.editions[0].stamp) {
 		return
 	}
-	s.editions = slices.Insert(s.editions[:min(len(s.editions), shelfLength-1)], 0, e)
+	s.editions = slices.Insert(s.editions[:min(len(s.editions), plansCached-1)], 0, e)
 	s.deltas = map[*pb.Stamp]*pb.Delta{}
 	s.changed.raise()
 }
 
 // deltaFor returns what the holder of a plan should be sent, or nil.
-func (s *shelf) deltaFor(have *pb.Stamp) *pb.Delta {
+func (s *planCache) deltaFor(have *pb.Stamp) *pb.Delta {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.editions) == 0 || !s.supersedes(s.editions[0].stamp, have) {
@@ -101,8 +101,8 @@ func (s *shelf) deltaFor(have *pb.Stamp) *pb.Delta {
 	return s.deltas[base.stamp]
 }
 
-// apply shelves the result of a delta, if there is one.
-func (s *shelf) apply(d *pb.Delta) error {
+// apply keeps the result of a delta, if there is one.
+func (s *planCache) apply(d *pb.Delta) error {
 	if d == nil {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (s *shelf) apply(d *pb.Delta) error {
 	return err
 }
 
-func (s *shelf) find(stamp *pb.Stamp) edition {
+func (s *planCache) find(stamp *pb.Stamp) edition {
 	for _, e := range s.editions {
 		if sameStamp(e.stamp, stamp) {
 			return e

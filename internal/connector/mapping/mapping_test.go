@@ -18,7 +18,7 @@ func must[T any](v T, err error) T {
 
 // fromGuide returns the guide's examples in one language.
 func fromGuide(language string) (blocks []string) {
-	for _, m := range regexp.MustCompile("(?s)```"+language+"\n(.*?)\n```").FindAllSubmatch(must(os.ReadFile("../../docs/guides/mapping.md")), -1) {
+	for _, m := range regexp.MustCompile("(?s)```"+language+"\n(.*?)\n```").FindAllSubmatch(must(os.ReadFile("../../../docs/guides/mapping.md")), -1) {
 		blocks = append(blocks, string(m[1]))
 	}
 	return blocks

@@ -7,9 +7,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// longestCourtesy is for how long a copy lets live work go first, from when its load
+// longestInBackground is for how long a copy lets live work go first, from when its load
 // is asked for. The logs are kept for it meanwhile, but not for ever.
-const longestCourtesy = 2 * time.Minute
+const longestInBackground = 2 * time.Minute
 
 // noteWhoServes follows the plan. One from before a restart can't say who
 // serves a range now, and is known by its not having this node warming.
@@ -45,7 +45,7 @@ func (h *Host) loaders(id event.Range) int {
 
 // canWait returns a test, for any goroutine, of whether the range's present load should let live work go first.
 func (h *Host) canWait(id event.Range) func() bool {
-	until := h.queuedAt[id] + longestCourtesy
+	until := h.queuedAt[id] + longestInBackground
 	return func() bool { return h.servedElsewhere[id].Load() && h.env.Uptime() < until }
 }
 

@@ -13,8 +13,8 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/mapping"
 )
 
 const maxRecordBytes = 1 << 20

@@ -11,12 +11,12 @@ import (
 const (
 	strangersFrom = 32 // nodes in a region; see warmLinks
 
-	// Ballast weighs what the shard accepts in this long, which is about what a
+	// A warm-up message weighs what the shard accepts in this long, which is about what a
 	// change of leader leaves waiting.
-	ballastSpan  = 400 * time.Millisecond
-	leastBallast = 64 << 10  // a new connection takes this much at once anyway
-	mostBallast  = 256 << 10 // a shipment may have to wait behind it
-	ballastEvery = 5 * time.Minute
+	warmupSpan  = 400 * time.Millisecond
+	leastWarmup = 64 << 10  // a new connection takes this much at once anyway
+	mostWarmup  = 256 << 10 // a shipment may have to wait behind it
+	warmupEvery = 5 * time.Minute
 )
 
 // warmLinks keeps a connection open from every replica to each of the twin's.
@@ -34,41 +34,41 @@ func (s *Shard) warmLinks() {
 	}
 }
 
-// ballasts keeps the idle connections to the twin's replicas fit for a change
+// sendWarmups keeps the idle connections to the twin's replicas fit for a change
 // of leader. TCP starts slowly, and across the long link a connection that has
 // only carried knocks takes up to two seconds to reach a busy shard's rate. So
 // each carries one burst of that size beforehand, and another if the rate doubles.
-type ballasts map[string]ballast // the last to each of the twin's nodes
+type warmups map[string]warmup // the last to each of the twin's nodes
 
-type ballast struct {
+type warmup struct {
 	bytes int64
 	at    time.Duration
 }
 
-func (s *Shard) sendBallasts() {
-	maps.DeleteFunc(s.ballasts, func(_ string, b ballast) bool { return s.env.Uptime()-b.at > ballastEvery })
+func (s *Shard) sendWarmups() {
+	maps.DeleteFunc(s.warmups, func(_ string, b warmup) bool { return s.env.Uptime()-b.at > warmupEvery })
 	for _, node := range s.twinReplicas() {
-		if due := s.ballastFor(node, 2*s.ballasts[node].bytes); due != nil {
-			s.env.Send(s.twinAt(node), &shardpb.Knock{Ballast: due})
+		if due := s.warmupFor(node, 2*s.warmups[node].bytes); due != nil {
+			s.env.Send(s.twinAt(node), &shardpb.Knock{Warmup: due})
 		}
 	}
 }
 
-// knockBack answers ballast with ballast: a replica that has just started is new in both directions.
+// knockBack answers a warm-up with a warm-up: a replica that has just started is new in both directions.
 func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	answer := &shardpb.Knock{Back: true}
-	if len(knock.Ballast) > 0 && s.replica != nil {
-		answer.Ballast = s.ballastFor(to.Node, 0)
+	if len(knock.Warmup) > 0 && s.replica != nil {
+		answer.Warmup = s.warmupFor(to.Node, 0)
 	}
 	s.env.Send(to, answer)
 }
 
-// ballastFor returns nil if the ballast would weigh less than least, or hold up real shipments.
-func (s *Shard) ballastFor(node string, least int64) []byte {
-	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(ballastSpan)), mostBallast)
-	if bytes < max(least, leastBallast) || s.leader != nil && s.leader.target == node {
+// warmupFor returns nil if the message would weigh less than least, or hold up real shipments.
+func (s *Shard) warmupFor(node string, least int64) []byte {
+	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(warmupSpan)), mostWarmup)
+	if bytes < max(least, leastWarmup) || s.leader != nil && s.leader.target == node {
 		return nil
 	}
-	s.ballasts[node] = ballast{bytes, s.env.Uptime()}
+	s.warmups[node] = warmup{bytes, s.env.Uptime()}
 	return make([]byte, bytes)
 }

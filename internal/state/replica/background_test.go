@@ -26,10 +26,10 @@ func TestALoadGivesWayOnlyForAWhileFromWhenItWasAskedFor(t *testing.T) {
 		g := newRig(t).start().ready(5 * time.Second)
 		g.tellPlan(plan.Member{Warming: goal == nil}, plan.Member{}, plan.Range{Replicas: []string{"b", "a"}, Goal: goal})
 		begun := g.host.canWait(0)
-		if g.Run(longestCourtesy / 2); !begun() {
+		if g.Run(longestInBackground / 2); !begun() {
 			t.Errorf("with the goal %v, it doesn't give way", goal)
 		}
-		if g.Run(longestCourtesy / 2); begun() || g.host.canWait(0)() {
+		if g.Run(longestInBackground / 2); begun() || g.host.canWait(0)() {
 			t.Errorf("with the goal %v, it gives way for ever", goal)
 		}
 	}
