@@ -51,6 +51,15 @@ func Of(events ...[]event.Event) Sum {
 	return s
 }
 
+// AddRepeats adds the events that repeats stand for.
+func (s *Sum) AddRepeats(repeats []event.Repeat) {
+	for _, r := range repeats {
+		for shard, term := range Of([]event.Event{r.Of}) {
+			s[shard] += term * uint64(r.Times)
+		}
+	}
+}
+
 // AddCounts adds a cell's counts by kind, and its fares, to one counter shard.
 func (s *Sum) AddCounts(shard int, cell event.Cell, byKind [event.Kinds]uint64, cents uint64) {
 	for kind, n := range byKind {

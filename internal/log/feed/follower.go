@@ -170,7 +170,7 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 	if list != nil {
 		f.pulls++
 		l := &f.shards[s].lanes[laneIndex]
-		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list}}
+		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list, Combine: true}}
 		if s == register.Shard {
 			l.pull.Register = f.rules.Have()
 		}

@@ -39,10 +39,23 @@ type Frame struct {
 type Part struct {
 	Range  event.Range
 	Events [][]event.Event
-	Late   digest.Sum // see digest.Step
+	// Repeats are of some of those events. Only a hot part has any.
+	Repeats []event.Repeat
+	Late    digest.Sum // see digest.Step
 	// Steps are the prices that both regions published for the range, in its lease shard.
 	// After an override, one of the twin's may come twice.
 	Steps []*leasepb.Step
+}
+
+// Len returns the number of events that a part stands for.
+func (p *Part) Len() (n int) {
+	for _, run := range p.Events {
+		n += len(run)
+	}
+	for _, r := range p.Repeats {
+		n += int(r.Times)
+	}
+	return n
 }
 
 // Sink is the state that a Follower feeds. It is called as the owning actor.

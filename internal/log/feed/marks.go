@@ -34,6 +34,7 @@ func (p *Part) Step(here event.Region, shard event.Shard, from, to Position) dig
 		from = to
 	}
 	s := digest.Step{Shard: shard, All: digest.Of(p.Events...), Late: p.Late}
+	s.All.AddRepeats(p.Repeats)
 	s.From[here], s.From[here.Twin()] = from.Closed, from.TwinClosed
 	s.To[here], s.To[here.Twin()] = to.Closed, to.TwinClosed
 	return s

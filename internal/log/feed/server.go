@@ -127,7 +127,7 @@ func (s *Server) Receive(from actor.Addr, msg any) {
 	if answer := s.answer(pull, !local && s.cacheParts > 0); local {
 		s.env.Send(from, answer)
 	} else {
-		s.env.Send(from, answer.marshal())
+		s.env.Send(from, answer.marshal(pull.Combine))
 		answer.release()
 	}
 }

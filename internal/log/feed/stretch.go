@@ -34,16 +34,19 @@ func (s *stretch) release() {
 	s.borrowed = nil
 }
 
-func (s *stretch) marshal() *feedpb.Stretch {
+func (s *stretch) marshal(combine bool) *feedpb.Stretch {
 	pb := &feedpb.Stretch{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
 		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
 	for _, part := range s.parts {
-		count := 0
-		for _, events := range part.Events {
-			count += len(events)
-			w.add(pb, events)
+		count := part.Len()
+		if combine && count >= combineFrom {
+			count = w.addCombined(pb, part.Events, count)
+		} else {
+			for _, events := range part.Events {
+				w.add(pb, events)
+			}
 		}
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
 		pb.Steps = append(pb.Steps, part.Steps...)
@@ -73,6 +76,22 @@ func (w *blockWriter) add(pb *feedpb.Stretch, events []event.Event) {
 			w.flush(pb)
 		}
 	}
+}
+
+// addCombined returns how many of the count events it added. The others are in pb.Repeats.
+func (w *blockWriter) addCombined(pb *feedpb.Stretch, runs [][]event.Event, count int) int {
+	c := spareCombiners.take()
+	defer spareCombiners.give(c)
+	c.combine(runs, count)
+	w.add(pb, c.events)
+	repeats := &feedpb.Repeats{Part: uint32(len(pb.Ranges))}
+	for i, times := range c.repeats {
+		if times > 0 {
+			repeats.Events, repeats.Times = append(repeats.Events, uint32(i)), append(repeats.Times, times)
+		}
+	}
+	pb.Repeats = append(pb.Repeats, repeats)
+	return len(c.events)
 }
 
 func (w *blockWriter) flush(pb *feedpb.Stretch) {
@@ -119,7 +138,23 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 		}
 		s.parts, rest = append(s.parts, part), rest[pb.Counts[i]:]
 	}
+	for _, repeats := range pb.Repeats {
+		if int(repeats.Part) >= len(s.parts) || !s.parts[repeats.Part].setRepeats(repeats) {
+			return nil, buf, errBadStretch
+		}
+	}
 	return s, buf, nil
+}
+
+func (p *Part) setRepeats(pb *feedpb.Repeats) (sound bool) {
+	p.Repeats = make([]event.Repeat, len(pb.Events))
+	for i, place := range pb.Events {
+		if i >= len(pb.Times) || int(place) >= len(p.Events[0]) || p.Events[0][place].FareCents != 0 {
+			return false
+		}
+		p.Repeats[i] = event.Repeat{Of: p.Events[0][place], Times: pb.Times[i]}
+	}
+	return true
 }
 
 func positionOf(pb *feedpb.Position) Position {

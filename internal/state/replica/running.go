@@ -89,10 +89,11 @@ func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Par
 	defer r.mu.Unlock()
 	r.advance(now, through.Closed)
 	r.countInSlices(part.Events)
+	r.windows.ApplyRepeats(part.Repeats)
 	for _, step := range part.Steps {
 		r.prices.Apply(step)
 	}
-	r.at[shard], r.applied = through, r.applied+uint64(count(part.Events))
+	r.at[shard], r.applied = through, r.applied+uint64(part.Len())
 	if len(r.waiters) > 0 {
 		r.wake(r.leastMark())
 	}

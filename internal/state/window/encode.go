@@ -99,7 +99,7 @@ func (e *encoder) combine(entries []logEntry, floor event.Second) {
 	record := &e.record
 	sighted := 0
 	for _, entry := range entries {
-		field, amount := entry.field(), entry.amount()
+		field, amount := entry.adds()
 		record.Totals[entry.origin().Region()][field] += amount
 		if entry.origin().Echo() {
 			record.Totals[piece.Both][field] += amount

@@ -181,6 +181,17 @@ func (m *model) apply() {
 	m.events = append(m.events, batch...)
 }
 
+// repeat applies an event of any age, with more like it.
+func (m *model) repeat() {
+	before := len(m.events)
+	m.apply()
+	if e := m.events[before:]; len(e) > 0 && e[0].FareCents == 0 {
+		times := m.pick(1, 2, 70)
+		m.r.ApplyRepeats([]event.Repeat{{Of: e[0], Times: uint32(times)}})
+		m.events = append(m.events, slices.Repeat(e[:1], times)...)
+	}
+}
+
 func (m *model) advance() {
 	if m.present++; m.random.IntN(8) == 0 {
 		m.present += event.Second(m.pick(1, 2, 20, 55, 56, 57, 58, 59, 60, 236, 238, 297, 598, 897, 903, 65535))
@@ -411,6 +422,12 @@ func (m *model) checkRides() {
 func TestEveryChangeOfRidesIsReportedWhileTheyAreWatched(t *testing.T) {
 	for seed := range uint64(*modelSeeds) {
 		runModel(t, seed, map[string]int{}, slices.Repeat([]func(*model){(*model).checkRides}, 30)...)
+	}
+}
+
+func TestRepeatsCountAsTheirEventsWould(t *testing.T) {
+	for seed := range uint64(*modelSeeds / 2) {
+		runModel(t, seed, map[string]int{}, slices.Repeat([]func(*model){(*model).repeat}, 10)...)
 	}
 }
 

@@ -136,7 +136,8 @@ func (c *recount) addLog(chunks [][]logEntry, slot Slot) {
 				continue
 			}
 			if w, ok := c.window(event.Second(e.at)); ok {
-				c.counts[w][e.field()] += e.amount()
+				field, amount := e.adds()
+				c.counts[w][field] += amount
 				if role, ok := e.role(); ok {
 					c.see(role, e.value, w)
 				}

@@ -25,12 +25,22 @@ func (e *logEntry) slot() Slot           { return Slot(e.tag >> 5) }
 func (e *logEntry) origin() event.Origin { return event.Origin(e.tag >> 3 & 3) }
 func (e *logEntry) field() int           { return int(e.tag & 7) }
 
-// amount is what the entry adds to its field.
-func (e *logEntry) amount() uint64 {
-	if e.field() == piece.Fare {
-		return e.value
+// repeatField marks the entry of an event.Repeat, whose value is the times and the kind.
+const repeatField = 7
+
+func repeatEntry(slot Slot, origin event.Origin, kind event.Kind, at uint32, times uint64) logEntry {
+	return logEntry{value: times*event.Kinds + uint64(kind), at: at, tag: makeTag(slot, origin, repeatField)}
+}
+
+// adds says what the entry adds to which of the piece.Counts.
+func (e *logEntry) adds() (field int, amount uint64) {
+	switch e.field() {
+	case piece.Fare:
+		return piece.Fare, e.value
+	case repeatField:
+		return int(e.value % event.Kinds), e.value / event.Kinds
 	}
-	return 1
+	return e.field(), 1
 }
 
 // role says whose sighting the entry is, if it is one.

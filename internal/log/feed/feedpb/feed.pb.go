@@ -141,6 +141,8 @@ type Pull struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Cursors []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The node can read Stretch.repeats.
+	Combine bool `protobuf:"varint,3,opt,name=combine,proto3" json:"combine,omitempty"`
 	// Of the shard that keeps the register: the node's copy of it.
 	Register      *registerpb.Have `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -191,6 +193,13 @@ func (x *Pull) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *Pull) GetCombine() bool {
+	if x != nil {
+		return x.Combine
+	}
+	return false
+}
+
 func (x *Pull) GetRegister() *registerpb.Have {
 	if x != nil {
 		return x.Register
@@ -222,7 +231,8 @@ type Stretch struct {
 	// Brings that copy up to `head`, and so to `through` at least.
 	Register *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// The share of the replica's cores that is in use; left out unless the log is behind its twin.
-	Busy          float32 `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy          float32    `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
+	Repeats       []*Repeats `protobuf:"bytes,12,rep,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +358,76 @@ func (x *Stretch) GetBusy() float32 {
 	return 0
 }
 
+func (x *Stretch) GetRepeats() []*Repeats {
+	if x != nil {
+		return x.Repeats
+	}
+	return nil
+}
+
+// How many more there were like some of a range's events: see event.Repeat.
+type Repeats struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A place in Stretch.ranges.
+	Part uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	// Places among that range's events, and the times of each.
+	Events        []uint32 `protobuf:"varint,2,rep,packed,name=events,proto3" json:"events,omitempty"`
+	Times         []uint32 `protobuf:"varint,3,rep,packed,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repeats) Reset() {
+	*x = Repeats{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repeats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repeats) ProtoMessage() {}
+
+func (x *Repeats) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repeats.ProtoReflect.Descriptor instead.
+func (*Repeats) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Repeats) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Repeats) GetEvents() []uint32 {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Repeats) GetTimes() []uint32 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 // A node tells a shard's leader how far its ranges have come.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +451,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +463,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +476,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetSession() uint64 {
@@ -476,7 +556,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +568,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +581,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Room) GetCells() int64 {
@@ -545,7 +625,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +637,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +650,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListCells) GetRange() uint32 {
@@ -607,7 +687,7 @@ type KnownCells struct {
 
 func (x *KnownCells) Reset() {
 	*x = KnownCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +699,7 @@ func (x *KnownCells) String() string {
 func (*KnownCells) ProtoMessage() {}
 
 func (x *KnownCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +712,7 @@ func (x *KnownCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownCells.ProtoReflect.Descriptor instead.
 func (*KnownCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KnownCells) GetRange() uint32 {
@@ -675,11 +755,12 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"twinClosed\"J\n" +
 	"\x06Cursor\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.twinsurge.feed.PositionR\x02at\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"~\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"\x98\x01\n" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
-	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\x8d\x03\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x12\x18\n" +
+	"\acombine\x18\x03 \x01(\bR\acombine\x124\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xc0\x03\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -694,7 +775,12 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	" \x03(\x06R\x04late\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
 	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\x12\x12\n" +
-	"\x04busy\x18\v \x01(\x02R\x04busy\"\xc4\x02\n" +
+	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
+	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\"K\n" +
+	"\aRepeats\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
+	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +
+	"\x05times\x18\x03 \x03(\rR\x05times\"\xc4\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -736,36 +822,38 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 	return file_twinsurge_feed_feed_proto_rawDescData
 }
 
-var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Position)(nil),          // 0: twinsurge.feed.Position
 	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
 	(*Pull)(nil),              // 2: twinsurge.feed.Pull
 	(*Stretch)(nil),           // 3: twinsurge.feed.Stretch
-	(*Progress)(nil),          // 4: twinsurge.feed.Progress
-	(*Room)(nil),              // 5: twinsurge.feed.Room
-	(*ListCells)(nil),         // 6: twinsurge.feed.ListCells
-	(*KnownCells)(nil),        // 7: twinsurge.feed.KnownCells
-	(*registerpb.Have)(nil),   // 8: twinsurge.register.Have
-	(*leasepb.Step)(nil),      // 9: twinsurge.lease.Step
-	(*registerpb.Update)(nil), // 10: twinsurge.register.Update
+	(*Repeats)(nil),           // 4: twinsurge.feed.Repeats
+	(*Progress)(nil),          // 5: twinsurge.feed.Progress
+	(*Room)(nil),              // 6: twinsurge.feed.Room
+	(*ListCells)(nil),         // 7: twinsurge.feed.ListCells
+	(*KnownCells)(nil),        // 8: twinsurge.feed.KnownCells
+	(*registerpb.Have)(nil),   // 9: twinsurge.register.Have
+	(*leasepb.Step)(nil),      // 10: twinsurge.lease.Step
+	(*registerpb.Update)(nil), // 11: twinsurge.register.Update
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1,  // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
-	8,  // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
+	9,  // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
 	0,  // 3: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
-	9,  // 4: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
-	10, // 5: twinsurge.feed.Stretch.register:type_name -> twinsurge.register.Update
-	1,  // 6: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1,  // 7: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1,  // 8: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	5,  // 9: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 4: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
+	11, // 5: twinsurge.feed.Stretch.register:type_name -> twinsurge.register.Update
+	4,  // 6: twinsurge.feed.Stretch.repeats:type_name -> twinsurge.feed.Repeats
+	1,  // 7: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1,  // 8: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1,  // 9: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	6,  // 10: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }
@@ -779,7 +867,7 @@ func file_twinsurge_feed_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_feed_feed_proto_rawDesc), len(file_twinsurge_feed_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
