@@ -656,6 +656,11 @@ components:
                     $ref: '#/components/schemas/Counts'
                 shards:
                     $ref: '#/components/schemas/Shards'
+                free_drivers:
+                    type: string
+                    description: |-
+                        The drivers whose latest ping in this cell before window_end_ms says available, and is within --ping-life
+                         of it. Of two at one time, busy wins. It is left out if the cluster has no --ping-life.
         Counts:
             type: object
             properties:
@@ -1092,7 +1097,7 @@ components:
                     type: string
                     description: |-
                         A CEL expression that gives the target as a double, in place of weights and cushion. It may read
-                         riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900.
+                         riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900, and free_drivers if the cluster has a --ping-life.
                 deadband:
                     type: number
                     description: How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.

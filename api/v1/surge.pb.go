@@ -833,10 +833,13 @@ type Cell struct {
 	WatermarkMs int64                  `protobuf:"varint,3,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	Watermarks  *Watermarks            `protobuf:"bytes,4,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// True when watermark_ms is 2 s old or more.
-	Partial       bool      `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
-	Windows       []*Window `protobuf:"bytes,6,rep,name=windows,proto3" json:"windows,omitempty"`
-	Totals        *Counts   `protobuf:"bytes,7,opt,name=totals,proto3" json:"totals,omitempty"`
-	Shards        *Shards   `protobuf:"bytes,8,opt,name=shards,proto3" json:"shards,omitempty"`
+	Partial bool      `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	Windows []*Window `protobuf:"bytes,6,rep,name=windows,proto3" json:"windows,omitempty"`
+	Totals  *Counts   `protobuf:"bytes,7,opt,name=totals,proto3" json:"totals,omitempty"`
+	Shards  *Shards   `protobuf:"bytes,8,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The drivers whose latest ping in this cell before window_end_ms says available, and is within --ping-life
+	// of it. Of two at one time, busy wins. It is left out if the cluster has no --ping-life.
+	FreeDrivers   *uint64 `protobuf:"varint,9,opt,name=free_drivers,json=freeDrivers,proto3,oneof" json:"free_drivers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +928,13 @@ func (x *Cell) GetShards() *Shards {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Cell) GetFreeDrivers() uint64 {
+	if x != nil && x.FreeDrivers != nil {
+		return *x.FreeDrivers
+	}
+	return 0
 }
 
 type GetMultiplierRequest struct {
@@ -2511,7 +2521,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +
-	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\xc1\x02\n" +
+	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\xfa\x02\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12!\n" +
@@ -2522,7 +2532,9 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12.\n" +
 	"\awindows\x18\x06 \x03(\v2\x14.twinsurge.v1.WindowR\awindows\x12,\n" +
 	"\x06totals\x18\a \x01(\v2\x14.twinsurge.v1.CountsR\x06totals\x12,\n" +
-	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\"?\n" +
+	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\x12&\n" +
+	"\ffree_drivers\x18\t \x01(\x04H\x00R\vfreeDrivers\x88\x01\x01B\x0f\n" +
+	"\r_free_drivers\"?\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"Z\n" +
@@ -2781,6 +2793,7 @@ func file_twinsurge_v1_surge_proto_init() {
 	}
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[12].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),

@@ -90,6 +90,9 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)
+		if g.Cluster.PingLife > 0 {
+			answers[i].FreeDrivers = &r.FreeDrivers
+		}
 	}
 	return answers, nil
 }

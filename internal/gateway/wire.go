@@ -86,7 +86,7 @@ func encodeReadings(readings []reading) *relaypb.ReadResponse {
 }
 
 const (
-	countsPerReading  = len(window.Lengths)*(event.Kinds+3) + 3*(event.Kinds+1)
+	countsPerReading  = len(window.Lengths)*(event.Kinds+3) + 3*(event.Kinds+1) + 1
 	numbersPerReading = 2 + countsPerReading // the watermarks come first
 )
 
@@ -103,6 +103,7 @@ func countsOf(r *window.Reading) (all [countsPerReading]*uint64) {
 	add(&r.Shards.ByRegion[event.East])
 	add(&r.Shards.ByRegion[event.West])
 	add(&r.Shards.Both)
+	all[len(list)] = &r.FreeDrivers
 	return all
 }
 

@@ -23,6 +23,7 @@ type Cluster struct {
 	MaxAge       time.Duration               // older events are refused
 	MaxAhead     time.Duration               // and so are events further in the future
 	History      time.Duration               // how far back a window may end
+	PingLife     time.Duration               // how long a ping shows a driver as free; zero if free drivers aren't counted
 	PriceHistory time.Duration               // how long publications are kept
 	Lease        time.Duration               // how long a publisher goes on without a renewal
 	ZoneHomes    map[event.Cell]event.Region // zones not named here are homed by hash
@@ -56,12 +57,15 @@ func (c *Cluster) DataFingerprint() uint64 {
 	for _, zone := range slices.Sorted(maps.Keys(c.ZoneHomes)) {
 		fmt.Fprintln(h, zone, c.ZoneHomes[zone])
 	}
+	if c.PingLife != 0 {
+		fmt.Fprintln(h, "ping life", c.PingLife)
+	}
 	return h.Sum64()
 }
 
 // Validate reports the first setting that is out of bounds.
 func (c *Cluster) Validate() error {
-	const maxShards, maxRanges, maxAge = 64, 4096, 7 * 24 * time.Hour
+	const maxShards, maxRanges, maxAge, maxPingLife = 64, 4096, 7 * 24 * time.Hour, 15 * time.Minute
 	switch {
 	case c.Shards < 1 || c.Shards > maxShards:
 		return fmt.Errorf("shards must be from 1 to %d", maxShards)
@@ -75,6 +79,8 @@ func (c *Cluster) Validate() error {
 		return errors.New("the limit on future events must be from 1s to 10m")
 	case c.History < 0 || c.History > maxAge:
 		return fmt.Errorf("history must be from 0s to %v", maxAge)
+	case c.PingLife < 0 || c.PingLife > maxPingLife || c.PingLife%time.Second != 0:
+		return fmt.Errorf("the life of a ping must be whole seconds, up to %v", maxPingLife)
 	case c.PriceHistory < time.Second || c.PriceHistory > maxAge:
 		return fmt.Errorf("the price history must be from 1s to %v", maxAge)
 	case c.Lease < 500*time.Millisecond:

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,6 +27,7 @@ func (c *Cluster) Flags() *flag.FlagSet {
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "older events are refused")
 	f.DurationVar(&c.MaxAhead, "max-ahead", c.MaxAhead, "events further in the future are refused")
 	f.DurationVar(&c.History, "history", c.History, "how far back a window may end")
+	f.Var((*optionalDuration)(&c.PingLife), "ping-life", "count free_drivers: a ping shows a driver as free for this `duration`, such as 30s")
 	f.DurationVar(&c.Lease, "lease", c.Lease, "how long a dead publisher is waited for")
 	f.Var((*homes)(&c.ZoneHomes), "zone-home", "`ZONE=REGION`, for zones that shouldn't go by hash")
 	f.DurationVar(&c.PriceHistory, "price-history", c.PriceHistory, "how long every publication of a multiplier is kept")
@@ -93,6 +96,21 @@ func shown(text string) string {
 		return "empty"
 	}
 	return text
+}
+
+// optionalDuration has no text while it is zero, and so stays out of the Fingerprint.
+type optionalDuration time.Duration
+
+func (d *optionalDuration) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *optionalDuration) Set(text string) (err error) {
+	*(*time.Duration)(d), err = time.ParseDuration(cmp.Or(text, "0"))
+	return err
 }
 
 type tenths rule.Tenths

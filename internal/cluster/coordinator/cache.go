@@ -69,7 +69,7 @@ func (c *Coordinator) loadCache() error {
 			return fmt.Errorf("%s belongs to node %s of region %s: give this node a data directory of its own",
 				c.cfg.Dir, owner.GetName(), event.Region(owner.GetRegion()))
 		} else if owner.GetFingerprint() != c.cfg.Cluster.DataFingerprint() {
-			return fmt.Errorf("%s was written under other settings: start the node once with the --shards, --ranges, --max-age, --max-ahead, --history, --lease and --zone-home that it had", c.cfg.Dir)
+			return fmt.Errorf("%s was written under other settings: start the node once with the --shards, --ranges, --max-age, --max-ahead, --history, --lease, --zone-home and --ping-life that it had", c.cfg.Dir)
 		}
 		err = errors.Join(c.local.apply(view.GetLocal()), c.twin.apply(view.GetTwin()))
 	}

@@ -96,12 +96,13 @@ func (h *Host) firstQueued() (index, priority int) {
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
-	p, history, giveWay := parked{Load: m}, event.Second(h.cfg.Cluster.History/time.Second), h.cfg.Background.While(h.canWait(m.Range))
+	spans := window.Spans{History: event.Second(h.cfg.Cluster.History / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+	p, giveWay := parked{Load: m}, h.cfg.Background.While(h.canWait(m.Range))
 	h.loading[priority]++
 	h.env.Go(func() {
 		windows, prices := splitPieces(m.Pieces)
 		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err == nil {
-			p.windows, p.err = window.Load(windows, m.Disk, history, giveWay)
+			p.windows, p.err = window.Load(windows, m.Disk, spans, giveWay)
 		}
 	}, func() {
 		h.loading[priority]--

@@ -27,7 +27,7 @@ func (s *shelf) put(data []byte) (window.PieceID, error) {
 func TestACutHoldsWholeFrames(t *testing.T) {
 	const frames, each = 10, 50 * sliceEvents
 	frame := [][]event.Event{slices.Repeat([]event.Event{{Time: actortest.Epoch, Cell: stadium, Kind: event.DriverBusy}}, each)}
-	windows, _ := window.Load(nil, new(shelf), 60, func() {})
+	windows, _ := window.Load(nil, new(shelf), window.Spans{History: 60}, func() {})
 	r := &running{windows: windows, prices: noPrices{}, at: make([]feed.Position, 1)}
 	defer r.stop()
 	var feeder sync.WaitGroup
@@ -44,7 +44,7 @@ func TestACutHoldsWholeFrames(t *testing.T) {
 		if c.End(false); err != nil {
 			t.Fatal(err)
 		}
-		loaded, err := window.Load(pieces, disk, 60, func() {})
+		loaded, err := window.Load(pieces, disk, window.Spans{History: 60}, func() {})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -100,6 +100,9 @@ func (r *Range) count(events []event.Event) {
 		if l.ridesWatched {
 			l.noteRideEvents(b, part(i))
 		}
+		if l.fleet != nil {
+			l.fleet.queueEvents(b.slots[:], part(i))
+		}
 		l.aim(drivers, pings)
 		l.aim(riders, requests)
 		r.findSlots(b, part(i+1))
@@ -109,6 +112,9 @@ func (r *Range) count(events []event.Event) {
 		arena.PrefetchAll(part(i + 3))
 		l.sightOthers(drivers, pings)
 		l.sightOthers(riders, requests)
+		if l.fleet != nil {
+			l.fleet.flush()
+		}
 		if len(l.late) >= batchEvents || len(l.loose) > 0 {
 			l.tidy()
 		}
@@ -169,14 +175,17 @@ func (r *Range) countEvents(b *batch, events []event.Event) {
 	if len(events) == 0 {
 		return
 	}
-	l := r.live
-	log := r.unsaved.reserve(len(events) + b.fares)
+	l, withMoments := r.live, r.live.fleet != nil
+	log := r.unsaved.reserve(len(events)<<oneIf[int](withMoments) + b.fares)
 	for i := range events {
 		e := &events[i]
 		slot, kind, at := b.slots[i], e.Kind%event.Kinds, storedSecond(e.Time.Second())
 		state := (*cellState)(b.lines[2*i])
 		state.cut = r.cuts
 		log = append(log, logEntry{value: e.Actor, at: at, tag: makeTag(slot, e.Origin, int(kind))})
+		if withMoments && isPing(e) {
+			log = append(log, logEntry{value: uint64(momentOf(e)), at: at, tag: makeTag(slot, e.Origin, momentField)})
+		}
 		if e.FareCents != 0 {
 			log = append(log, logEntry{value: uint64(e.FareCents), at: at, tag: makeTag(slot, e.Origin, piece.Fare)})
 		}

@@ -28,6 +28,7 @@ var (
 	scale       = flag.Float64("scale", 0.01, "share of the standard load")
 	reads       = flag.Float64("reads", 0, "cells read a second at scale 1; a copy's share of the standard load is 25000")
 	benchRanges = flag.Int("ranges", 128, "with 128 times the scale, each is as busy as at the full load")
+	pingLife    = flag.Int("ping-life", 0, "seconds; 0 counts no free drivers")
 	fill        = flag.Int("fill", 960, "seconds of traffic before measuring")
 )
 
@@ -108,7 +109,8 @@ func newStateCopy(b *testing.B, s shape) *stateCopy {
 	for i := range c.ranges {
 		h := &c.ranges[i]
 		h.pieces = map[window.PieceID][]byte{}
-		h.Range, _ = window.Load(nil, h, 900, func() {})
+		h.Range, _ = window.Load(nil, h, window.Spans{History: 900, PingLife: event.Second(*pingLife)}, func() {})
+		h.WatchFreeDrivers(true)
 		b.Cleanup(h.Close)
 	}
 	for range *fill {
@@ -246,7 +248,7 @@ func (c *stateCopy) measureLoad() {
 	spent := c.timed("load", func() {
 		for h := range slices.Values(c.ranges) {
 			h.Close()
-			r, err := window.Load(h.checkpoint, &h, 900, func() {})
+			r, err := window.Load(h.checkpoint, &h, window.Spans{History: 900, PingLife: event.Second(*pingLife)}, func() {})
 			c.must(err)
 			c.Cleanup(r.Close)
 		}

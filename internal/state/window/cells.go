@@ -202,6 +202,8 @@ func (set *slotSet) grow(slots int) {
 func (set slotSet) add(s Slot)    { set[s/64] |= 1 << (s % 64) }
 func (set slotSet) remove(s Slot) { set[s/64] &^= 1 << (s % 64) }
 
+func (set slotSet) has(s Slot) bool { return set[s/64]>>(s%64)&1 != 0 }
+
 func (set slotSet) addIf(s Slot, condition bool) { set[s/64] |= oneIf[uint64](condition) << (s % 64) }
 
 // each calls fn with the members, in order. fn may remove the one it is given.

@@ -48,6 +48,7 @@ type Cut struct {
 	disk          Disk
 	ids           []event.Cell
 	log           excerpt
+	pings         bool // the log has their Moments
 	partial       []Slot
 	held          []heldTotals // all of memory's totals, if a new base is due
 	before        []stored
@@ -68,7 +69,7 @@ func (r *Range) Cut() *Cut {
 	r.unsaved.seal()
 	cells := &r.live.cells
 	c := &Cut{number: r.cuts, closed: r.closed, floor: r.floor, disk: r.disk, ids: cells.ids,
-		log: r.unsaved.excerpt(), partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
+		log: r.unsaved.excerpt(), pings: r.live.fleet != nil, partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
 	r.cuts++
 	if r.baseIsDue() {
 		c.held = make([]heldTotals, 0, cells.count())
@@ -160,7 +161,9 @@ func (c *Cut) writeLog(put putFunc) error {
 		for entries := 0; chunks < len(log) && entries+len(log[chunks]) <= piece.MaxEvents; chunks++ {
 			entries += len(log[chunks])
 		}
-		if err := c.store(encodeLog(log[:chunks], c.ids, c.nextMeta()), put); err != nil {
+		meta := c.nextMeta()
+		meta.Pings = c.pings
+		if err := c.store(encodeLog(log[:chunks], c.ids, meta), put); err != nil {
 			return err
 		}
 		log = log[chunks:]

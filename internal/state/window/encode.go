@@ -34,7 +34,11 @@ func encodeLog(log [][]logEntry, ids []event.Cell, meta piece.Meta) *piece.Write
 	start := uint32(0)
 	for _, key := range e.cells {
 		e.record.Reset(key.cell)
-		e.combine(e.grouped[start:e.ends[key.index]], meta.Floor)
+		entries := e.grouped[start:e.ends[key.index]]
+		if meta.Pings {
+			entries = e.takePings(entries, meta.Floor)
+		}
+		e.combine(entries, meta.Floor)
 		w.Add(&e.record)
 		start = e.ends[key.index]
 	}
@@ -70,6 +74,8 @@ func (e *encoder) survey(log [][]logEntry, ids []event.Cell) (packing piece.Pack
 		least := min(^leastInverted[kind], greatest[kind])
 		packing.LeastActor[role], packing.ActorBits[role] = least, uint(bits.Len64(greatest[kind]-least))
 	}
+	least, most := ^max(leastInverted[event.DriverAvailable], leastInverted[event.DriverBusy]), max(greatest[event.DriverAvailable], greatest[event.DriverBusy])
+	packing.LeastPinger, packing.PingerBits = min(least, most), uint(bits.Len64(most-min(least, most)))
 	return packing
 }
 
@@ -91,6 +97,19 @@ func (e *encoder) group(log [][]logEntry) {
 			*next++
 		}
 	}
+}
+
+// takePings fills in the record's pings, and returns one cell's entries without their Moments.
+func (e *encoder) takePings(entries []logEntry, floor event.Second) []logEntry {
+	rest := entries[:0]
+	for _, entry := range entries {
+		if entry.field() != momentField {
+			rest = append(rest, entry)
+		} else if event.Second(entry.at) >= floor {
+			e.record.Pings = append(e.record.Pings, piece.Ping{Actor: rest[len(rest)-1].value, Moment: piece.Moment(entry.value)})
+		}
+	}
+	return rest
 }
 
 // combine fills the record from one cell's entries. Those before the floor

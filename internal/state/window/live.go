@@ -36,6 +36,7 @@ type live struct {
 	present event.Second
 	cells   cellTable
 	actors  actors
+	fleet   *fleet
 	carries map[counter]uint64 // the multiple of 2^32 in each window count that has one
 
 	ridesWatched bool
@@ -102,6 +103,9 @@ func (l *live) advance(to event.Second) {
 	if l.present < to { // everything has expired, so the remaining steps would find nothing
 		l.present = to
 		l.actors.close()
+	}
+	if l.fleet != nil {
+		l.fleet.advance(to)
 	}
 	l.spare = nil
 	var due []event.Second
@@ -313,7 +317,7 @@ func (l *live) bytes() int64 {
 	if l.wheel == nil {
 		return 0
 	}
-	total := l.cells.bytes() + l.actors.bytes() + int64(unsafe.Sizeof(*l.wheel))
+	total := l.cells.bytes() + l.actors.bytes() + l.fleet.bytes() + int64(unsafe.Sizeof(*l.wheel))
 	total += l.sheetBytes
 	for _, edges := range l.edges {
 		total += int64(cap(edges)) * int64(unsafe.Sizeof(edge{}))
@@ -333,5 +337,8 @@ func (l *live) close() {
 	}
 	l.cells.close()
 	l.actors.close()
+	if l.fleet != nil {
+		l.fleet.table.Free()
+	}
 	*l = live{}
 }

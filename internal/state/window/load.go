@@ -1,6 +1,7 @@
 package window
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,10 +14,9 @@ import (
 )
 
 // Load restores the range that a checkpoint describes; no pieces make an empty
-// one. Windows may end up to history before the closed time. It calls
-// giveWay between any two short steps of the work.
-func Load(checkpoint []Piece, disk Disk, history event.Second, giveWay func()) (*Range, error) {
-	r := newRange(disk, history)
+// one. It calls giveWay between any two short steps of the work.
+func Load(checkpoint []Piece, disk Disk, spans Spans, giveWay func()) (*Range, error) {
+	r := newRange(disk, spans)
 	if err := r.restore(checkpoint, giveWay); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("loading a checkpoint: %w", err)
@@ -30,6 +30,9 @@ func (r *Range) Loaded() digest.Sum { return r.loaded }
 func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	if r.pieces, err = parseCheckpoint(checkpoint); err != nil || len(r.pieces) == 0 {
 		return err
+	}
+	if r.live.fleet != nil && slices.ContainsFunc(r.pieces, func(p stored) bool { return !p.meta.Pings && p.meta.Overlaps(0, math.MaxInt64) }) {
+		return errors.New("it was made without a life for pings, so its free drivers can't be counted")
 	}
 	// The present starts at the closed time, so no other node's clock is inherited.
 	last := r.pieces[len(r.pieces)-1].meta
@@ -99,6 +102,9 @@ func (l *loader) load(reader *piece.Reader, withTotals bool) error {
 	}
 	l.flush(drivers)
 	l.flush(riders)
+	if l.live.fleet != nil {
+		l.live.fleet.flush()
+	}
 	return reader.Err()
 }
 
@@ -131,6 +137,9 @@ func (l *loader) put(slot Slot, record *piece.Record, withTotals bool) {
 	}
 	for role, runs := range record.Runs {
 		l.sight(slot, role, runs)
+	}
+	for i := 0; i < len(record.Pings) && l.live.fleet != nil; i++ {
+		l.live.fleet.enqueue(slot, record.Pings[i])
 	}
 }
 

@@ -52,7 +52,12 @@ func (d *memoryDisk) keepOnly(checkpoint []Piece) {
 
 func mustLoad(t testing.TB, checkpoint []Piece, disk Disk) *Range {
 	t.Helper()
-	r, err := Load(checkpoint, disk, testHistory, func() {})
+	return mustLoadWith(t, checkpoint, disk, 0)
+}
+
+func mustLoadWith(t testing.TB, checkpoint []Piece, disk Disk, pingLife event.Second) *Range {
+	t.Helper()
+	r, err := Load(checkpoint, disk, Spans{testHistory, pingLife}, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -120,6 +125,35 @@ func bruteForce(events []event.Event, cell event.Cell, end event.Second) (readin
 	return reading
 }
 
+// freeByBruteForce is the definition of FreeDrivers.
+func freeByBruteForce(events []event.Event, cell event.Cell, end, life event.Second) (free uint64) {
+	available, busy := map[uint64]event.Millis{}, map[uint64]event.Millis{}
+	for _, e := range events {
+		if e.Cell != cell || e.Origin.Echo() || e.Time >= end.Millis() {
+			continue
+		} else if e.Kind == event.DriverAvailable {
+			available[e.Actor] = max(available[e.Actor], e.Time)
+		} else if e.Kind == event.DriverBusy {
+			busy[e.Actor] = max(busy[e.Actor], e.Time)
+		}
+	}
+	for actor, at := range available {
+		if at > busy[actor] && at >= (end-life).Millis() {
+			free++
+		}
+	}
+	return free
+}
+
+func (m *model) expected(events []event.Event, cell event.Cell, end event.Second) Reading {
+	reading := bruteForce(events, cell, end)
+	reading.FreeDrivers = freeByBruteForce(events, cell, end, m.pingLife)
+	if reading.FreeDrivers > 0 && reading.FreeDrivers < reading.Windows[2].Drivers {
+		m.reached["free driver"]++
+	}
+	return reading
+}
+
 // model drives a Range at random, beside a plain list of its events.
 type model struct {
 	*testing.T
@@ -130,6 +164,8 @@ type model struct {
 	present, closed event.Second
 	cells, actors   int
 	ahead           int // how far in the future events can be
+	pingLife        event.Second
+	free            map[event.Cell]uint32 // as reported
 	reported        map[event.Cell]Distinct
 	rides           map[event.Cell][2][3]uint64 // as reported; nil unless they are watched
 
@@ -211,7 +247,7 @@ func (m *model) read() {
 	if m.random.IntN(8) == 0 {
 		end = m.present + event.Second(m.random.IntN(2*maxAhead))
 	}
-	got, want := new(Reading), bruteForce(m.events, cell, end)
+	got, want := new(Reading), m.expected(m.events, cell, end)
 	finish, tooOld := m.r.Read(cell, end, got), end < m.closed-testHistory-grace
 	check := func() {
 		var err error
@@ -269,6 +305,8 @@ func (m *model) admit() {
 
 func (m *model) watch() {
 	m.reported = map[event.Cell]Distinct{}
+	m.free = map[event.Cell]uint32{}
+	m.r.WatchFreeDrivers(true)
 	clear(m.rides)
 	m.r.WatchRides(m.rides != nil)
 	m.r.Watch(func(slot Slot) bool {
@@ -280,7 +318,7 @@ func (m *model) watch() {
 func (m *model) changed() {
 	m.r.Changed(func(changes []Change) {
 		for _, c := range changes {
-			m.reported[m.r.Cell(c.Slot)] = c.Distinct
+			m.reported[m.r.Cell(c.Slot)], m.free[c.Cell] = c.Distinct, m.r.FreeDrivers(c.Slot)
 			if requests, trips := m.r.Rides(c.Slot); m.rides != nil {
 				m.rides[c.Cell] = [2][3]uint64{requests, trips}
 			}
@@ -294,6 +332,9 @@ func (m *model) changed() {
 		}
 		if m.reported[cell] != want {
 			m.Fatalf("cell %v was last reported as %v, but is %v", cell, m.reported[cell], want)
+		}
+		if want := freeByBruteForce(m.events, cell, m.r.due+1, m.pingLife); uint64(m.free[cell]) != want {
+			m.Fatalf("cell %v was last reported with %d free drivers, but has %d", cell, m.free[cell], want)
 		}
 	}
 }
@@ -329,7 +370,7 @@ func (m *model) checkpointStep() {
 // restart loads the last checkpoint, and replays the tail in another order.
 func (m *model) restart() {
 	m.r.Close()
-	m.r, m.cut = mustLoad(m, m.checkpoint, m.disk), nil
+	m.r, m.cut = mustLoadWith(m, m.checkpoint, m.disk, m.pingLife), nil
 	if got, want := m.r.Loaded(), digest.Of(m.events[:m.saved]); got != want {
 		m.Fatalf("the checkpoint has digest %x, and its events %x", got, want)
 	}
@@ -345,14 +386,14 @@ func (m *model) restart() {
 
 // checkLoadedFloor reads before the loaded range has heard of the closed time.
 func (m *model) checkLoadedFloor() {
-	fresh := mustLoad(m, m.checkpoint, m.disk)
+	fresh := mustLoadWith(m, m.checkpoint, m.disk, m.pingLife)
 	defer fresh.Close()
 	cell, end := m.cell(), m.present-event.Second(m.random.IntN(4000))
 	var got Reading
 	if finish := fresh.Read(cell, end, &got); finish != nil && errors.Is(finish(), ErrForgotten) {
 		return
 	}
-	if want := bruteForce(m.events[:m.saved], cell, end); got != want {
+	if want := m.expected(m.events[:m.saved], cell, end); got != want {
 		m.Fatalf("just loaded, cell %v:\n got %+v\nwant %+v", cell, got, want)
 	}
 }
@@ -360,7 +401,8 @@ func (m *model) checkLoadedFloor() {
 func runModel(t *testing.T, seed uint64, reached map[string]int, extra ...func(*model)) []Piece {
 	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 1)), disk: newMemoryDisk(), present: testStart, reached: reached}
 	m.cells, m.actors, m.ahead = m.pick(2, 4, 40), m.pick(2, 6, 50, 5000), m.pick(3, 5, 200)
-	m.r = mustLoad(t, nil, m.disk)
+	m.pingLife = []event.Second{0, 1, 60, 0, 3, 900, 30}[seed%7]
+	m.r = mustLoadWith(t, nil, m.disk, m.pingLife)
 	defer func() { m.r.Close() }()
 	m.watch()
 	m.advance()
@@ -394,7 +436,7 @@ func TestRangeEqualsBruteForce(t *testing.T) {
 	for seed := range uint64(*modelSeeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runModel(t, seed, reached) })
 	}
-	for _, what := range []string{"disk read", "eviction", "returning cell"} {
+	for _, what := range []string{"disk read", "eviction", "returning cell", "free driver"} {
 		if reached[what] == 0 {
 			t.Errorf("no run reached a %s", what)
 		}

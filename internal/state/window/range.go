@@ -48,8 +48,17 @@ type Range struct {
 	mayEvict func(Slot) bool
 }
 
-func newRange(disk Disk, history event.Second) *Range {
-	r := &Range{live: new(live), disk: disk, history: history, cuts: 1}
+// Spans are the lengths of time that a cluster chooses. A checkpoint must always be loaded with the same.
+type Spans struct {
+	History  event.Second // how long before the closed time a window may end
+	PingLife event.Second // how long a ping shows a driver as free, at most the longest window; zero for never
+}
+
+func newRange(disk Disk, spans Spans) *Range {
+	r := &Range{live: new(live), disk: disk, history: spans.History, cuts: 1}
+	if spans.PingLife > 0 {
+		r.live.fleet = &fleet{life: spans.PingLife, origin: -near - spans.PingLife}
+	}
 	r.cleanup = runtime.AddCleanup(r, (*live).close, r.live)
 	return r
 }
@@ -93,6 +102,9 @@ func (r *Range) Changed(fn func([]Change)) {
 	r.catchUp()
 	r.live.resettle()
 	cells := &r.live.cells
+	if f := r.live.fleet; f != nil && f.watched {
+		f.noteChanges(cells)
+	}
 	space := changeSpaces.Get().(*[batchEvents]Change)
 	defer changeSpaces.Put(space)
 	changes := space[:0]
@@ -154,7 +166,10 @@ func (r *Range) Watch(release func(Slot) bool) {
 }
 
 // Unwatch undoes Watch.
-func (r *Range) Unwatch() { r.mayEvict, r.live.ridesWatched = nil, false }
+func (r *Range) Unwatch() {
+	r.mayEvict, r.live.ridesWatched = nil, false
+	r.WatchFreeDrivers(false)
+}
 
 // Slot returns a cell's slot, or zero if it is not in memory.
 func (r *Range) Slot(cell event.Cell) Slot {

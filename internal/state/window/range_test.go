@@ -239,7 +239,7 @@ func TestMissingPieceIsAnError(t *testing.T) {
 	if err := r.Read(testCell(1), testStart-30, new(Reading))(); err == nil {
 		t.Error("a read did without its piece")
 	}
-	if _, err := Load(checkpoint, disk, testHistory, func() {}); err == nil {
+	if _, err := Load(checkpoint, disk, Spans{History: testHistory}, func() {}); err == nil {
 		t.Error("a load did without its piece")
 	}
 }
@@ -258,7 +258,7 @@ func FuzzLoad(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data, meta []byte) {
 		disk := newMemoryDisk()
 		id, _ := disk.put(data)
-		r, err := Load([]Piece{{ID: id, Size: int64(len(data)), Meta: meta}}, disk, testHistory, func() {})
+		r, err := Load([]Piece{{ID: id, Size: int64(len(data)), Meta: meta}}, disk, Spans{History: testHistory}, func() {})
 		if err != nil {
 			return
 		}

@@ -36,6 +36,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		for w, s := range r.live.windows(slot, end-1) {
 			into.Windows[w] = s.window()
 		}
+		into.FreeDrivers = uint64(r.live.fleet.free(slot, end-1))
 	}
 	needsBase := slot == 0 || r.live.cells.state(slot).partial
 	if inMemory && !needsBase {
@@ -47,6 +48,9 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	}
 	if !inMemory {
 		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.excerpt()
+		if r.live.fleet != nil {
+			rest.pingLife = r.live.fleet.life
+		}
 	}
 	return rest.finish
 }
@@ -74,9 +78,10 @@ type diskRead struct {
 	totals piece.Totals // from memory
 	base   *stored      // if it has the rest of them
 
-	past    bool // the windows are to be recounted, from these:
-	pieces  []stored
-	unsaved excerpt
+	past     bool // the windows are to be recounted, from these:
+	pieces   []stored
+	unsaved  excerpt
+	pingLife event.Second
 }
 
 func (d *diskRead) finish() error {
@@ -95,10 +100,10 @@ func (d *diskRead) finish() error {
 	if !d.past {
 		return nil
 	}
-	count := &recount{end: d.end}
+	count := &recount{end: d.end, pingLife: d.pingLife}
 	count.addLog(d.unsaved.chunks, d.slot)
 	err := count.addPieces(d.disk, d.pieces, d.cell)
-	d.into.Windows = count.windows()
+	d.into.Windows, d.into.FreeDrivers = count.windows(), count.pings.free()
 	return err
 }
 
@@ -111,6 +116,9 @@ type recount struct {
 	counts [len(Lengths)]piece.Counts
 	// actors holds each sighting under the shortest window that it is in.
 	actors [piece.Roles][recountParts][len(Lengths)][]uint64
+
+	pingLife event.Second
+	pings    lastPings
 }
 
 // window returns the shortest window that holds a second.
@@ -135,7 +143,9 @@ func (c *recount) addLog(chunks [][]logEntry, slot Slot) {
 			if e.slot() != slot || e.origin().Echo() {
 				continue
 			}
-			if w, ok := c.window(event.Second(e.at)); ok {
+			if e.field() == momentField {
+				c.ping(piece.Ping{Actor: chunk[i-1].value, Moment: piece.Moment(e.value)})
+			} else if w, ok := c.window(event.Second(e.at)); ok {
 				field, amount := e.adds()
 				c.counts[w][field] += amount
 				if role, ok := e.role(); ok {
@@ -168,6 +178,9 @@ func (c *recount) addRecord(record *piece.Record) {
 		if w, ok := c.window(record.Seconds[i].At); ok {
 			c.counts[w].Add(&record.Seconds[i].Counts)
 		}
+	}
+	for _, p := range record.Pings {
+		c.ping(p)
 	}
 	for role, runs := range record.Runs {
 		for _, run := range runs {

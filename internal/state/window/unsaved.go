@@ -10,12 +10,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 
-// logEntry is an event, or its fare, that is not yet in a saved piece.
+// logEntry is an event, its fare or its Moment, that is not yet in a saved piece.
 type logEntry struct {
-	value uint64 // the actor, or the cents
+	value uint64 // the actor, the cents, or the piece.Moment
 	at    uint32
 	tag   uint32 // the slot, the origin, and the place in piece.Counts
 }
+
+// momentField marks the entry that follows a ping's own, in the same chunk, if pings have a life.
+const momentField = piece.Fare + 1
 
 func makeTag(slot Slot, origin event.Origin, field int) uint32 {
 	return uint32(slot)<<5 | uint32(origin&3)<<3 | uint32(field)

@@ -36,8 +36,9 @@ func (s Shards) Totals() Counts {
 
 // Reading is all that is known of a cell at one window end.
 type Reading struct {
-	Windows [len(Lengths)]Window
-	Shards  Shards
+	Windows     [len(Lengths)]Window
+	FreeDrivers uint64 // zero unless pings have a life
+	Shards      Shards
 }
 
 // Row is one cell's totals.

@@ -88,6 +88,9 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 	b = appendCountsJSON(append(b, `,"shards":{"east":`...), c.Shards.East)
 	b = appendCountsJSON(append(b, `,"west":`...), c.Shards.West)
 	b = appendCountsJSON(append(b, `,"both":`...), c.Shards.Both)
+	if c.FreeDrivers != nil {
+		return append(strconv.AppendUint(append(b, `},"free_drivers":"`...), *c.FreeDrivers, 10), `"}`...)
+	}
 	return append(b, "}}"...)
 }
 

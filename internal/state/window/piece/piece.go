@@ -74,11 +74,12 @@ type Record struct {
 	Totals  Totals
 	Seconds []Second     // in rising order
 	Runs    [Roles][]Run // within the span of Seconds
+	Pings   []Ping       // likewise, if the piece has them
 }
 
 // Reset empties the Record, and keeps its memory.
 func (r *Record) Reset(cell event.Cell) {
-	r.Cell, r.Totals, r.Seconds = cell, Totals{}, r.Seconds[:0]
+	r.Cell, r.Totals, r.Seconds, r.Pings = cell, Totals{}, r.Seconds[:0], r.Pings[:0]
 	for role := range r.Runs {
 		r.Runs[role] = r.Runs[role][:0]
 	}
@@ -90,6 +91,7 @@ type Meta struct {
 	// Base says that the piece holds every cell's totals, and so replaces the
 	// totals of all pieces before it.
 	Base             bool
+	Pings            bool         // its records have them
 	Closed           event.Second // the range's closed time at the cut
 	Floor            event.Second // from this piece on, the checkpoint may lack earlier seconds
 	Earliest, Latest event.Second // of its Seconds; Earliest is the greater if it has none
@@ -104,13 +106,22 @@ func (m *Meta) Overlaps(from, to event.Second) bool {
 // Empty reports whether the piece has no records.
 func (m *Meta) Empty() bool { return m.footer == 0 }
 
+// The kinds of piece, as a Note has them.
+const (
+	change = iota
+	base
+	changeWithPings
+)
+
 // Note returns the form of m that ParseMeta reads.
 func (m *Meta) Note() []byte {
-	var base uint64
+	kind := uint64(change)
 	if m.Base {
-		base = 1
+		kind = base
+	} else if m.Pings {
+		kind = changeWithPings
 	}
-	return appendUvarints(nil, version, m.Sequence, base, uint64(m.Closed), uint64(m.Floor),
+	return appendUvarints(nil, version, m.Sequence, kind, uint64(m.Closed), uint64(m.Floor),
 		uint64(m.Earliest), uint64(m.Latest), uint64(m.footer))
 }
 
@@ -135,6 +146,9 @@ type Packing struct {
 	CellShift  uint // all cells agree in this many low bits
 	LeastActor [Roles]uint64
 	ActorBits  [Roles]uint // holds any actor's distance from the least
+	// The same for the actors of Pings.
+	LeastPinger uint64
+	PingerBits  uint
 }
 
 func appendUvarints(dst []byte, values ...uint64) []byte {
@@ -167,6 +181,7 @@ func (r *byteReader) meta() Meta {
 	if r.next() != version {
 		r.bad = true
 	}
-	return Meta{Sequence: r.next(), Base: r.upTo(1) == 1, Closed: r.second(), Floor: r.second(),
+	sequence, kind := r.next(), r.upTo(changeWithPings)
+	return Meta{Sequence: sequence, Base: kind == base, Pings: kind == changeWithPings, Closed: r.second(), Floor: r.second(),
 		Earliest: r.second(), Latest: r.second(), footer: int64(r.upTo(math.MaxInt64))}
 }

@@ -49,6 +49,9 @@ func Open(file io.ReaderAt, size int64, meta Meta) *Reader {
 	for role := range Roles {
 		r.packing.LeastActor[role], r.packing.ActorBits[role] = footer.next(), uint(footer.upTo(64))
 	}
+	if meta.Pings {
+		r.packing.LeastPinger, r.packing.PingerBits = footer.next(), uint(footer.upTo(64))
+	}
 	r.index = make([]block, 0, len(footer.rest)/4)
 	for b := (block{end: meta.footer}); len(footer.rest) > 0 && !footer.bad; {
 		b.first += event.Cell(footer.upTo(math.MaxUint64 - uint64(b.first)))
@@ -174,6 +177,9 @@ func (r *Reader) Decode(into *Record) bool {
 	if r.readSeconds(&bits, into); len(into.Seconds) > 0 {
 		for role := range Roles {
 			r.readRuns(&bits, role, into)
+		}
+		if r.meta.Pings {
+			r.readPings(&bits, into)
 		}
 	}
 	return bits.ok() && r.events <= MaxEvents || r.fail(ErrMalformed)

@@ -21,7 +21,7 @@ type Writer struct {
 }
 
 // NewWriter starts a piece of about size bytes. Of meta it takes the sequence,
-// Base, the closed time and the floor.
+// kind, the closed time and the floor.
 func NewWriter(meta Meta, packing Packing, size int) *Writer {
 	meta.Earliest, meta.Latest = math.MaxUint32, 0
 	return &Writer{meta: meta, packing: packing, bytes: make([]byte, 0, size)}
@@ -42,6 +42,9 @@ func (w *Writer) Add(r *Record) {
 		w.writeSeconds(r.Seconds)
 		for role, runs := range r.Runs {
 			w.writeRuns(role, runs, earliest, latest)
+		}
+		if w.meta.Pings {
+			w.writePings(r)
 		}
 	}
 	body := w.record.finish()
@@ -83,6 +86,9 @@ func (w *Writer) Finish() (data []byte, meta Meta) {
 	data = appendUvarints(append(w.bytes, w.meta.Note()...), uint64(w.packing.CellShift))
 	for role := range Roles {
 		data = appendUvarints(data, w.packing.LeastActor[role], uint64(w.packing.ActorBits[role]))
+	}
+	if w.meta.Pings {
+		data = appendUvarints(data, w.packing.LeastPinger, uint64(w.packing.PingerBits))
 	}
 	return append(data, w.index...), w.meta
 }
