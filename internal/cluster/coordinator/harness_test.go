@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -110,11 +111,21 @@ func (n *testNode) config() Config {
 	return cfg
 }
 
+// listenAgain waits for a port that was closed a moment ago: another test's
+// etcd process holds a copy of every socket between its fork and its exec.
+func listenAgain(addr string) (net.Listener, error) {
+	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(time.Millisecond) {
+		if l, err := net.Listen("tcp", addr); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return l, err
+		}
+	}
+}
+
 func start(nodes ...*testNode) {
 	for _, n := range nodes {
 		n.view.Store(nil)
 		c, err := New(n.config())
-		listener, listenErr := net.Listen("tcp", n.addr)
+		listener, listenErr := listenAgain(n.addr)
 		if err := errors.Join(err, listenErr); err != nil {
 			n.r.t.Fatal(err)
 		}

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -64,15 +63,10 @@ func overlay(t *testing.T, bug Bug) string {
 			t.Fatal(err)
 		}
 	}
-	original, err := filepath.Abs(filepath.Join("../..", bug.File))
+	original, source, err := plant(bug)
 	must(err)
-	source, err := os.ReadFile(original)
-	must(err)
-	if n := strings.Count(string(source), bug.Right); n != 1 {
-		t.Fatalf("%s has %q %d times: plant this bug afresh", bug.File, bug.Right, n)
-	}
 	edited, index := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	must(os.WriteFile(edited, []byte(strings.Replace(string(source), bug.Right, bug.Wrong, 1)), 0o644))
+	must(os.WriteFile(edited, []byte(source), 0o644))
 	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
 	must(err)
 	must(os.WriteFile(index, replace, 0o644))
