@@ -17,6 +17,8 @@ const (
 	messagesPerBeat = 70
 	// In a thrifty region they may cost only thriftyPerBeat, as far as that keeps the pace within thriftyPace.
 	thriftyPerBeat, thriftyPace = 20, 4
+	// From this many members the same holds however idle they are, as pulls are then much of what the region costs.
+	alwaysThriftyFrom = 100
 )
 
 // hedgeAfter returns how long a pull goes unanswered before it also goes to the next replica.
@@ -46,7 +48,7 @@ func paceOf(p *plan.Plan) int {
 	logsPerNode := 1 + (plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1)
 	messages := logsPerNode*max(len(readers)-plan.Copies, 0) + 2*min(len(p.Shards), len(readers))
 	pace := 1 + messages/messagesPerBeat
-	if p.Thrifty {
+	if p.Thrifty || len(p.Members) >= alwaysThriftyFrom {
 		return max(pace, min(1+messages/thriftyPerBeat, thriftyPace))
 	}
 	return pace
