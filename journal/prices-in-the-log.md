@@ -73,3 +73,16 @@ Hand-written Go without tests, at c3c671e and just after the change.
 | Kinds of message between a range's replicas | 2 | 0 |
 
 So it is no shorter. The guess had been 600 lines fewer. What went was rules about when prices could be trusted; what came is a stored format, claims and the fence.
+
+## Freshness, streams and cost
+
+All with no wrong answer. "200 processes" is eight 8-core machines with 80 ms between the regions, at scale 0.1 (`86b1b9f`), one run each. An age is the most that any multiplier read showed.
+
+| | wanted | measured |
+|---|---|---|
+| Calm, six nodes | age under 1 s | 493 ms in `bench`. In the calm parts of `chaos` 780 to 910 ms, and up to 1,460 with four times as much work as the machine had cores |
+| Calm, 200 processes | under 1.5 s | 928 ms |
+| Six nodes added and six removed, 200 processes | none partial | None; 1,254 ms, and a longest pause of 890 |
+| 1,000 streams that come and go, 200 processes | under 200 MiB more on any node | 110 MiB; age 1,286 ms |
+| The link | 14 bytes an event | 10.6 to 11.1 |
+| Server CPU at scale 0.3 with reads, against `c3c671e` | at most 15% more | 25 to 30% more at `0b6e0f9`, and 15.0% at `98b3198` |

@@ -145,7 +145,7 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 }
 
 func (l *leader) acceptSpans(p *proposal, request *Append, ack *pendingAck) {
-	tab := l.openTab(request.Client)
+	tab := l.budgets.openTab(request.Client)
 	for i := range request.Spans {
 		known := ack.Duplicates
 		if l.acceptSpan(p, &request.Spans[i], &tab, ack); ack.Duplicates > known {
@@ -155,7 +155,7 @@ func (l *leader) acceptSpans(p *proposal, request *Append, ack *pendingAck) {
 			ack.DuplicatesBySpan[i] = uint32(ack.Duplicates - known)
 		}
 	}
-	l.closeTab(&tab, event.Millis(p.Closed))
+	l.budgets.closeTab(&tab, event.Millis(p.Closed))
 	// A refusal that asks for a resend comes first, or the sender would give up on events that are fine.
 	ack.Accepted, ack.err = int(tab.used.events), cmp.Or(tab.refused, ack.err)
 }
@@ -164,7 +164,7 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	overlaps := l.ledger.dedupe.Overlaps(key, s)
 	if overlaps == nil {
-		l.store(p, tab, key, s)
+		l.budgets.store(p, tab, key, s)
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
@@ -172,7 +172,7 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
-			l.store(p, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
+			l.budgets.store(p, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from
 		case dedupe.Reused:

@@ -18,7 +18,7 @@ import (
 // An event is in a window for eventLife. Its cell leaves memory at the first base piece after that.
 const eventLife, cellLife = 15 * time.Minute, 25 * time.Minute
 
-// budgets is what a leader needs to hold its clients to the rule of package budget.
+// accountant holds a leader's clients to the rule of package budget.
 //
 // It charges its own ledger at once, and the other replicas charge theirs from the log,
 // so that a successor refuses the same clients.
@@ -27,7 +27,8 @@ const eventLife, cellLife = 15 * time.Minute, 25 * time.Minute
 // the ranges, a second or two late. In that time a client can send more than a small
 // node holds. So a leader takes each client to be doing through every shard what it does
 // here, and counts what it has just sent as if each event cost as much as one can.
-type budgets struct {
+type accountant struct {
+	*Shard
 	cells, windows budget.Room // at the node that has least
 	known          knownCells
 
@@ -46,8 +47,8 @@ type usage struct {
 	events, cells int64 // cells counts each event that may be for a new one
 }
 
-func newBudgets() budgets {
-	return budgets{cells: budget.Unlimited, windows: budget.Unlimited, recent: charges{usage: map[admission.Client]usage{}}}
+func newAccountant(s *Shard) accountant {
+	return accountant{Shard: s, cells: budget.Unlimited, windows: budget.Unlimited, recent: charges{usage: map[admission.Client]usage{}}}
 }
 
 // holdings has the part of a ledger that says who holds each store.
@@ -61,37 +62,37 @@ func (s *Shard) memory() budget.Memory {
 }
 
 // assessRoom takes in what the ranges have reported.
-func (l *leader) assessRoom() {
-	l.cells, l.windows = l.readers.Room()
-	l.cells.Free = min(l.cells.Free, l.memory().ForCellSets(l.cells.Used).Free)
-	if l.watchCells(0) {
-		l.tendCells()
+func (a *accountant) assessRoom(cells, windows budget.Room) {
+	a.cells, a.windows = cells, windows
+	a.cells.Free = min(a.cells.Free, a.memory().ForCellSets(a.cells.Used).Free)
+	if a.watchCells(0) {
+		a.tendCells()
 	}
 }
 
-func (l *leader) rooms() [budget.Stores]budget.Room {
-	return [...]budget.Room{budget.Identities: l.memory().ForIdentities(int64(l.ledger.dedupe.Bytes()), l.replicasHere),
-		budget.Cells: l.cells, budget.Windows: l.windows, budget.Disk: l.disk}
+func (a *accountant) rooms() [budget.Stores]budget.Room {
+	return [...]budget.Room{budget.Identities: a.memory().ForIdentities(int64(a.ledger.dedupe.Bytes()), a.replicasHere),
+		budget.Cells: a.cells, budget.Windows: a.windows, budget.Disk: a.disk}
 }
 
 // holding returns how much of a store a client is taken to hold.
-func (l *leader) holding(store budget.Store, client admission.Client) int64 {
-	h, shards := &l.ledger.holdings[store], int64(l.Cluster.Shards)
+func (a *accountant) holding(store budget.Store, client admission.Client) int64 {
+	h, shards := &a.ledger.holdings[store], int64(a.Cluster.Shards)
 	switch charged := h.Held(client); {
 	case store == budget.Cells:
-		return min(charged*shards, l.cells.Used)
+		return min(charged*shards, a.cells.Used)
 	case store == budget.Windows && charged > 0:
 		// What an event costs depends on the others, so the windows are divided as the charges
 		// are. The bound spares a client that has this shard to itself while another fills the rest.
 		share := float64(charged) / float64(h.All())
-		return min(int64(share*float64(l.windows.Used)), charged*shards*budget.MaxEventBytes/budget.EventBytes)
+		return min(int64(share*float64(a.windows.Used)), charged*shards*budget.MaxEventBytes/budget.EventBytes)
 	default:
 		return charged
 	}
 }
 
 // leaders returns how many let events in at once.
-func (l *leader) leaders() int64 { return 2 * int64(l.Cluster.Shards) }
+func (a *accountant) leaders() int64 { return 2 * int64(a.Cluster.Shards) }
 
 // tab is what one request has used, and what it may, while its spans are accepted.
 type tab struct {
@@ -101,16 +102,16 @@ type tab struct {
 	cuts        int   // spans that were made for that
 }
 
-func (l *leader) openTab(client admission.Client) tab {
-	t, rooms := tab{client: client}, l.rooms()
+func (a *accountant) openTab(client admission.Client) tab {
+	t, rooms := tab{client: client}, a.rooms()
 	left := func(store budget.Store) int64 {
-		held := l.holding(store, client)
+		held := a.holding(store, client)
 		return store.Allowance(rooms[store], held) - held
 	}
-	recent, earlier := l.recent.usage[client], l.earlier.usage[client]
+	recent, earlier := a.recent.usage[client], a.earlier.usage[client]
 	t.limit.charged = budget.Amounts{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk)}
-	t.limit.events = left(budget.Windows)/l.leaders()/budget.MaxEventBytes - recent.events - earlier.events
-	t.limit.cells = left(budget.Cells)/l.leaders() - recent.cells - earlier.cells
+	t.limit.events = left(budget.Windows)/a.leaders()/budget.MaxEventBytes - recent.events - earlier.events
+	t.limit.cells = left(budget.Cells)/a.leaders() - recent.cells - earlier.cells
 	return t
 }
 
@@ -124,15 +125,15 @@ var (
 
 // store adds a span of new events to an entry, as far as the tab allows. A resend of
 // what is stored doesn't come here, and so is answered whatever its client holds.
-func (l *leader) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
+func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 	used := &t.used
 	add := func(s *event.Span) {
 		before := len(p.Accepted)
 		p.Accepted, used.events = appendSpan(p.Accepted, s), used.events+int64(s.Count)
 		used.charged[budget.Windows] += int64(s.Count) * budget.EventBytes
-		used.charged[budget.Identities] += int64(l.ledger.dedupe.Cost(key))
+		used.charged[budget.Identities] += int64(a.ledger.dedupe.Cost(key))
 		used.charged[budget.Disk] += int64(len(p.Accepted) - before)
-		l.ledger.add(key, s, l.ledger.region, event.Millis(p.Closed))
+		a.ledger.add(key, s, a.ledger.region, event.Millis(p.Closed))
 	}
 	switch {
 	case used.charged[budget.Identities] >= t.limit.charged[budget.Identities]:
@@ -141,39 +142,39 @@ func (l *leader) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 		t.refused = errNoDisk
 	case used.events >= t.limit.events:
 		t.refused = errNoWindows
-	case l.watchCells(used.events + int64(s.Count)):
-		l.known.sift(t, s, add)
+	case a.watchCells(used.events + int64(s.Count)):
+		a.known.sift(t, s, add)
 	default:
 		used.cells += int64(s.Count)
 		add(s)
 	}
 }
 
-func (l *leader) closeTab(t *tab, at event.Millis) {
+func (a *accountant) closeTab(t *tab, at event.Millis) {
 	if t.used == (usage{}) {
 		return
 	}
-	u := l.recent.usage[t.client]
+	u := a.recent.usage[t.client]
 	for store, amount := range t.used.charged {
-		l.ledger.holdings[store].Charge(t.client, amount, at)
+		a.ledger.holdings[store].Charge(t.client, amount, at)
 		u.charged[store] += amount
 	}
 	u.events, u.cells = u.events+t.used.events, u.cells+t.used.cells
-	l.recent.usage[t.client], l.recent.events = u, l.recent.events+t.used.events
+	a.recent.usage[t.client], a.recent.events = u, a.recent.events+t.used.events
 }
 
 // chargeOthers accounts for the twin's events, so that clients here aren't taken to hold them.
-func (l *leader) chargeOthers(events uint64, at event.Millis) {
-	l.closeTab(&tab{client: budget.Others, used: usage{charged: budget.Amounts{budget.Windows: int64(events) * budget.EventBytes}}}, at)
+func (a *accountant) chargeOthers(events uint64, at event.Millis) {
+	a.closeTab(&tab{client: budget.Others, used: usage{charged: budget.Amounts{budget.Windows: int64(events) * budget.EventBytes}}}, at)
 }
 
 // writeCharges tells the other replicas, though not in every entry: a client's name is as long as a few events.
-func (l *leader) writeCharges(p *proposal) {
-	if now := l.env.Uptime(); now-l.recent.since >= timing.Report {
-		for _, client := range slices.Sorted(maps.Keys(l.recent.usage)) {
-			p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(l.recent.usage[client].charged)[:]})
+func (a *accountant) writeCharges(p *proposal) {
+	if now := a.env.Uptime(); now-a.recent.since >= timing.Report {
+		for _, client := range slices.Sorted(maps.Keys(a.recent.usage)) {
+			p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(a.recent.usage[client].charged)[:]})
 		}
-		l.earlier, l.recent = l.recent, charges{since: now, usage: map[admission.Client]usage{}}
+		a.earlier, a.recent = a.recent, charges{since: now, usage: map[admission.Client]usage{}}
 	}
 }
 
@@ -219,11 +220,11 @@ func restoreHoldings(periods []*shardpb.Holdings) (h holdings) {
 	return h
 }
 
-func (l *leader) describeBudgets() (budgets []*apiv1.BudgetStatus) {
-	for i, room := range l.rooms() {
+func (a *accountant) describe() (budgets []*apiv1.BudgetStatus) {
+	for i, room := range a.rooms() {
 		if store := budget.Store(i); room.Free < budget.Unlimited.Free {
-			client, _ := l.ledger.holdings[store].Largest()
-			held := l.holding(store, client)
+			client, _ := a.ledger.holdings[store].Largest()
+			held := a.holding(store, client)
 			budgets = append(budgets, &apiv1.BudgetStatus{Store: store.String(), Used: room.Used, Free: max(room.Free, 0),
 				LargestClient: string(client), Held: held, Allowed: store.Allowance(room, held)})
 		}

@@ -130,7 +130,7 @@ func TestAClientIsTakenAgainOnceItsIdentitiesAreForgotten(t *testing.T) {
 	w.fill(east, "greedy", "identities", tinySources("a"))
 	w.Run(90 * time.Second)
 	w.wantTaken(east, "greedy", event.NewSpan("s", 0, []event.Event{{Time: w.leader(east).ledger.closed, Cell: 0x892a100d2c3ffff}}))
-	if held := w.leader(east).holding(budget.Identities, "greedy"); held > 100 {
+	if held := w.leader(east).budgets.holding(budget.Identities, "greedy"); held > 100 {
 		t.Fatalf("it is still charged %d bytes", held)
 	}
 }

@@ -39,34 +39,34 @@ type rangeCells struct {
 // watchCells reports whether new cells must be counted: once their store is half full, or the events that the
 // ranges have yet to report, and so many more, would take half of a newcomer's allowance if all were for
 // new cells. The other half lasts until the sets have come.
-func (l *leader) watchCells(events int64) bool {
-	k, unreported := &l.known, l.leaders()*(l.earlier.events+l.recent.events+events)
-	if l.cells.Used >= l.cells.Free || unreported >= budget.Cells.Allowance(l.cells, 0)/2 {
-		if k.neededAt = l.env.Uptime(); k.ranges == nil {
-			k.ranges = make([]rangeCells, l.Cluster.Ranges)
-			l.tendCells()
+func (a *accountant) watchCells(events int64) bool {
+	k, unreported := &a.known, a.leaders()*(a.earlier.events+a.recent.events+events)
+	if a.cells.Used >= a.cells.Free || unreported >= budget.Cells.Allowance(a.cells, 0)/2 {
+		if k.neededAt = a.env.Uptime(); k.ranges == nil {
+			k.ranges = make([]rangeCells, a.Cluster.Ranges)
+			a.tendCells()
 		}
 	}
 	return k.ranges != nil
 }
 
 // tendCells asks for the sets that are due, or drops them all if they are no longer needed.
-func (l *leader) tendCells() {
-	k, now, ranges := &l.known, l.env.Uptime(), int64(l.Cluster.Ranges)
+func (a *accountant) tendCells() {
+	k, now, ranges := &a.known, a.env.Uptime(), int64(a.Cluster.Ranges)
 	if now-k.neededAt > refreshCellsEvery {
 		*k = knownCells{}
 	}
 	// A set has room for its part of what this leader could let in before the ranges report again.
 	const leastRoom = 256
-	room := min(max(l.cells.Free/l.leaders()/ranges, leastRoom), maxCellsAsked)
+	room := min(max(a.cells.Free/a.leaders()/ranges, leastRoom), maxCellsAsked)
 	var cellsAsked int64
-	for n := min(len(k.ranges), len(l.view.Local.Ranges)); n > 0 && cellsAsked < maxCellsAsked; n-- {
+	for n := min(len(k.ranges), len(a.view.Local.Ranges)); n > 0 && cellsAsked < maxCellsAsked; n-- {
 		id := k.next
-		k.next = (id + 1) % len(l.view.Local.Ranges)
-		if r, replicas := &k.ranges[id], l.view.Local.Ranges[id].Replicas; now >= r.due && len(replicas) > 0 {
-			l.env.Send(l.env.Self().Sibling(actor.State, 0).At(replicas[r.asked%len(replicas)]),
-				&feedpb.ListCells{Range: uint32(id), Room: uint32(room), Salt: l.env.Rand().Uint64()})
-			r.asked, r.due, cellsAsked = r.asked+1, now+askAgainAfter, cellsAsked+room+l.cells.Used/ranges
+		k.next = (id + 1) % len(a.view.Local.Ranges)
+		if r, replicas := &k.ranges[id], a.view.Local.Ranges[id].Replicas; now >= r.due && len(replicas) > 0 {
+			a.env.Send(a.env.Self().Sibling(actor.State, 0).At(replicas[r.asked%len(replicas)]),
+				&feedpb.ListCells{Range: uint32(id), Room: uint32(room), Salt: a.env.Rand().Uint64()})
+			r.asked, r.due, cellsAsked = r.asked+1, now+askAgainAfter, cellsAsked+room+a.cells.Used/ranges
 		}
 	}
 }

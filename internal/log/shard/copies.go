@@ -3,11 +3,9 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
@@ -39,10 +37,10 @@ type ownCopy struct {
 }
 
 // compare raises the verdicts of the twin's events that one of our records covers.
-func (l *leader) compare(s *event.Span, theirs []event.Event, r dedupe.Record, verdicts []dedupe.Verdict) error {
+func (rc *reconciler) compare(s *event.Span, theirs []event.Event, r dedupe.Record, verdicts []dedupe.Verdict) error {
 	from, to := r.Within(s.FirstSeq, len(theirs))
 	id := copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), int(r.Last-r.First) + 1, r.Digest}
-	ours, err := l.ownEvents(id, r.Region)
+	ours, err := rc.ownEvents(id, r.Region)
 	if errors.Is(err, wal.ErrTrimmed) {
 		// The twin had these events, and lost them with an abandoned replica.
 		// It would have judged the resend by the record alone, so we do.
@@ -65,22 +63,22 @@ func (l *leader) compare(s *event.Span, theirs []event.Event, r dedupe.Record, v
 }
 
 // ownEvents reads a span of our log that a region accepted.
-func (l *leader) ownEvents(id copyID, accepted event.Region) (_ []event.Event, err error) {
-	if l.own.bytes > maxCopiesBytes {
-		l.own = copies{}
+func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Event, err error) {
+	if rc.own.bytes > maxCopiesBytes {
+		rc.own = copies{}
 	}
-	if l.own.spans[id] == nil {
-		if err := l.readCopies(id.stamp, accepted); err != nil {
+	if rc.own.spans[id] == nil {
+		if err := rc.readCopies(id.stamp, accepted); err != nil {
 			return nil, err
 		}
 	}
-	c := l.own.spans[id]
+	c := rc.own.spans[id]
 	if c == nil {
 		return nil, fmt.Errorf("the entry at %d lacks seq %d of source %q", id.stamp, id.firstSeq, id.source)
 	}
 	if c.events == nil {
 		c.events, err = event.DecodeBlock(nil, c.block)
-		l.own.bytes += len(c.events) * eventBytes
+		rc.own.bytes += len(c.events) * eventBytes
 		for i := range c.events {
 			c.events[i].Origin = 0 // see settle
 		}
@@ -89,25 +87,20 @@ func (l *leader) ownEvents(id copyID, accepted event.Region) (_ []event.Event, e
 }
 
 // readCopies caches the spans that a region accepted, of our entry at a commit time.
-func (l *leader) readCopies(stamp event.Millis, accepted event.Region) (err error) {
-	if int64(stamp) <= l.tip.pairing.ShadowFrom {
-		return wal.ErrTrimmed // a rebuilt log has only the records of these
-	}
-	var e *shardpb.Entry
-	if i := slices.IndexFunc(l.proposed, func(p *proposal) bool { return event.Millis(p.Closed) == stamp }); i >= 0 {
-		e = l.proposed[i].Entry
-	} else if e, err = l.history.entry(stamp); err != nil {
+func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) error {
+	e, err := rc.entryAt(stamp)
+	if err != nil {
 		return err
 	}
-	if l.own.spans == nil {
-		l.own.spans = map[copyID]*ownCopy{}
+	if rc.own.spans == nil {
+		rc.own.spans = map[copyID]*ownCopy{}
 	}
 	keep := func(s *event.Span) error {
-		l.own.spans[copyID{stamp, s.Source, s.FirstSeq, s.Count, s.Digest}] = &ownCopy{block: s.Block}
-		l.own.bytes += len(s.Block) + copyOverhead
+		rc.own.spans[copyID{stamp, s.Source, s.FirstSeq, s.Count, s.Digest}] = &ownCopy{block: s.Block}
+		rc.own.bytes += len(s.Block) + copyOverhead
 		return nil
 	}
-	if accepted == l.ledger.region {
+	if accepted == rc.ledger.region {
 		return eachSpan(e.Accepted, keep)
 	}
 	for _, m := range e.Merged {

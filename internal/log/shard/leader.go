@@ -53,17 +53,21 @@ type leader struct {
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 
+	// What waits for an entry, and for the twin.
 	intake
-	budgets
 	inbox
 	outbox
 	twin
 	drain
-	fence
 	registrar
 
-	judge     *digest.Judge
-	support   *witness.Support
+	// Each of these decides one thing about an entry, and can't see the leader.
+	budgets    accountant
+	reconciler reconciler
+	fence      fence
+	judge      *digest.Judge
+	support    *witness.Support
+
 	ownership *leasepb.Change // gathered for the next entry
 	orders    orders
 
@@ -92,8 +96,9 @@ func newLeader(s *Shard) *leader {
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
 	l.draft = l.tip.register
-	l.fence = fence{leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
-	l.budgets = newBudgets()
+	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt}
+	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
+	l.budgets = newAccountant(s)
 	l.renewSupport()
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
@@ -128,7 +133,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	case *digestpb.Samples:
 		l.hearSamples(from.Region, msg)
 	case *feedpb.KnownCells:
-		l.known.take(msg, l.env.Uptime())
+		l.budgets.known.take(msg, l.env.Uptime())
 	case *shardpb.Order:
 		if msg.GetRegister() != nil {
 			l.petition(from, msg)
@@ -156,7 +161,7 @@ func (l *leader) tick() {
 		l.assessedAt = now
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
-		l.assessRoom()
+		l.budgets.assessRoom(l.readers.Room())
 	}
 	l.regulate()
 	l.paceBacklog()
@@ -238,24 +243,21 @@ func (l *leader) commit() {
 		l.group.Stop(err)
 		return
 	}
-	l.chargeOthers(l.ledger.merged-merged, event.Millis(p.Closed))
+	l.budgets.chargeOthers(l.ledger.merged-merged, event.Millis(p.Closed))
 	l.accept(p)
-	l.writeCharges(p)
+	l.budgets.writeCharges(p)
 	l.learnZones(p)
 	l.carryOut(p)
 	l.decideSupport(p, now)
 	l.recordFindings(p)
-	l.acceptSteps(p)
+	l.fence.acceptSteps(p, l.draining())
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
 		l.change().Expiries = expired
 	}
 	if p.Ownership, l.ownership = l.ownership, nil; p.Ownership != nil {
 		p.Ownership.Overrides, p.Ownership.OverrideEra = l.group.Overrides()
-		zones := l.leases.ZonesDigest()
-		if l.leases.Apply(p.Ownership, now); l.leases.ZonesDigest() != zones {
-			l.zonesAt = event.Millis(p.Closed)
-		}
+		l.fence.apply(p, now)
 	}
 	l.propose(p)
 }
@@ -340,7 +342,7 @@ func (l *leader) resign() {
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
 	status.DrainLeftMs = l.backlog.timeLeft().Milliseconds()
-	status.Budgets = l.describeBudgets()
+	status.Budgets = l.budgets.describe()
 	l.describeSupport(status)
 	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {
 		status.Refusing = err.Error()

@@ -1,13 +1,12 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -27,10 +26,8 @@ type inbox struct {
 	received    event.Millis
 	lastEvents  event.Millis // of the last that had any
 
-	pace     event.Millis
-	backlog  backlog
-	own      copies
-	contests []contest // of the twin's entry that is being merged
+	pace    event.Millis
+	backlog backlog
 }
 
 // noRoomToMerge can last until an operator makes room. Our own entries of a cut
@@ -73,7 +70,7 @@ func (l *leader) dequeue() *shardpb.Shipped {
 // merge moves as much of the inbox into an entry as there is room for.
 func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	// Two regions that each filled their windows in a cut would not fit in one. Room comes back as events age.
-	if l.lag > timing.Backlog || l.noRoomToMerge() || l.windows.Free < 0 {
+	if l.lag > timing.Backlog || l.noRoomToMerge() || l.budgets.windows.Free < 0 {
 		return nil
 	}
 	if len(l.queue) > 0 {
@@ -103,14 +100,14 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		}
 	}
 	if len(l.queue) == 0 {
-		l.own = copies{}
+		l.reconciler.own = copies{}
 		l.backlog.draining = l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) >= timing.Backlog
 	}
 	return nil
 }
 
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
-	steps := l.twinSteps(theirs, event.Millis(p.TwinSaw))
+	steps := l.fence.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
 	if len(theirs.Spans)+len(steps) == 0 {
 		return nil
@@ -119,53 +116,16 @@ func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 	p.Merged = append(p.Merged, merged)
 	// The twin knew of our entries up to Saw, and would have turned a copy away.
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
-	err := eachSpan(theirs.Spans, func(s *event.Span) error {
-		key := dedupe.KeyOf(s.Source, s.FirstSeq)
-		overlaps := l.ledger.dedupe.Overlaps(key, s)
-		if slices.ContainsFunc(overlaps, l.fromTwin) {
-			return l.mergeRepeated(p, merged, s, overlaps, known)
-		}
-		return l.mergeSpan(p, merged, key, s, overlaps, known)
-	})
-	return errors.Join(err, l.settleContests(p, merged))
+	return l.reconciler.reconcile(p, merged, theirs.Spans, known)
 }
 
-func (l *leader) fromTwin(r dedupe.Record) bool { return r.Region != l.ledger.region }
-
-// mergeSpan merges events that the twin ships for the first time. Only those of
-// our own records that are later than known can be copies of them.
-func (l *leader) mergeSpan(p *proposal, merged *shardpb.Merged, key dedupe.Key, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
-	ours := slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return l.fromTwin(r) || r.Stamp <= known })
-	if len(ours) > 0 {
-		l.contests = append(l.contests, contest{*s, ours})
-		return nil
+// entryAt returns this log's entry at a commit time, also if it is only proposed.
+func (l *leader) entryAt(stamp event.Millis) (*shardpb.Entry, error) {
+	if int64(stamp) <= l.tip.pairing.ShadowFrom {
+		return nil, wal.ErrTrimmed // a rebuilt log has only the records of these
 	}
-	merged.Fresh = appendSpan(merged.Fresh, s)
-	l.ledger.add(key, s, l.ledger.region.Twin(), event.Millis(p.Closed))
-	return nil
-}
-
-// mergeRepeated leaves out the events that the twin has shipped before. It ships
-// one again if it lost the end of its log, when a replica was abandoned, and
-// then took the resend for new.
-func (l *leader) mergeRepeated(p *proposal, merged *shardpb.Merged, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
-	key := dedupe.KeyOf(s.Source, s.FirstSeq)
-	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := make([]dedupe.Verdict, len(events))
-	for _, r := range slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !l.fromTwin(r) }) {
-		if err := l.compare(s, events, r, verdicts); err != nil {
-			return err
-		}
+	if i := slices.IndexFunc(l.proposed, func(p *proposal) bool { return event.Millis(p.Closed) == stamp }); i >= 0 {
+		return l.proposed[i].Entry, nil
 	}
-	p.noteClashes(s, verdicts)
-	for from, to := range dedupe.Runs(verdicts) {
-		if verdicts[from] == dedupe.Duplicate {
-			continue
-		}
-		part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
-		if err := l.mergeSpan(p, merged, key, part, l.ledger.dedupe.Overlaps(key, part), known); err != nil {
-			return err
-		}
-	}
-	return nil
+	return l.history.entry(stamp)
 }

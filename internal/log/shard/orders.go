@@ -32,7 +32,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 	if msg.GetDrain() || msg.GetStartOver() {
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
-		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.claimedSince(l.orders[i].proposedAt))
+		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.fence.claimedSince(l.orders[i].proposedAt))
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg})
 	}

@@ -54,7 +54,7 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
-		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt), Held: l.held, Draining: l.draining()}
+		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.fence.zonesAt), Held: l.held, Draining: l.draining()}
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
@@ -144,6 +144,7 @@ func (l *leader) adopt(p *proposal) {
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
+	l.reconciler.own = copies{}
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}
 }
 

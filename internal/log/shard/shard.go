@@ -5,8 +5,9 @@
 // and writes the outcome in an entry. Every replica applies entries to its
 // ledger, and shows them to the feed through its History.
 //
+// reconcile.go counts once what both regions took, and steps.go fences prices.
 // support.go deals with the witness.
-// ship.go carries entries to the twin, over connections that warm.go keeps ready.
+// ship.go carries entries to the twin, over connections that warmup.go keeps ready.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
 // backlog.go paces the merging of a backlog to what live traffic leaves.

@@ -69,7 +69,8 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 func (l *leader) startOver() {
 	l.env.Logger().Warn("starting the log over, to be rebuilt from the other region")
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra}
-	l.inbox, l.outbox, l.drain, l.offers = inbox{}, outbox{reading: l.reading}, drain{}, nil
+	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
+	l.fence.offers, l.reconciler.own = nil, copies{}
 	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, false, 0, l.newJudge(nil)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})
 }

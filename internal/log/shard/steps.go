@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -18,6 +19,7 @@ const maxStepBytesPerEntry = 4 << 20
 // Steps ride in entries that were being written anyway, and no throttle holds them
 // back: under overload prices matter most, and a range has only one step in flight.
 type fence struct {
+	*Shard
 	leases *lease.Table // as of the last entry proposed
 	offers []offer      // each node's latest, in the order of their coming
 	// zonesAt is a commit time by which the zone table was as it is now. See leader.greeted.
@@ -37,59 +39,71 @@ func (l *leader) takeProposal(from actor.Addr, msg *leasepb.Proposal) {
 	if msg.Claimed != nil {
 		l.learned = lease.MergeZones(l.learned, msg.Claimed)
 	}
-	if i := slices.IndexFunc(l.offers, func(o offer) bool { return o.from == from }); i >= 0 {
-		l.offers[i].Proposal = msg
+	l.fence.offer(from, msg)
+}
+
+func (f *fence) offer(from actor.Addr, msg *leasepb.Proposal) {
+	if i := slices.IndexFunc(f.offers, func(o offer) bool { return o.from == from }); i >= 0 {
+		f.offers[i].Proposal = msg
 	} else {
-		l.offers = append(l.offers, offer{from, msg})
+		f.offers = append(f.offers, offer{from, msg})
 	}
 }
 
 // acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.
-func (l *leader) acceptSteps(p *proposal) {
-	if !p.Pricing || l.draining() {
-		l.offers = nil
+func (f *fence) acceptSteps(p *proposal, draining bool) {
+	if !p.Pricing || draining {
+		f.offers = nil
 	}
-	for len(l.offers) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
-		o, first := l.offers[0], len(p.Steps)
-		l.offers = slices.Delete(l.offers, 0, 1)
+	for len(f.offers) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
+		o, first := f.offers[0], len(p.Steps)
+		f.offers = slices.Delete(f.offers, 0, 1)
 		for _, s := range o.Steps {
-			if l.leases.Accepts(s, o.ZonesSeen) && l.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
-				l.leases.Advance(s)
+			if f.leases.Accepts(s, o.ZonesSeen) && f.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
+				f.leases.Advance(s)
 				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
-					Region: uint32(l.ledger.region), CommitMs: p.Closed})
+					Region: uint32(f.ledger.region), CommitMs: p.Closed})
 			}
 		}
 		if accepted := slices.Clip(p.Steps[first:]); len(accepted) > 0 {
-			p.after = append(p.after, func() { l.confirm(o.from, accepted) })
+			p.after = append(p.after, func() { f.confirm(o.from, accepted) })
 		}
 	}
 }
 
-func (l *leader) confirm(to actor.Addr, steps []*leasepb.Step) {
-	for _, s := range steps {
-		l.stepped[s.Range] = event.Millis(s.CommitMs)
+// apply moves the fence by an entry's change of ownership.
+func (f *fence) apply(p *proposal, now time.Duration) {
+	zones := f.leases.ZonesDigest()
+	if f.leases.Apply(p.Ownership, now); f.leases.ZonesDigest() != zones {
+		f.zonesAt = event.Millis(p.Closed)
 	}
-	l.env.Send(to, &leasepb.Committed{Steps: steps})
+}
+
+func (f *fence) confirm(to actor.Addr, steps []*leasepb.Step) {
+	for _, s := range steps {
+		f.stepped[s.Range] = event.Millis(s.CommitMs)
+	}
+	f.env.Send(to, &leasepb.Committed{Steps: steps})
 }
 
 // claimedSince reports whether the holders publish under any zone terms that were raised from that time on.
-func (l *leader) claimedSince(t event.Millis) bool {
-	return l.zonesAt < t || !slices.ContainsFunc(l.leases.Snapshot().Holdings, func(h *leasepb.Holding) bool {
-		return l.stepped[h.Range] <= t
+func (f *fence) claimedSince(t event.Millis) bool {
+	return f.zonesAt < t || !slices.ContainsFunc(f.leases.Snapshot().Holdings, func(h *leasepb.Holding) bool {
+		return f.stepped[h.Range] <= t
 	})
 }
 
 // twinSteps returns a twin's entry's steps as this log is to keep them. saw is how far the twin had
 // merged this log before that entry; our zone table reaches it no later than the entry at zonesAt does.
-func (l *leader) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.Step {
+func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.Step {
 	var overruled *leasepb.Zones
-	if len(theirs.Steps) > 0 && saw < l.zonesAt {
-		overruled = l.leases.OwnZones()
+	if len(theirs.Steps) > 0 && saw < f.zonesAt {
+		overruled = f.leases.OwnZones()
 	}
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
 		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
-			Region: uint32(l.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
+			Region: uint32(f.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
 	}
 	return steps
 }

@@ -24,7 +24,7 @@ func (l *leader) renewSupport() {
 	}
 	if l.support == nil || !proto.Equal(pair, l.support.Pair) {
 		l.support = witness.NewSupport(witness.Config{Region: l.ledger.region, Pair: pair, Period: witness.Period(l.Cluster.Lease),
-			HasWitness: l.HasWitness, Nonce: l.nonce, Wall: l.Wall}, l.leases, l.env.Uptime())
+			HasWitness: l.HasWitness, Nonce: l.nonce, Wall: l.Wall}, l.fence.leases, l.env.Uptime())
 	}
 }
 
@@ -43,7 +43,7 @@ func (l *leader) hearWitness(answer *witnesspb.Answer) {
 		return
 	}
 	l.answered = true
-	if zones := lease.Withhold(answer.Zones, l.ledger.region); l.leases.WouldLearn(zones) {
+	if zones := lease.Withhold(answer.Zones, l.ledger.region); l.fence.leases.WouldLearn(zones) {
 		l.learned = lease.MergeZones(l.learned, zones)
 	}
 }
@@ -51,11 +51,11 @@ func (l *leader) hearWitness(answer *witnesspb.Answer) {
 // decideSupport must follow learnZones in an entry.
 func (l *leader) decideSupport(p *proposal, now time.Duration) {
 	change, support := l.change(), l.support
-	decision := support.Decide(l.leases, change, event.Millis(p.Closed), p.byOperator, now)
+	decision := support.Decide(l.fence.leases, change, event.Millis(p.Closed), p.byOperator, now)
 	p.decided = func() { support.Committed(decision) }
 	if change.Borrow {
 		l.env.Logger().Warn("taking over the other region's zones, as neither this log nor the witness hears it")
-	} else if l.leases.Borrowed() && support.HeldDown(now) && l.twinCanPrice() {
+	} else if l.fence.leases.Borrowed() && support.HeldDown(now) && l.twinCanPrice() {
 		l.env.Logger().Info("handing the other region's zones back")
 		change.HandOver = append(change.HandOver, uint64(zone.AllOf(l.ledger.region.Twin())))
 	}
