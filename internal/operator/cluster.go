@@ -61,6 +61,12 @@ const (
 // Statuses returns each region's view of itself. One that doesn't answer gets
 // a Status that says so, with no Node. It fails only if it is turned away.
 func (c Cluster) Statuses(ctx context.Context) (statuses [2]*apiv1.Status, err error) {
+	for r := range c {
+		if len(c[r].URLs) == 0 { // the regions may not have met when c was discovered
+			found, _ := Discover(ctx, c.URLs(), c[r].HTTP)
+			c[r].URLs = found[r].URLs
+		}
+	}
 	var errs [2]error
 	var calls sync.WaitGroup
 	for r, region := range c {

@@ -127,7 +127,7 @@ None is known that loses an event or gives a wrong count. These are about time:
 | A multiplier can wait for seconds with no fault | Once at 4affaac, for 2.45 s. Three earlier stalls of 1.0 to 1.2 s were not explained either. | Perhaps the needless handovers that 8e850c3 ended. |
 | Under load a region can take over 90 s to be healthy, which is `chaos`'s limit at its light load | 103 s after a damaged disk, 107 s in a rebuild, and 111 s after a rollback. It served meanwhile. | Standbys give way to live work, or load on slow machines. |
 | A restarted region can refuse a few requests after it has served every cell | At 16a0b70: about 20, the last 60.2 s after the start. | Its two-core machines were over 90% busy with loading standbys. Not traced further. |
-| `status --wait` may never find the twin | Once, begun in a new cluster's first second. Run again, it did. | Not traced. |
+| `status --wait` may never find the twin | Once, begun in a new cluster's first second. Run again, it did. | It looked for the regions once. It now looks again while it knows of only one. |
 
 ### Waits
 
