@@ -2,22 +2,30 @@ package client
 
 import (
 	"sync/atomic"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 )
+
+const scoutGap = 500 * time.Millisecond
+
+var processStart = time.Now()
+
+// sinceStart is a monotonic clock that fits in an atomic.
+func sinceStart() int64 { return int64(time.Since(processStart)) }
 
 // detour remembers that a shard's writes are going to the other region, so
 // that each doesn't wait to find that out.
 type detour struct{ scoutAt atomic.Int64 } // by sinceStart; 0 if there is no detour
 
-func (d *detour) begin()      { d.scoutAt.CompareAndSwap(0, sinceStart()+int64(suspectProbeGap)) }
+func (d *detour) begin()      { d.scoutAt.CompareAndSwap(0, sinceStart()+int64(scoutGap)) }
 func (d *detour) end()        { d.scoutAt.Store(0) }
 func (d *detour) taken() bool { return d.scoutAt.Load() != 0 }
 
-// scoutDue is true for one caller in each suspectProbeGap.
+// scoutDue is true for one caller in each scoutGap.
 func (d *detour) scoutDue() bool {
 	at, now := d.scoutAt.Load(), sinceStart()
-	return at != 0 && now >= at && d.scoutAt.CompareAndSwap(at, now+int64(suspectProbeGap))
+	return at != 0 && now >= at && d.scoutAt.CompareAndSwap(at, now+int64(scoutGap))
 }
 
 // scout tries the way home with a spare copy of a piece. A region that is

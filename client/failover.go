@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/route"
 )
 
 const (
@@ -30,7 +33,7 @@ type call[T any] func(context.Context, *node) (T, error)
 
 // ask makes a request until it succeeds, is refused for good, or ctx ends.
 // wait is how long the node is expected to take by design.
-func ask[T any](ctx context.Context, c *Client, via route, wait time.Duration, do call[T]) (value T, err error) {
+func ask[T any](ctx context.Context, c *Client, via choice, wait time.Duration, do call[T]) (value T, err error) {
 	err = c.retry(ctx, func(failing time.Duration) (err error) {
 		value, _, err = race(ctx, c, c.plan(via, failing), wait, do)
 		return err
@@ -39,7 +42,7 @@ func ask[T any](ctx context.Context, c *Client, via route, wait time.Duration, d
 }
 
 // plan lists the targets of a request that has found no service for so long.
-func (c *Client) plan(via route, failing time.Duration) []target {
+func (c *Client) plan(via choice, failing time.Duration) []target {
 	t := c.table.Load()
 	if failing/twinAfter%2 == 1 { // take turns: the twin may be no better off
 		return c.targets(via, t.twin, t.own)
@@ -126,120 +129,55 @@ func (c *Client) whyEnded(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// contest is the state of one race.
-type contest[T any] struct {
-	c        *Client
-	do       call[T]
-	targets  []target
-	outcomes chan outcome[T]
-	started  int       // targets asked so far
-	running  int       // of those, the ones that haven't come back
-	latest   time.Time // when the last was asked
-	failure  *Error    // the last answer, or failing that the last silence
-	alive    string    // a region that has shown life, and so isn't left
-}
-
+// outcome is that of one attempt.
 type outcome[T any] struct {
-	from  target
 	value T
 	err   error
 }
 
-// race asks the first target, and the next whenever the last has failed or
-// gone silent. Earlier attempts keep running, and the first success wins. It
-// leaves a region only if none of its nodes showed any sign of life.
+// race is one round. It asks each target at most once: the next when the last has failed, gone
+// silent or been slow for long. Earlier attempts keep running, and the first success wins.
 func race[T any](ctx context.Context, c *Client, targets []target, wait time.Duration, do call[T]) (value T, from target, err error) {
 	attempts, cancel := context.WithTimeout(ctx, raceLimit+wait)
 	defer cancel()
-	k := contest[T]{c: c, do: do, targets: targets, outcomes: make(chan outcome[T], len(targets))}
-	if !k.askNext(attempts) {
-		return value, from, cmp.Or[error](c.whyEnded(ctx), &Error{Reason: Unavailable, Message: "this process stalled before it could ask"})
-	}
-	check := time.NewTicker(c.cfg.Patience/3 + 1)
-	defer check.Stop()
-	for k.running > 0 {
-		select {
-		case o := <-k.outcomes:
+	defer context.AfterFunc(c.life, cancel)()
+	won, asked, failure := false, 0, errNoAnswer
+	s := route.Search[target, []target, outcome[T]]{Questions: [][]target{targets}, Nodes: withinRegion, Once: true,
+		Hedge: c.cfg.Patience / 3, Restraint: max(slowHedge, c.cfg.Patience) + wait, Patience: raceLimit + wait,
+		Ask: func(to target, _ [][]target, done func([]outcome[T], error)) {
+			if asked++; asked == 2 {
+				c.doubtRoutes()
+			}
+			go func() {
+				value, err := do(attempts, to.node)
+				done([]outcome[T]{{value, err}}, nil)
+			}()
+		},
+		Settle: func(_ int, t target, o *outcome[T]) bool {
 			if o.err == nil {
-				o.from.answered()
-				return o.value, o.from, nil
+				t.Heard()
+				value, from, won = o.value, t, true
+				return true
 			}
-			if ctx.Err() != nil {
-				return value, from, c.whyEnded(ctx)
+			e := t.failed(o.err)
+			if !e.silent || failure.silent { // an answer says more than a silence
+				from, failure = t, e
 			}
-			if k.lose(o).Reason != Unavailable {
-				return value, o.from, k.failure
-			}
-			if !k.askNext(attempts) && !k.anyoneAlive() {
-				return value, from, k.failure
-			}
-		case <-check.C:
-			if k.overdue(wait) && !k.askNext(attempts) && k.failure != nil && !k.failure.silent {
-				return value, from, k.failure
-			}
-		case <-c.life.Done():
-			return value, from, ErrClosed
-		}
+			return e.Reason != Unavailable
+		}}
+	if s.Run(attempts); won {
+		return value, from, nil
 	}
-	return value, from, k.failure
+	return value, from, cmp.Or[error](c.whyEnded(ctx), failure)
 }
 
-func (k *contest[T]) askNext(ctx context.Context) bool {
-	if k.started == len(k.targets) || ctx.Err() != nil {
-		return false
-	}
-	t := k.targets[k.started]
-	if k.alive != "" && t.region != "" && t.region != k.alive {
-		return false
-	}
-	k.started, k.running, k.latest = k.started+1, k.running+1, time.Now()
-	go func() {
-		value, err := k.do(ctx, t.node)
-		k.outcomes <- outcome[T]{t, value, err}
-	}()
-	return true
-}
+var errNoAnswer = &Error{Reason: Unavailable, Message: "no node answered in time", silent: true}
 
-// lose records a failed attempt.
-func (k *contest[T]) lose(o outcome[T]) *Error {
-	k.running--
-	e := errorFrom(o.from.node, o.err)
-	if e.silent {
-		k.c.suspectNode(o.from.node)
-	} else {
-		o.from.answered()
-		k.alive = o.from.region
+// withinRegion keeps to the first target's region while any of its nodes shows a sign of life.
+func withinRegion(targets []target) []target {
+	home := targets[0].region
+	if !slices.ContainsFunc(targets, func(t target) bool { return t.region == home && !t.Suspect() }) {
+		return targets
 	}
-	if !e.silent || k.failure == nil || k.failure.silent {
-		k.failure = e
-	}
-	return e
-}
-
-// anyoneAlive reports whether an attempt that is still out may yet come back.
-func (k *contest[T]) anyoneAlive() bool {
-	suspects := 0
-	for _, t := range k.targets[:k.started] {
-		if t.suspect.Load() {
-			suspects++
-		}
-	}
-	return k.running > suspects
-}
-
-// overdue reports whether the last target has had long enough.
-func (k *contest[T]) overdue(wait time.Duration) bool {
-	n, patience, waited := k.targets[k.started-1], k.c.cfg.Patience, time.Since(k.latest)
-	if waited >= patience && n.silentFor(patience) {
-		k.c.suspectNode(n.node)
-		return true
-	}
-	if n.silentFor(patience / 4) {
-		k.c.probe(n.node, patience/4)
-	}
-	if waited < max(slowHedge, patience)+wait {
-		return false
-	}
-	k.alive = n.region
-	return true
+	return slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t.region != home && t.region != "" })
 }

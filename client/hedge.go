@@ -39,7 +39,7 @@ func (b *hedgeBudget) spend(cells int) bool {
 //
 // It is for the pauses that any machine has, which are too short for race to notice
 // and say nothing of a node's health. Either replica may give out a cell's windows.
-func hedged[T any](ctx context.Context, c *Client, via route, cells int,
+func hedged[T any](ctx context.Context, c *Client, via choice, cells int,
 	first func(context.Context) (T, error), second func(ctx context.Context, slow *node) (T, error)) (T, error) {
 	c.hedges.earn(cells)
 	ctx, cancel := context.WithCancel(ctx)
@@ -65,8 +65,8 @@ func hedged[T any](ctx context.Context, c *Client, via route, cells int,
 }
 
 // avoiding returns each cell's route without one node.
-func avoiding(slow *node) func(Cell) route {
-	return func(cell Cell) route {
+func avoiding(slow *node) func(Cell) choice {
+	return func(cell Cell) choice {
 		return func(r *region) []*node {
 			return slices.DeleteFunc(slices.Clone(cellRoute(cell)(r)), func(n *node) bool { return n == slow })
 		}

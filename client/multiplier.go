@@ -39,7 +39,7 @@ func (c *Client) askOtherRegion(ctx context.Context, cell Cell, first target, re
 	if first.region != t.own.name {
 		other = t.own
 	}
-	if other != nil && c.trusts(c.best(other, cellRoute(cell))) {
+	if other != nil && c.best(other, cellRoute(cell)).trusted() {
 		limited, cancel := context.WithTimeout(ctx, slowHedge)
 		defer cancel()
 		if m, _, err := race(limited, c, c.targets(cellRoute(cell), other), 0, get); err == nil && c.admit(cell, m) {

@@ -46,7 +46,7 @@ func (o ReadOptions) wait() time.Duration {
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
 	req := &apiv1.GetCellRequest{Cell: cell.String(), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	read := func(ctx context.Context, via route) (*apiv1.Cell, error) {
+	read := func(ctx context.Context, via choice) (*apiv1.Cell, error) {
 		return ask(ctx, c, via, o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, req) })
 	}
 	via := cellRoute(cell)
@@ -97,7 +97,7 @@ func message[T any](resp *connect.Response[T], err error) (*T, error) {
 
 // group is the cells of a call that one node is asked for.
 type group struct {
-	via     route
+	via     choice
 	cells   []Cell
 	indexes []int // of each in the call
 }
@@ -112,7 +112,7 @@ func (g group) names() []string {
 
 // divide groups cells by the node that holds them. If anyReplica will do, it
 // prefers a node that is being asked already.
-func (c *Client) divide(cells []Cell, routeOf func(Cell) route, anyReplica bool) (groups []*group) {
+func (c *Client) divide(cells []Cell, routeOf func(Cell) choice, anyReplica bool) (groups []*group) {
 	own := c.table.Load().own
 	open := map[*node]*group{}
 	for i, cell := range cells {

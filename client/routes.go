@@ -39,8 +39,8 @@ type region struct {
 	spares         []*node   // any node forwards
 }
 
-// route picks the nodes of a region that can answer a request, best first.
-type route func(*region) []*node
+// choice picks the nodes of a region that can answer a request, best first.
+type choice func(*region) []*node
 
 // target is a node to ask, and its region.
 type target struct {
@@ -48,11 +48,11 @@ type target struct {
 	region string
 }
 
-func shardRoute(shard int) route {
+func shardRoute(shard int) choice {
 	return func(r *region) []*node { return r.shards[shard%len(r.shards)] }
 }
 
-func cellRoute(cell Cell) route {
+func cellRoute(cell Cell) choice {
 	return func(r *region) []*node { return r.ranges[cell.Range(len(r.ranges))] }
 }
 
@@ -60,9 +60,9 @@ func anyRoute(*region) []*node { return nil }
 
 // best returns the first trusted node on a route in the Client's own region,
 // or failing that any node of it.
-func (c *Client) best(r *region, via route) *node {
+func (c *Client) best(r *region, via choice) *node {
 	for _, nodes := range [...][]*node{via(r), r.spares} {
-		if i := slices.IndexFunc(nodes, c.trusts); i >= 0 {
+		if i := slices.IndexFunc(nodes, (*node).trusted); i >= 0 {
 			return nodes[i]
 		}
 	}
@@ -71,7 +71,7 @@ func (c *Client) best(r *region, via route) *node {
 
 // targets lists the nodes to ask in turn: the trusted ones of each region,
 // then the suspects.
-func (c *Client) targets(via route, regions ...*region) []target {
+func (c *Client) targets(via choice, regions ...*region) []target {
 	var trusted, suspects []target
 	for _, r := range regions {
 		if r == nil {
@@ -79,7 +79,7 @@ func (c *Client) targets(via route, regions ...*region) []target {
 		}
 		for _, n := range slices.Concat(via(r), r.spares) {
 			list := &suspects
-			if c.trusts(n) {
+			if n.trusted() {
 				list = &trusted
 			}
 			if t := (target{n, r.name}); !slices.Contains(*list, t) {

@@ -81,10 +81,7 @@ func (c *Client) subscribe(ctx context.Context, zone Cell, into chan<- *apiv1.Mu
 		if heard {
 			b = newBackoff()
 		}
-		failure := errorFrom(n, err)
-		if failure.silent {
-			c.suspectNode(n)
-		}
+		failure := n.failed(err)
 		pause, again := b.after(failure)
 		if !again {
 			return failure

@@ -29,8 +29,7 @@ const (
 	sweepEvery = 30 * time.Second
 )
 
-// ErrUseHTTP means that a call got no answer here, and should be made over HTTP.
-// It may have arrived; every call is safe to repeat.
+// ErrUseHTTP means that no connection was free, so the call should be made over HTTP.
 var ErrUseHTTP = errors.New("no express connection took the call")
 
 // Pool holds connections to one node. It is only ever a short cut: a call never
@@ -53,7 +52,7 @@ type connection struct {
 	swept bool // it has been idle since the last sweep
 }
 
-// Call fills answer, or returns a *refusal.Error, ctx's error or ErrUseHTTP.
+// Call fills answer, or returns a *refusal.Error, ErrUseHTTP, or why there was no answer.
 func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Message) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -75,7 +74,7 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 	case kept:
 		p.drop(c)
 		p.CloseIdle() // whatever took this one has probably taken them
-		return ErrUseHTTP
+		return err
 	}
 	p.drop(c)
 	return ctx.Err()

@@ -51,9 +51,9 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 	type answer = *relaypb.RecallResponse
 	var found answer
 	var refused *refusal.Error
-	s := search[event.Range, answer]{questions: []event.Range{q.id}, hedge: scanHedge, patience: ownerPatience,
-		nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(g.Region).ranges[id].planned) },
-		ask: func(to *peer, _ []event.Range, done func([]answer, error)) {
+	s := search[event.Range, answer]{Questions: []event.Range{q.id}, Hedge: scanHedge, Patience: ownerPatience,
+		Nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(g.Region).ranges[id].planned) },
+		Ask: func(to *peer, _ []event.Range, done func([]answer, error)) {
 			go func(ctx context.Context) {
 				if to == g.self {
 					done([]answer{g.recallHere(ctx, req)}, nil)
@@ -63,7 +63,7 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 				done([]answer{res}, err)
 			}(withoutVisit(ctx))
 		},
-		settle: func(_ int, _ *peer, a *answer) bool {
+		Settle: func(_ int, _ *peer, a *answer) bool {
 			switch r := decodeRefusal((*a).Refusal); {
 			case r == nil:
 				found = *a
@@ -73,8 +73,8 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 			}
 			return found != nil
 		},
-		enough: func(int) bool { return refused != nil }}
-	if s.run(ctx); found == nil {
+		Enough: func(int) bool { return refused != nil }}
+	if run(ctx, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", q.id))
 	}
 	size := len(found.List.GetPublications()) + len(found.Scan.GetRecords())

@@ -204,3 +204,11 @@ func (h *hub) dismiss(life context.Context, err error) {
 	}
 	h.latest = newLatest()
 }
+
+// signal leaves a token in a channel of capacity one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -147,33 +147,33 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 
 	type progress struct {
 		heard, disowned bool
-		heardAt         time.Duration // by the search's listened
+		heardAt         time.Duration // by the search's Listened
 	}
 	seen := make([]progress, len(open))
 	var s search[event.Cell, quote]
-	s = search[event.Cell, quote]{questions: cells, hedge: readHedge, patience: ownerPatience, ask: g.askQuotes,
-		nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).chiefFirst()) },
-		settle: func(at int, from *peer, q *quote) bool {
+	s = search[event.Cell, quote]{Questions: cells, Hedge: readHedge, Patience: ownerPatience, Ask: g.askQuotes,
+		Nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).chiefFirst()) },
+		Settle: func(at int, from *peer, q *quote) bool {
 			there := g.placement(region)
 			there.learn(there.rangeOf(cells[at]), from, q.refused)
 			if q.refused == nil {
 				quotes[open[at]], seen[at].disowned = *q, false
 				return true
 			}
-			seen[at] = progress{true, seen[at].disowned || q.refused.Reason == refusal.NotOwner, s.listened}
+			seen[at] = progress{true, seen[at].disowned || q.refused.Reason == refusal.NotOwner, s.Listened()}
 			return seen[at].disowned && !thorough
 		},
-		enough: func(at int) bool {
-			if remote && !seen[at].disowned && s.listened-seen[at].heardAt >= twinSilence+wanHedge { // a frozen replica may take up a hedge of it
+		Enough: func(at int) bool {
+			if remote && !seen[at].disowned && s.Listened()-seen[at].heardAt >= twinSilence+wanHedge { // a frozen replica may take up a hedge of it
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}
 			return seen[at].disowned || seen[at].heard && g.placement(region).rangeOf(cells[at]).cold
 		}}
 	if remote {
-		s.hedge = wanHedge
+		s.Hedge = wanHedge
 	}
-	s.run(ctx)
+	run(ctx, &s)
 	for at, i := range open {
 		if seen[at].disowned {
 			disowned = append(disowned, i)
@@ -193,7 +193,7 @@ func (g *Gateway) knownCut(ctx context.Context, cells []event.Cell) bool {
 		return true
 	}
 	for _, cell := range cells {
-		if slices.ContainsFunc(twin.rangeOf(cell).planned, (*peer).reachable) {
+		if slices.ContainsFunc(twin.rangeOf(cell).planned, (*peer).Reachable) {
 			return false
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/route"
 )
 
 const (
@@ -31,19 +30,8 @@ const (
 	slowCallLimit  = 10 * time.Second // for what may wait on its disk
 	idleLimit      = 30 * time.Second // after which a connection closes
 
-	probeInterval = 100 * time.Millisecond
-	probeOverdue  = 50 * time.Millisecond
-	probeLimit    = 600 * time.Millisecond
-	probeInterest = 10 * time.Second // probing stops when no request has wanted the peer for this long
-)
-
-// standing is what recent calls say about a peer. It only orders attempts.
-type standing = int32
-
-const (
-	trusted     standing = iota
-	doubted              // a probe is overdue
-	unreachable          // the last probe failed
+	probeOverdue = 50 * time.Millisecond
+	probeLimit   = 600 * time.Millisecond
 )
 
 // peer is a node of either region, this one included. Connections are made on
@@ -53,11 +41,11 @@ const (
 // Calls use HTTP/1.1, where giving up on a call closes its connection. Over
 // HTTP/2, later calls would queue on a connection that a cut had swallowed.
 type peer struct {
+	route.Health
 	name   string
 	region event.Region
 	addr   string
 
-	life      context.Context
 	transport *http.Transport
 	relay     relaypbconnect.RelayClient
 	oneOff    relaypbconnect.RelayClient // for probes: dials afresh, and so waits behind nothing
@@ -68,14 +56,11 @@ type peer struct {
 
 	calls   *admission.Budget // those that one client has to itself
 	rebuffs rebuffs
-
-	standing atomic.Int32
-	probing  atomic.Bool
-	wanted   atomic.Bool // by a request, since the prober last looked
 }
 
 func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
-	p := &peer{name: name, region: region, addr: addr, life: g.life, calls: admission.NewBudget("calls to other nodes", maxCalls)}
+	p := &peer{name: name, region: region, addr: addr, calls: admission.NewBudget("calls to other nodes", maxCalls)}
+	p.Health = route.Health{Life: g.life, Ping: p.ping, Overdue: probeOverdue, Limit: probeLimit}
 	p.transport = &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.Credentials.ForPeers()}
 	url := g.Credentials.Scheme() + "://" + addr + relayPrefix(region)
 	p.transport.Protocols = new(http.Protocols)
@@ -128,7 +113,7 @@ func call[Req, Res any](p *peer, limit time.Duration, req *Req,
 func (p *peer) note(err error) {
 	if err != nil && !connect.IsWireError(err) {
 		p.closeIdle() // whatever took this connection may have taken them
-		p.doubt()
+		p.Doubt()
 	}
 }
 
@@ -140,7 +125,7 @@ func (p *peer) closeIdle() {
 // congested returns the refusal of a client that has too many calls out to the peer.
 // If that is because the peer is frozen, the client is not to blame, and the search goes on.
 func (p *peer) congested(refused *refusal.Error) *refusal.Error {
-	if p.suspect() {
+	if p.Suspect() {
 		return errNotAnswering
 	}
 	return refused
@@ -148,75 +133,19 @@ func (p *peer) congested(refused *refusal.Error) *refusal.Error {
 
 var errBadAnswer = errors.New("a peer's answer doesn't match the question")
 
-// doubt has the peer probed, which tells a frozen node from a busy one. Unless
-// it answers promptly, it goes to the back of every queue until it does.
-func (p *peer) doubt() {
-	if p.relay != nil && p.probing.CompareAndSwap(false, true) {
-		go p.probe()
-	}
-}
-
-func (p *peer) probe() {
-	defer func() {
-		p.standing.Store(trusted)
-		sleep(p.life, probeInterval)
-		p.probing.Store(false)
-	}()
-	for lastWanted := time.Now(); time.Since(lastWanted) < probeInterest; {
-		if p.ping() == nil {
-			return
-		}
-		p.standing.Store(unreachable)
+func (p *peer) ping(ctx context.Context) error {
+	_, err := p.oneOff.Ping(ctx, connect.NewRequest(&relaypb.PingRequest{}))
+	if err != nil {
 		p.closeIdle()
-		if !sleep(p.life, probeInterval) {
-			return
-		}
-		if p.wanted.Swap(false) {
-			lastWanted = time.Now()
-		}
 	}
+	return err
 }
 
-func (p *peer) ping() error {
-	ctx, cancel := context.WithTimeout(p.life, probeLimit)
-	defer cancel()
-	outcome := make(chan error, 1)
-	go func() {
-		_, err := p.oneOff.Ping(ctx, connect.NewRequest(&relaypb.PingRequest{}))
-		outcome <- err
-	}()
-	select {
-	case err := <-outcome:
-		return err
-	case <-time.After(probeOverdue):
-		p.standing.CompareAndSwap(trusted, doubted)
-		return <-outcome
-	}
-}
+// search is how appends, reads, multipliers and scans all fail over.
+type search[Q, A any] = route.Search[*peer, Q, A]
 
-// suspect reports whether the peer is less than trusted, and keeps that opinion up to date.
-func (p *peer) suspect() bool {
-	if p.standing.Load() == trusted {
-		return false
-	}
-	p.wanted.Store(true)
-	return true
-}
-
-func (p *peer) reachable() bool { return !p.suspect() || p.standing.Load() != unreachable }
-
-// byStanding moves suspects to the back. It doesn't change nodes.
-func byStanding(nodes []*peer) []*peer {
-	if !slices.ContainsFunc(nodes, (*peer).suspect) {
-		return nodes
-	}
-	var good, suspects []*peer
-	for _, p := range nodes {
-		if p.suspect() {
-			suspects = append(suspects, p)
-		} else {
-			good = append(good, p)
-		}
-	}
-	return append(good, suspects...)
+// run gives up the request's permit while it waits.
+func run[Q, A any](ctx context.Context, s *search[Q, A]) {
+	s.Idle = releasePermit
+	s.Run(ctx)
 }

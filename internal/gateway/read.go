@@ -136,12 +136,12 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		queries[i] = query{cell, end}
 	}
 	var refused *refusal.Error
-	s := search[query, reading]{questions: queries, hedge: readHedge, patience: readPatience,
-		nodes: func(q query) []*peer { return g.selfFirst(g.placement(g.Region).rangeOf(q.cell).planned) },
-		ask: func(to *peer, queries []query, done func([]reading, error)) {
+	s := search[query, reading]{Questions: queries, Hedge: readHedge, Patience: readPatience,
+		Nodes: func(q query) []*peer { return g.selfFirst(g.placement(g.Region).rangeOf(q.cell).planned) },
+		Ask: func(to *peer, queries []query, done func([]reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
 		},
-		settle: func(i int, _ *peer, r *reading) bool {
+		Settle: func(i int, _ *peer, r *reading) bool {
 			if r.refused != nil {
 				if r.refused.Reason == refusal.Elsewhere {
 					return false
@@ -156,20 +156,20 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		}}
 	past := g.isPast(end)
 	if past {
-		s.restraint, s.patience = recountRestraint, recountPatience
+		s.Restraint, s.Patience = recountRestraint, recountPatience
 	}
-	s.enough = func(i int) bool {
+	s.Enough = func(i int) bool {
 		switch overloaded := refused != nil && refused.Reason == refusal.Overloaded; { // asking again would add to it
-		case best[i] == nil && s.expecting():
+		case best[i] == nil && s.Expecting():
 			return overloaded && !past
 		case best[i] == nil:
 			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).cold
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
-		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.expecting()
+		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.Expecting()
 		return !wanting || time.Since(start) >= watermarkWait
 	}
-	s.run(ctx)
+	run(ctx, &s)
 	for i, r := range best {
 		if r == nil && refused == nil && g.placement(g.Region).rangeOf(cells[i]).cold {
 			return nil, errLoading

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func (n *node) cell(t *testing.T, minWatermark event.Millis) *apiv1.Cell {
@@ -189,10 +190,9 @@ func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
 			t.Errorf("got %v", got)
 		}
 		frozen := asker.placement(event.East).peers[sleeper.Node]
-		if !frozen.probing.Load() {
+		if time.Sleep(probeOverdue + time.Millisecond); !frozen.Suspect() {
 			t.Error("the hedge raised no doubt, so reads would wait for the frozen node until a call to it timed out")
 		}
-		eventually(t, "later reads go around it", frozen.suspect)
 		sleeper.frozen.Store(false)
 		eventually(t, "it is asked again", func() bool { return asker.cell(t, 0).WatermarkMs == int64(testNow-7) })
 	})
@@ -353,7 +353,7 @@ func TestANodesOwnStallIsNotTheTwinsSilence(t *testing.T) {
 		w, ctx := newWorld(t), &stallingContext{Context: t.Context()}
 		w.cut.Store(true)
 		time.AfterFunc(twinSilence-time.Millisecond, func() { ctx.stall.Store(int64(time.Second)) })
-		time.AfterFunc(twinSilence+time.Second+longestPause, func() { w.cut.Store(false) })
+		time.AfterFunc(twinSilence+time.Second+timing.Poll, func() { w.cut.Store(false) })
 		m, err := w.nodes[1][1].getMultiplier(ctx, &apiv1.GetMultiplierRequest{Cell: testCell.String()})
 		if err != nil || m.OwnerRegion != "east" || ctx.stall.Load() != 0 {
 			t.Errorf("got %v, %v", m, err)

@@ -29,21 +29,21 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	client := visitOf(ctx).client
 	type page = *apiv1.ScanRangeResponse
 	var found page
-	s := search[*apiv1.ScanRangeRequest, page]{questions: []*apiv1.ScanRangeRequest{req}, hedge: scanHedge, patience: slowCallLimit,
-		nodes: func(*apiv1.ScanRangeRequest) []*peer {
+	s := search[*apiv1.ScanRangeRequest, page]{Questions: []*apiv1.ScanRangeRequest{req}, Hedge: scanHedge, Patience: slowCallLimit,
+		Nodes: func(*apiv1.ScanRangeRequest) []*peer {
 			return g.selfFirst(g.placement(g.Region).ranges[req.Range].planned)
 		},
-		ask: func(to *peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
+		Ask: func(to *peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
 			go func() {
 				res, err := g.scanAt(client, to, req)
 				done([]page{res}, err)
 			}()
 		},
-		settle: func(_ int, _ *peer, p *page) bool {
+		Settle: func(_ int, _ *peer, p *page) bool {
 			found = *p
 			return true
 		}}
-	if s.run(ctx); found == nil {
+	if run(ctx, &s); found == nil {
 		return nil, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", req.Range)
 	}
 	return found, nil

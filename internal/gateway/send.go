@@ -88,10 +88,10 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 	}
 	var tried attempts
 	full := fullDisks{}
-	s := search[part, receipt]{questions: parts, hedge: appendHedge, patience: appendPatience, restraint: appendRestraint,
-		ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
-		nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
-		settle: func(i int, from *peer, r *receipt) bool {
+	s := search[part, receipt]{Questions: parts, Hedge: appendHedge, Patience: appendPatience, Restraint: appendRestraint,
+		Ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
+		Nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
+		Settle: func(i int, from *peer, r *receipt) bool {
 			here := g.placement(g.Region)
 			replicas := &here.shards[parts[i].shard]
 			here.learn(replicas, from, r.refused)
@@ -104,7 +104,7 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 			receipts[i] = *r
 			return r.refused == nil || r.refused.Reason != refusal.Unavailable
 		}}
-	s.run(ctx)
+	run(ctx, &s)
 	releasePermit(ctx)
 	res, refused := sum(receipts)
 	switch {
