@@ -88,6 +88,10 @@ paths:
                   description: Waits up to 2 s for watermark_ms to get here.
                   schema:
                     type: string
+                - name: product
+                  in: query
+                  schema:
+                    type: string
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -111,6 +115,10 @@ paths:
                 - name: at_ms
                   in: query
                   description: If given, the answer is the publication that was in force at this time. Its partial says that a later one may be missing here.
+                  schema:
+                    type: string
+                - name: product
+                  in: query
                   schema:
                     type: string
             responses:
@@ -142,6 +150,10 @@ paths:
                 - name: to_ms
                   in: query
                   description: 'Left out: now.'
+                  schema:
+                    type: string
+                - name: product
+                  in: query
                   schema:
                     type: string
             responses:
@@ -224,6 +236,10 @@ paths:
                 - name: zone
                   in: query
                   description: 'An H3 cell of resolution 3. Left out: every zone.'
+                  schema:
+                    type: string
+                - name: product
+                  in: query
                   schema:
                     type: string
             responses:
@@ -326,7 +342,7 @@ paths:
                     format: uint32
                 - name: after
                   in: query
-                  description: The last cell of the previous page.
+                  description: The cell of the previous page's last row, in hex.
                   schema:
                     type: string
                 - name: limit
@@ -347,7 +363,7 @@ paths:
         get:
             tags:
                 - Surge
-            description: Pages through the publications of every cell of one range, and goes on as more are made.
+            description: Pages through the publications of every cell and product of one range, and goes on as more are made.
             operationId: Surge_ScanHistory
             parameters:
                 - name: range
@@ -634,6 +650,8 @@ components:
                     type: string
                 lifted_in:
                     type: string
+                product:
+                    type: string
         Cell:
             type: object
             properties:
@@ -661,6 +679,9 @@ components:
                     description: |-
                         The drivers whose latest ping in this cell before window_end_ms says available, and is within --ping-life
                          of it. Of two at one time, busy wins. It is left out if the cluster has no --ping-life.
+                product:
+                    type: string
+                    description: Empty for the default product.
         Counts:
             type: object
             properties:
@@ -704,6 +725,9 @@ components:
                 lng:
                     type: number
                     format: double
+                product:
+                    type: string
+                    description: 'One of the cluster''s --products. Left out, here and in a read or a watch: the default product.'
             description: time_ms, kind, actor and a place must be given.
         LiftCapResponse:
             type: object
@@ -784,6 +808,9 @@ components:
                 cap:
                     type: string
                     description: The id of the cap that held it down, if any.
+                product:
+                    type: string
+                    description: Empty for the default product.
         NodeStatus:
             type: object
             properties:
@@ -941,6 +968,13 @@ components:
                     type: string
                 min_watermark_ms:
                     type: string
+                product:
+                    type: string
+                products:
+                    type: array
+                    items:
+                        type: string
+                    description: 'In place of product: one for each cell.'
         ReadCellsResponse:
             type: object
             properties:
@@ -964,6 +998,13 @@ components:
                 unforwarded:
                     type: boolean
                     description: Refuses the cells that this node can't answer by itself.
+                product:
+                    type: string
+                products:
+                    type: array
+                    items:
+                        type: string
+                    description: 'In place of product: one for each cell.'
         ReadMultipliersResponse:
             type: object
             properties:
@@ -989,6 +1030,8 @@ components:
                 reason:
                     type: string
                 owner_region:
+                    type: string
+                product:
                     type: string
         RefusedClient:
             type: object
@@ -1030,6 +1073,11 @@ components:
                     type: integer
                     description: The H3 resolution of the cluster's cells.
                     format: uint32
+                products:
+                    type: array
+                    items:
+                        type: string
+                    description: Its products, besides the default one. In a packed block they are numbered from 1 in this order.
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
             type: object
@@ -1102,6 +1150,9 @@ components:
                     type: number
                     description: How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
                     format: double
+                product:
+                    type: string
+                    description: As in a cap.
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanHistoryResponse:
             type: object
@@ -1151,6 +1202,7 @@ components:
             properties:
                 cell:
                     type: string
+                    description: With its product, as in a packed block.
                 shards:
                     $ref: '#/components/schemas/Shards'
         SendRequest:
@@ -1194,6 +1246,9 @@ components:
                 id:
                     type: string
                     description: 16 hex digits, drawn at random, make the call safe to repeat. Left out, the node draws them.
+                product:
+                    type: string
+                    description: One of the cluster's --products, or "default". Left out, it covers all.
         ShardStatus:
             type: object
             properties:

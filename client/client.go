@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -32,8 +33,10 @@ import (
 type (
 	// Event is one thing that happened in one cell. Leave its Origin zero.
 	Event = event.Event
-	// Cell is an H3 cell index.
+	// Cell is an H3 cell index, for one Product.
 	Cell = event.Cell
+	// Product is a kind of ride. Give it to Cell.For, and send to or read the cell that you get.
+	Product = event.Product
 	// Millis is a Unix time in milliseconds.
 	Millis = event.Millis
 	// Kind says what happened.
@@ -168,7 +171,42 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 func (c *Client) Region() string { return c.table.Load().own.name }
 
 // Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
-func (c *Client) Resolution() int { return c.table.Load().resolution }
+func (c *Client) Resolution() int { return c.Grid().Resolution }
+
+// Grid returns the resolution of the cluster's cells, and the names of its products.
+func (c *Client) Grid() event.Grid { return c.table.Load().grid }
+
+// Product returns the one of that name, or fails with Invalid if the cluster has none such.
+func (c *Client) Product(name string) (Product, error) {
+	product, err := c.Grid().Products.Find(name)
+	if err != nil {
+		return 0, &Error{Reason: Invalid, Message: "product: " + err.Error()}
+	}
+	return product, nil
+}
+
+// CellOf returns the cell and product that a multiplier is for.
+func (c *Client) CellOf(m *apiv1.Multiplier) (Cell, error) {
+	cell, err := ParseCell(m.Cell)
+	product, unknown := c.Product(m.Product)
+	return cell.For(product), cmp.Or(err, unknown)
+}
+
+func (c *Client) productOf(cell Cell) string { return c.Grid().Products.Name(cell.Product()) }
+
+// names returns cells as a request lists them: with no products if all are the default one.
+func (c *Client) names(cells []Cell) (hexes, products []string) {
+	hexes = make([]string, len(cells))
+	for i, cell := range cells {
+		if hexes[i] = cell.String(); cell.Product() != 0 {
+			if products == nil {
+				products = make([]string, len(cells))
+			}
+			products[i] = c.productOf(cell)
+		}
+	}
+	return hexes, products
+}
 
 // Close ends every call in progress with ErrClosed. Flush producers first.
 func (c *Client) Close() {

@@ -12,7 +12,7 @@ import (
 // first. With a from of 0 it begins with the one that was in force when the history starts,
 // and with a to of 0 it goes up to now. It fails with TooOld for a time before that start.
 func (c *Client) History(ctx context.Context, cell Cell, from, to Millis) (*apiv1.ListMultipliersResponse, error) {
-	req := &apiv1.ListMultipliersRequest{Cell: cell.String(), FromMs: int64(from), ToMs: int64(to)}
+	req := &apiv1.ListMultipliersRequest{Cell: cell.String(), Product: c.productOf(cell), FromMs: int64(from), ToMs: int64(to)}
 	return ask(ctx, c, cellRoute(cell), watermarkWait, func(ctx context.Context, n *node) (*apiv1.ListMultipliersResponse, error) {
 		return message(n.api().ListMultipliers(ctx, connect.NewRequest(req)))
 	})
@@ -20,7 +20,7 @@ func (c *Client) History(ctx context.Context, cell Cell, from, to Millis) (*apiv
 
 // MultiplierAt returns the publication that was in force for a cell at a time.
 func (c *Client) MultiplierAt(ctx context.Context, cell Cell, at Millis) (*apiv1.Multiplier, error) {
-	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), AtMs: int64(at)}
+	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell), AtMs: int64(at)}
 	return ask(ctx, c, cellRoute(cell), watermarkWait, func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
 		return message(n.api().GetMultiplier(ctx, connect.NewRequest(req)))
 	})
@@ -29,7 +29,7 @@ func (c *Client) MultiplierAt(ctx context.Context, cell Cell, at Millis) (*apiv1
 // Ranges returns how many ranges the cluster's cells are hashed into.
 func (c *Client) Ranges() int { return len(c.table.Load().own.ranges) }
 
-// ScanHistory returns a page of the publications of every cell of a range. To read
+// ScanHistory returns a page of the publications of every cell and product of a range. To read
 // them all, or to follow them and miss none, page through each of the Ranges.
 func (c *Client) ScanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest) (*apiv1.ScanHistoryResponse, error) {
 	via := func(r *region) []*node { return r.ranges[int(req.Range)%len(r.ranges)] }

@@ -62,17 +62,19 @@ type Price struct {
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
 	prices, err := scatter(ctx, c.divide(cells, cellRoute, false), func(ctx context.Context, g group) ([]Price, error) {
-		req := &apiv1.ReadMultipliersRequest{Cells: g.names()}
+		req := &apiv1.ReadMultipliersRequest{}
+		req.Cells, req.Products = c.names(g.cells)
 		resp, err := ask(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
 			return message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
 		})
-		given := make(map[string]*apiv1.Multiplier, len(g.cells))
+		given := make(map[Cell]*apiv1.Multiplier, len(g.cells))
 		for _, m := range resp.GetMultipliers() {
-			given[m.Cell] = m
+			cell, _ := c.CellOf(m)
+			given[cell] = m
 		}
 		prices := make([]Price, len(g.cells))
-		for i, name := range req.Cells {
-			prices[i].Multiplier = given[name]
+		for i, cell := range g.cells {
+			prices[i].Multiplier = given[cell]
 		}
 		return prices, err
 	})

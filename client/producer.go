@@ -82,7 +82,7 @@ func (p *Producer) Source() string { return p.cfg.Source }
 // Produce gives events the next seqs and queues them. It blocks only while the
 // Client's buffer is full. If it returns an error it took none of them.
 func (p *Producer) Produce(ctx context.Context, events ...Event) (*Receipt, error) {
-	if err := (Batch{Source: p.cfg.Source, Events: events}).check(p.c.Resolution()); err != nil {
+	if err := (Batch{Source: p.cfg.Source, Events: events}).check(p.c.Grid()); err != nil {
 		return nil, err
 	}
 	if err := p.lock(ctx); err != nil {

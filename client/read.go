@@ -45,9 +45,9 @@ func (o ReadOptions) wait() time.Duration {
 
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
-	req := &apiv1.GetCellRequest{Cell: cell.String(), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
+	req := &apiv1.GetCellRequest{Cell: cell.String(), Product: c.productOf(cell), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
 	read := func(ctx context.Context, via choice) (*apiv1.Cell, error) {
-		return ask(ctx, c, via, o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, req) })
+		return ask(ctx, c, via, o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req) })
 	}
 	via := cellRoute(cell)
 	if !o.prompt() {
@@ -78,7 +78,8 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 }
 
 func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {
-	req := &apiv1.ReadCellsRequest{Cells: g.names(), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
+	req := &apiv1.ReadCellsRequest{WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
+	req.Cells, req.Products = c.names(g.cells)
 	return ask(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
 		resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
 		if err == nil && len(resp.Cells) != len(g.cells) {
@@ -100,14 +101,6 @@ type group struct {
 	via     choice
 	cells   []Cell
 	indexes []int // of each in the call
-}
-
-func (g group) names() []string {
-	names := make([]string, len(g.cells))
-	for i, cell := range g.cells {
-		names[i] = cell.String()
-	}
-	return names
 }
 
 // divide groups cells by the node that holds them. If anyReplica will do, it

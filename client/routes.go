@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 const (
@@ -29,7 +30,7 @@ type table struct {
 	own  *region
 	twin *region // nil if it is unknown, or the Client is pinned
 
-	resolution int
+	grid event.Grid
 }
 
 type region struct {
@@ -140,7 +141,7 @@ func (c *Client) informants() []target {
 
 // adopt replaces the table, and reports false if routes lacks the own region.
 func (c *Client) adopt(routes *apiv1.Routes) bool {
-	next := table{resolution: int(routes.Resolution)}
+	next := table{grid: event.Grid{Resolution: int(routes.Resolution), Products: routes.Products}}
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin

@@ -59,7 +59,7 @@ func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) {
 // then be reused. Unless it returns an error it calls done exactly once, on a
 // goroutine that done must not block.
 func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) error {
-	if err := b.check(c.Resolution()); err != nil {
+	if err := b.check(c.Grid()); err != nil {
 		return err
 	}
 	weight := int64(min(len(b.Events), c.cfg.MaxBufferedEvents))
@@ -77,7 +77,7 @@ func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) 
 	return nil
 }
 
-func (b Batch) check(resolution int) error {
+func (b Batch) check(grid event.Grid) error {
 	var problem string
 	switch {
 	case len(b.Source) == 0 || len(b.Source) > event.MaxSourceBytes:
@@ -87,15 +87,15 @@ func (b Batch) check(resolution int) error {
 	case uint64(len(b.Events)-1) > math.MaxUint64-b.FirstSeq:
 		problem = "the batch's seqs pass 2^64"
 	default:
-		return checkEvents(b.Events, resolution)
+		return checkEvents(b.Events, grid)
 	}
 	return &Error{Reason: Invalid, Message: problem}
 }
 
 // checkEvents finds what would spoil a batch, or be lost in packing it.
-func checkEvents(events []Event, resolution int) error {
+func checkEvents(events []Event, grid event.Grid) error {
 	for i := range events {
-		if refused := events[i].Check(resolution); refused != nil {
+		if refused := events[i].Check(grid); refused != nil {
 			return Error{Reason: Invalid}.blaming(i, events[i], refused.Error())
 		}
 	}

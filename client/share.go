@@ -29,10 +29,10 @@ const (
 // sharedReads turns single reads that overlap, and go to the same node, into
 // many-cell reads. A request costs a node a hundred times what a cell does.
 type sharedReads struct {
-	cells gather.Queue[string, portion[apiv1.Cell]]
+	cells gather.Queue[Cell, portion[apiv1.Cell]]
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
-	ownPrices, foreignPrices gather.Queue[string, portion[apiv1.Multiplier]]
+	ownPrices, foreignPrices gather.Queue[Cell, portion[apiv1.Multiplier]]
 	stragglers               chan struct{}
 }
 
@@ -49,19 +49,21 @@ func (c *Client) prepareSharing(n *node) {
 	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
 	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
 	s.foreignPrices.Gap, s.foreignPrices.Max = foreignGathers*gap, maxRequestCells
-	s.cells.Call = func(cells []string) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
-	s.ownPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
-		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: ownPatienceMs})
+	s.cells.Call = func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
+	s.ownPrices.Call = func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
+		return c.readSharedPrices(n, cells, ownPatienceMs)
 	}
-	s.foreignPrices.Call = func(cells []string) ([]portion[apiv1.Multiplier], error) {
-		return c.readSharedPrices(n, &apiv1.ReadMultipliersRequest{Cells: cells, PatienceMs: foreignPatienceMs})
+	s.foreignPrices.Call = func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
+		return c.readSharedPrices(n, cells, foreignPatienceMs)
 	}
 }
 
-func (c *Client) readSharedCells(n *node, cells []string) ([]portion[apiv1.Cell], error) {
+func (c *Client) readSharedCells(n *node, cells []Cell) ([]portion[apiv1.Cell], error) {
 	ctx, cancel := context.WithTimeout(c.life, slowHedge) // a range without replicas would hold it for longer
 	defer cancel()
-	resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(&apiv1.ReadCellsRequest{Cells: cells})))
+	req := new(apiv1.ReadCellsRequest)
+	req.Cells, req.Products = c.names(cells)
+	resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
 	portions := make([]portion[apiv1.Cell], len(cells))
 	if len(resp.GetCells()) == len(cells) {
 		for i, cell := range resp.Cells {
@@ -71,16 +73,18 @@ func (c *Client) readSharedCells(n *node, cells []string) ([]portion[apiv1.Cell]
 	return portions, err
 }
 
-func (c *Client) readSharedPrices(n *node, req *apiv1.ReadMultipliersRequest) ([]portion[apiv1.Multiplier], error) {
+func (c *Client) readSharedPrices(n *node, cells []Cell, patienceMs uint32) ([]portion[apiv1.Multiplier], error) {
+	req := &apiv1.ReadMultipliersRequest{PatienceMs: patienceMs}
+	req.Cells, req.Products = c.names(cells)
 	ctx, cancel := context.WithTimeout(c.life, raceLimit)
 	defer cancel()
 	resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
 	portions, given, refused := make([]portion[apiv1.Multiplier], len(req.Cells)), resp.GetMultipliers(), resp.GetRefused()
 	for i, cell := range req.Cells {
-		switch {
-		case len(given) > 0 && given[0].Cell == cell:
+		switch product := c.productOf(cells[i]); {
+		case len(given) > 0 && given[0].Cell == cell && given[0].Product == product:
 			portions[i].value, given = given[0], given[1:]
-		case len(refused) > 0 && refused[0].Cell == cell:
+		case len(refused) > 0 && refused[0].Cell == cell && refused[0].Product == product:
 			if Reason(refused[0].Reason) == NotOwner {
 				portions[i].err = &Error{Reason: NotOwner, Node: n.url, Message: refused[0].OwnerRegion + " owns the cell, and can't be reached"}
 			}
@@ -93,7 +97,7 @@ func (c *Client) readSharedPrices(n *node, req *apiv1.ReadMultipliersRequest) ([
 // share gets a cell's answer in company if there is any. One sick range can
 // spoil a shared request, so if that fails, short of overload, the cell is
 // asked for alone, and gets an outcome of its own.
-func share[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[T]], cell string, alone func() (*T, error)) (*T, error) {
+func share[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]], cell Cell, alone func() (*T, error)) (*T, error) {
 	if q.Alone() {
 		defer q.Back()
 		return alone()
@@ -109,9 +113,9 @@ func share[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[
 }
 
 // inCompany waits for a cell's portion of the next shared request, or for ctx to end.
-func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[string, portion[T]], cell string) (portion[T], error) {
+func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]], cell Cell) (portion[T], error) {
 	shared := make(chan portion[T], 1)
-	q.Ask([]string{cell}, func(portions []portion[T], err error) {
+	q.Ask([]Cell{cell}, func(portions []portion[T], err error) {
 		switch {
 		case err == nil:
 			shared <- portions[0]
@@ -149,27 +153,27 @@ func straggle[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T
 	}
 }
 
-func (c *Client) getCell(ctx context.Context, n *node, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
+func (c *Client) getCell(ctx context.Context, n *node, cell Cell, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
 	alone := func() (*apiv1.Cell, error) { return message(n.api().GetCell(ctx, connect.NewRequest(req))) }
 	if req.WindowEndMs != 0 || req.MinWatermarkMs != 0 {
 		return alone()
 	}
-	return share(ctx, n, &n.shared.cells, req.Cell, alone)
+	return share(ctx, n, &n.shared.cells, cell, alone)
 }
 
 // getMultiplier shares a request once it has learned who owns the cell's zone.
 // That is only a hint, and every answer renews it.
 func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell) (m *apiv1.Multiplier, err error) {
-	req := &apiv1.GetMultiplierRequest{Cell: cell.String()}
+	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell)}
 	alone := func() (*apiv1.Multiplier, error) { return message(n.api().GetMultiplier(ctx, connect.NewRequest(req))) }
 	owner, known := c.zoneOwners.Load(cell.Zone())
 	switch {
 	case !known:
 		m, err = alone()
 	case owner == c.Region():
-		m, err = share(ctx, n, &n.shared.ownPrices, req.Cell, alone)
+		m, err = share(ctx, n, &n.shared.ownPrices, cell, alone)
 	default:
-		m, err = share(ctx, n, &n.shared.foreignPrices, req.Cell, alone)
+		m, err = share(ctx, n, &n.shared.foreignPrices, cell, alone)
 	}
 	if err == nil && owner != m.OwnerRegion {
 		c.zoneOwners.Store(cell.Zone(), m.OwnerRegion)

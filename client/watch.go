@@ -12,12 +12,17 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 )
 
-// Watch yields the publications of a zone (an H3 cell of resolution 3), or of
+// Watch yields the default product's publications in a zone (an H3 cell of resolution 3), or of
 // every zone if it is 0, never with a lower (epoch, version) than this Client
 // has returned before. It reconnects by itself, and may then repeat a
 // publication or skip some. It ends by yielding an error, when ctx ends or the
 // request is refused for good.
 func (c *Client) Watch(ctx context.Context, zone Cell) iter.Seq2[*apiv1.Multiplier, error] {
+	return c.WatchProduct(ctx, zone, 0)
+}
+
+// WatchProduct is Watch for any one product.
+func (c *Client) WatchProduct(ctx context.Context, zone Cell, product Product) iter.Seq2[*apiv1.Multiplier, error] {
 	return func(yield func(*apiv1.Multiplier, error) bool) {
 		ctx, cancel := c.bound(ctx)
 		defer cancel()
@@ -25,7 +30,7 @@ func (c *Client) Watch(ctx context.Context, zone Cell) iter.Seq2[*apiv1.Multipli
 		var failure error
 		go func() {
 			defer close(received)
-			failure = c.subscribe(ctx, zone, received)
+			failure = c.subscribe(ctx, zone, product, received)
 		}()
 		if c.relay(ctx, received, yield) {
 			yield(nil, failure)
@@ -38,7 +43,7 @@ func (c *Client) Watch(ctx context.Context, zone Cell) iter.Seq2[*apiv1.Multipli
 func (c *Client) relay(ctx context.Context, received <-chan *apiv1.Multiplier, yield func(*apiv1.Multiplier, error) bool) bool {
 	var doubted []Cell
 	for m := range received {
-		if cell, err := ParseCell(m.Cell); err == nil {
+		if cell, err := c.CellOf(m); err == nil {
 			switch c.admitStreamed(cell, m) {
 			case admitted:
 				if !yield(m, nil) {
@@ -67,8 +72,8 @@ func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
 }
 
 // subscribe keeps a stream open, at one node after another.
-func (c *Client) subscribe(ctx context.Context, zone Cell, into chan<- *apiv1.Multiplier) error {
-	req := &apiv1.WatchMultipliersRequest{}
+func (c *Client) subscribe(ctx context.Context, zone Cell, product Product, into chan<- *apiv1.Multiplier) error {
+	req := &apiv1.WatchMultipliersRequest{Product: c.Grid().Products.Name(product)}
 	if zone != 0 {
 		req.Zone = zone.String()
 	}

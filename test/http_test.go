@@ -18,6 +18,7 @@ type event struct {
 	Kind      string `json:"kind"`
 	Actor     uint64 `json:"actor"`
 	FareCents uint32 `json:"fare_cents,omitempty"`
+	Product   string `json:"product,omitempty"`
 }
 
 type batch struct {
@@ -64,6 +65,7 @@ type reading struct {
 }
 
 type multiplier struct {
+	Product     string
 	Cell        string
 	Multiplier  float64
 	Epoch       uint64 `json:"epoch,string"`

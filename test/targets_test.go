@@ -42,7 +42,7 @@ func TestATargetInCELAndADeadbandSteerPrices(t *testing.T) {
 		`{"rules": [{"target": "free_drivers"}]}`:      "not available",
 		`{"rules": [{"deadband": 0.25}]}`:              "rules[0].deadband",
 		`{"rules": [{"smoothing": 0.5}]}`:              "smoothing",
-		`{"rules": [{"product": "xl"}]}`:               "product",
+		`{"rules": [{"product": "xl"}]}`:               "rules[0].product",
 	} {
 		err := c.steer(east, http.MethodPut, "/v1/policy", body, new(policy))
 		contains(t, fmt.Sprint(err), "400 invalid", words)

@@ -1811,7 +1811,7 @@ func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
 type ScanRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The last cell of the previous page.
+	// The cell of the previous page's last row, in hex.
 	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1923,9 +1923,10 @@ func (x *ScanRangeResponse) GetWatermarks() *Watermarks {
 }
 
 type ScanRangeResponse_Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint64                 `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Shards        *Shards                `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its product, as in a packed block.
+	Cell          uint64  `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Shards        *Shards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

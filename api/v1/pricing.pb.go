@@ -32,7 +32,9 @@ type SetCapRequest struct {
 	UntilMs int64  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	Reason  string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// 16 hex digits, drawn at random, make the call safe to repeat. Left out, the node draws them.
-	Id            string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	// One of the cluster's --products, or "default". Left out, it covers all.
+	Product       string `protobuf:"bytes,6,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *SetCapRequest) GetId() string {
 	return ""
 }
 
+func (x *SetCapRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
 type Cap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -117,6 +126,7 @@ type Cap struct {
 	LiftedMs      int64  `protobuf:"varint,9,opt,name=lifted_ms,json=liftedMs,proto3" json:"lifted_ms,omitempty"`
 	LiftedBy      string `protobuf:"bytes,10,opt,name=lifted_by,json=liftedBy,proto3" json:"lifted_by,omitempty"`
 	LiftedIn      string `protobuf:"bytes,11,opt,name=lifted_in,json=liftedIn,proto3" json:"lifted_in,omitempty"`
+	Product       string `protobuf:"bytes,12,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +234,13 @@ func (x *Cap) GetLiftedBy() string {
 func (x *Cap) GetLiftedIn() string {
 	if x != nil {
 		return x.LiftedIn
+	}
+	return ""
+}
+
+func (x *Cap) GetProduct() string {
+	if x != nil {
+		return x.Product
 	}
 	return ""
 }
@@ -422,7 +439,9 @@ type Rule struct {
 	// riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900, and free_drivers if the cluster has a --ping-life.
 	Target *string `protobuf:"bytes,6,opt,name=target,proto3,oneof" json:"target,omitempty"`
 	// How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
-	Deadband      *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`
+	Deadband *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`
+	// As in a cap.
+	Product       string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +523,13 @@ func (x *Rule) GetDeadband() float64 {
 		return *x.Deadband
 	}
 	return 0
+}
+
+func (x *Rule) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
 }
 
 type Policy struct {
@@ -783,13 +809,14 @@ var File_twinsurge_v1_pricing_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\n" +
-	"\x1atwinsurge/v1/pricing.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"z\n" +
+	"\x1atwinsurge/v1/pricing.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"\x94\x01\n" +
 	"\rSetCapRequest\x12\x10\n" +
 	"\x03max\x18\x01 \x01(\x01R\x03max\x12\x14\n" +
 	"\x05areas\x18\x02 \x03(\tR\x05areas\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"\x92\x02\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
+	"\aproduct\x18\x06 \x01(\tR\aproduct\"\xac\x02\n" +
 	"\x03Cap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\x01R\x03max\x12\x14\n" +
@@ -802,7 +829,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\tlifted_ms\x18\t \x01(\x03R\bliftedMs\x12\x1b\n" +
 	"\tlifted_by\x18\n" +
 	" \x01(\tR\bliftedBy\x12\x1b\n" +
-	"\tlifted_in\x18\v \x01(\tR\bliftedIn\"#\n" +
+	"\tlifted_in\x18\v \x01(\tR\bliftedIn\x12\x18\n" +
+	"\aproduct\x18\f \x01(\tR\aproduct\"#\n" +
 	"\x0fListCapsRequest\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\"9\n" +
 	"\x10ListCapsResponse\x12%\n" +
@@ -810,7 +838,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x0eLiftCapRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xf8\x01\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\x92\x02\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
@@ -818,7 +846,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\aweights\x18\x04 \x03(\rR\aweights\x12\x1d\n" +
 	"\acushion\x18\x05 \x01(\rH\x02R\acushion\x88\x01\x01\x12\x1b\n" +
 	"\x06target\x18\x06 \x01(\tH\x03R\x06target\x88\x01\x01\x12\x1f\n" +
-	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01B\x06\n" +
+	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01\x12\x18\n" +
+	"\aproduct\x18\b \x01(\tR\aproductB\x06\n" +
 	"\x04_maxB\a\n" +
 	"\x05_stepB\n" +
 	"\n" +

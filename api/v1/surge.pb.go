@@ -86,10 +86,12 @@ type Event struct {
 	Cell string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Kind Kind   `protobuf:"varint,3,opt,name=kind,proto3,enum=twinsurge.v1.Kind" json:"kind,omitempty"`
 	// The driver or rider. It is declared optional only so that 0 can be told from left out.
-	Actor         *uint64  `protobuf:"varint,4,opt,name=actor,proto3,oneof" json:"actor,omitempty"`
-	FareCents     uint32   `protobuf:"varint,5,opt,name=fare_cents,json=fareCents,proto3" json:"fare_cents,omitempty"`
-	Lat           *float64 `protobuf:"fixed64,6,opt,name=lat,proto3,oneof" json:"lat,omitempty"`
-	Lng           *float64 `protobuf:"fixed64,7,opt,name=lng,proto3,oneof" json:"lng,omitempty"`
+	Actor     *uint64  `protobuf:"varint,4,opt,name=actor,proto3,oneof" json:"actor,omitempty"`
+	FareCents uint32   `protobuf:"varint,5,opt,name=fare_cents,json=fareCents,proto3" json:"fare_cents,omitempty"`
+	Lat       *float64 `protobuf:"fixed64,6,opt,name=lat,proto3,oneof" json:"lat,omitempty"`
+	Lng       *float64 `protobuf:"fixed64,7,opt,name=lng,proto3,oneof" json:"lng,omitempty"`
+	// One of the cluster's --products. Left out, here and in a read or a watch: the default product.
+	Product       string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *Event) GetLng() float64 {
 		return *x.Lng
 	}
 	return 0
+}
+
+func (x *Event) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
 }
 
 // The i-th event of a batch has the identity (source, first_seq + i).
@@ -408,7 +417,8 @@ type GetCellRequest struct {
 	// A whole second. Left out: the end of the second now open.
 	WindowEndMs int64 `protobuf:"varint,2,opt,name=window_end_ms,json=windowEndMs,proto3" json:"window_end_ms,omitempty"`
 	// Waits up to 2 s for watermark_ms to get here.
-	MinWatermarkMs int64 `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
+	MinWatermarkMs int64  `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
+	Product        string `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -464,13 +474,23 @@ func (x *GetCellRequest) GetMinWatermarkMs() int64 {
 	return 0
 }
 
+func (x *GetCellRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
 type ReadCellsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Cells          []string               `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
 	WindowEndMs    int64                  `protobuf:"varint,2,opt,name=window_end_ms,json=windowEndMs,proto3" json:"window_end_ms,omitempty"`
 	MinWatermarkMs int64                  `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Product        string                 `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
+	// In place of product: one for each cell.
+	Products      []string `protobuf:"bytes,5,rep,name=products,proto3" json:"products,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadCellsRequest) Reset() {
@@ -522,6 +542,20 @@ func (x *ReadCellsRequest) GetMinWatermarkMs() int64 {
 		return x.MinWatermarkMs
 	}
 	return 0
+}
+
+func (x *ReadCellsRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
+func (x *ReadCellsRequest) GetProducts() []string {
+	if x != nil {
+		return x.Products
+	}
+	return nil
 }
 
 type ReadCellsResponse struct {
@@ -839,7 +873,9 @@ type Cell struct {
 	Shards  *Shards   `protobuf:"bytes,8,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The drivers whose latest ping in this cell before window_end_ms says available, and is within --ping-life
 	// of it. Of two at one time, busy wins. It is left out if the cluster has no --ping-life.
-	FreeDrivers   *uint64 `protobuf:"varint,9,opt,name=free_drivers,json=freeDrivers,proto3,oneof" json:"free_drivers,omitempty"`
+	FreeDrivers *uint64 `protobuf:"varint,9,opt,name=free_drivers,json=freeDrivers,proto3,oneof" json:"free_drivers,omitempty"`
+	// Empty for the default product.
+	Product       string `protobuf:"bytes,10,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,11 +973,19 @@ func (x *Cell) GetFreeDrivers() uint64 {
 	return 0
 }
 
+func (x *Cell) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
 type GetMultiplierRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// If given, the answer is the publication that was in force at this time. Its partial says that a later one may be missing here.
-	AtMs          int64 `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	AtMs          int64  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Product       string `protobuf:"bytes,3,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,13 +1034,21 @@ func (x *GetMultiplierRequest) GetAtMs() int64 {
 	return 0
 }
 
+func (x *GetMultiplierRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
 type ListMultipliersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Of published_ms, both included. With no from_ms it begins with the publication that was in force at the start of the history.
 	FromMs int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	// Left out: now.
-	ToMs          int64 `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	ToMs          int64  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	Product       string `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1102,13 @@ func (x *ListMultipliersRequest) GetToMs() int64 {
 		return x.ToMs
 	}
 	return 0
+}
+
+func (x *ListMultipliersRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
 }
 
 type ListMultipliersResponse struct {
@@ -1290,7 +1349,10 @@ type ReadMultipliersRequest struct {
 	// changing doesn't hold up the rest. Left out: about 3 s.
 	PatienceMs uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// Refuses the cells that this node can't answer by itself.
-	Unforwarded   bool `protobuf:"varint,3,opt,name=unforwarded,proto3" json:"unforwarded,omitempty"`
+	Unforwarded bool   `protobuf:"varint,3,opt,name=unforwarded,proto3" json:"unforwarded,omitempty"`
+	Product     string `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
+	// In place of product: one for each cell.
+	Products      []string `protobuf:"bytes,5,rep,name=products,proto3" json:"products,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1406,20 @@ func (x *ReadMultipliersRequest) GetUnforwarded() bool {
 		return x.Unforwarded
 	}
 	return false
+}
+
+func (x *ReadMultipliersRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
+func (x *ReadMultipliersRequest) GetProducts() []string {
+	if x != nil {
+		return x.Products
+	}
+	return nil
 }
 
 type ReadMultipliersResponse struct {
@@ -1403,6 +1479,7 @@ type Refused struct {
 	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	OwnerRegion   string                 `protobuf:"bytes,3,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
+	Product       string                 `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1535,13 @@ func (x *Refused) GetOwnerRegion() string {
 	return ""
 }
 
+func (x *Refused) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
 type Multiplier struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Cell        string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1476,7 +1560,9 @@ type Multiplier struct {
 	// The version of the policy that it was priced by.
 	PolicyVersion uint64 `protobuf:"varint,13,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	// The id of the cap that held it down, if any.
-	Cap           string `protobuf:"bytes,14,opt,name=cap,proto3" json:"cap,omitempty"`
+	Cap string `protobuf:"bytes,14,opt,name=cap,proto3" json:"cap,omitempty"`
+	// Empty for the default product.
+	Product       string `protobuf:"bytes,15,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1691,13 @@ func (x *Multiplier) GetPolicyVersion() uint64 {
 func (x *Multiplier) GetCap() string {
 	if x != nil {
 		return x.Cap
+	}
+	return ""
+}
+
+func (x *Multiplier) GetProduct() string {
+	if x != nil {
+		return x.Product
 	}
 	return ""
 }
@@ -2080,6 +2173,7 @@ type WatchMultipliersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An H3 cell of resolution 3. Left out: every zone.
 	Zone          string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	Product       string `protobuf:"bytes,2,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2117,6 +2211,13 @@ func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
 func (x *WatchMultipliersRequest) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *WatchMultipliersRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
 	}
 	return ""
 }
@@ -2163,7 +2264,9 @@ type Routes struct {
 	// The answering node's region comes first.
 	Regions []*Routes_Region `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The H3 resolution of the cluster's cells.
-	Resolution    uint32 `protobuf:"varint,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	Resolution uint32 `protobuf:"varint,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	// Its products, besides the default one. In a packed block they are numbered from 1 in this order.
+	Products      []string `protobuf:"bytes,3,rep,name=products,proto3" json:"products,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2210,6 +2313,13 @@ func (x *Routes) GetResolution() uint32 {
 		return x.Resolution
 	}
 	return 0
+}
+
+func (x *Routes) GetProducts() []string {
+	if x != nil {
+		return x.Products
+	}
+	return nil
 }
 
 type ScanHistoryResponse_Record struct {
@@ -2459,7 +2569,7 @@ var File_twinsurge_v1_surge_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsurge/v1/surge.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"\xde\x01\n" +
+	"\x18twinsurge/v1/surge.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"\xf8\x01\n" +
 	"\x05Event\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -2468,7 +2578,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\n" +
 	"fare_cents\x18\x05 \x01(\rR\tfareCents\x12\x15\n" +
 	"\x03lat\x18\x06 \x01(\x01H\x01R\x03lat\x88\x01\x01\x12\x15\n" +
-	"\x03lng\x18\a \x01(\x01H\x02R\x03lng\x88\x01\x01B\b\n" +
+	"\x03lng\x18\a \x01(\x01H\x02R\x03lng\x88\x01\x01\x12\x18\n" +
+	"\aproduct\x18\b \x01(\tR\aproductB\b\n" +
 	"\x06_actorB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lng\"\x81\x01\n" +
@@ -2490,15 +2601,18 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aByBatch\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x01 \x03(\rR\n" +
-	"duplicates\"r\n" +
+	"duplicates\"\x8c\x01\n" +
 	"\x0eGetCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12(\n" +
-	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\"v\n" +
+	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xac\x01\n" +
 	"\x10ReadCellsRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12(\n" +
-	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\"=\n" +
+	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\x12\x1a\n" +
+	"\bproducts\x18\x05 \x03(\tR\bproducts\"=\n" +
 	"\x11ReadCellsResponse\x12(\n" +
 	"\x05cells\x18\x01 \x03(\v2\x12.twinsurge.v1.CellR\x05cells\"\xbd\x01\n" +
 	"\x06Counts\x12)\n" +
@@ -2521,7 +2635,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +
-	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\xfa\x02\n" +
+	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\x94\x03\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12!\n" +
@@ -2533,15 +2647,19 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\awindows\x18\x06 \x03(\v2\x14.twinsurge.v1.WindowR\awindows\x12,\n" +
 	"\x06totals\x18\a \x01(\v2\x14.twinsurge.v1.CountsR\x06totals\x12,\n" +
 	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\x12&\n" +
-	"\ffree_drivers\x18\t \x01(\x04H\x00R\vfreeDrivers\x88\x01\x01B\x0f\n" +
-	"\r_free_drivers\"?\n" +
+	"\ffree_drivers\x18\t \x01(\x04H\x00R\vfreeDrivers\x88\x01\x01\x12\x18\n" +
+	"\aproduct\x18\n" +
+	" \x01(\tR\aproductB\x0f\n" +
+	"\r_free_drivers\"Y\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x13\n" +
-	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"Z\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x18\n" +
+	"\aproduct\x18\x03 \x01(\tR\aproduct\"t\n" +
 	"\x16ListMultipliersRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\"q\n" +
+	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"q\n" +
 	"\x17ListMultipliersResponse\x12<\n" +
 	"\fpublications\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\fpublications\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\"\x9a\x01\n" +
@@ -2564,19 +2682,22 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"multiplier\x18\x01 \x01(\v2\x18.twinsurge.v1.MultiplierR\n" +
 	"multiplier\x12\x1b\n" +
 	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x1a\n" +
-	"\brestated\x18\x03 \x01(\bR\brestated\"q\n" +
+	"\brestated\x18\x03 \x01(\bR\brestated\"\xa7\x01\n" +
 	"\x16ReadMultipliersRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
 	"patienceMs\x12 \n" +
-	"\vunforwarded\x18\x03 \x01(\bR\vunforwarded\"\x86\x01\n" +
+	"\vunforwarded\x18\x03 \x01(\bR\vunforwarded\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\x12\x1a\n" +
+	"\bproducts\x18\x05 \x03(\tR\bproducts\"\x86\x01\n" +
 	"\x17ReadMultipliersResponse\x12:\n" +
 	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\x12/\n" +
-	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"X\n" +
+	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"r\n" +
 	"\aRefused\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
-	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\"\x97\x03\n" +
+	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xb1\x03\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -2596,7 +2717,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\fwatermark_ms\x18\v \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\apartial\x18\f \x01(\bR\apartial\x12%\n" +
 	"\x0epolicy_version\x18\r \x01(\x04R\rpolicyVersion\x12\x10\n" +
-	"\x03cap\x18\x0e \x01(\tR\x03cap\"R\n" +
+	"\x03cap\x18\x0e \x01(\tR\x03cap\x12\x18\n" +
+	"\aproduct\x18\x0f \x01(\tR\aproduct\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -2627,15 +2749,17 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
-	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"-\n" +
+	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"G\n" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
-	"\x04zone\x18\x01 \x01(\tR\x04zone\"\x12\n" +
-	"\x10GetRoutesRequest\"\x95\x03\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x18\n" +
+	"\aproduct\x18\x02 \x01(\tR\aproduct\"\x12\n" +
+	"\x10GetRoutesRequest\"\xb1\x03\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
 	"resolution\x18\x02 \x01(\rR\n" +
-	"resolution\x1a@\n" +
+	"resolution\x12\x1a\n" +
+	"\bproducts\x18\x03 \x03(\tR\bproducts\x1a@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

@@ -98,3 +98,12 @@ func describeAreas(areas []string) string {
 	}
 	return fmt.Sprintf("%s and %d more", areas[0], len(areas)-1)
 }
+
+func coveredProductFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("product", "", "one of the cluster's --products, or default; left out, all")
+}
+
+// describeScope says what a cap or a rule covers.
+func describeScope(areas []string, product string) string {
+	return describeAreas(areas) + either(product == "", "", ", for "+product)
+}

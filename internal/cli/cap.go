@@ -29,11 +29,11 @@ region that took it, so set it in each with --region.`,
   twinsurge cap set 1.5 --area 40.75,-73.99,5km --for 6h --reason storm --dir /tmp/surge`,
 		Args: cobra.ExactArgs(1),
 	}
-	areas, asJSON := areaFlag(cmd), jsonFlag(cmd)
+	areas, product, asJSON := areaFlag(cmd), coveredProductFlag(cmd), jsonFlag(cmd)
 	lasts := cmd.Flags().Duration("for", 0, "end it after this long; left out, it holds until it is lifted")
 	reason := cmd.Flags().String("reason", "", "why, for whoever lists the caps")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		request := &apiv1.SetCapRequest{Reason: *reason}
+		request := &apiv1.SetCapRequest{Reason: *reason, Product: *product}
 		if request.Max, err = strconv.ParseFloat(args[0], 64); err != nil {
 			return errors.New("MAX must be a multiplier, such as 1.5")
 		}
@@ -51,7 +51,7 @@ region that took it, so set it in each with --region.`,
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), asInAPI{set})
 		}
-		return confirmed(cmd, nil, "Cap %s holds multipliers to %.1f (%s) until %s.", set.Id, set.Max, describeAreas(set.Areas), describeEnd(set))
+		return confirmed(cmd, nil, "Cap %s holds multipliers to %.1f (%s) until %s.", set.Id, set.Max, describeScope(set.Areas, set.Product), describeEnd(set))
 	})
 }
 
@@ -72,7 +72,7 @@ func newCapListCommand() *cobra.Command {
 		}
 		t := newTable(cmd.OutOrStdout(), "ID", "MAX", "WHERE", "SET", "UNTIL", "REASON")
 		for _, k := range caps {
-			t.row(k.Id, fmt.Sprintf("%.1f", k.Max), describeAreas(k.Areas), describeAct(k.CommitMs, k.SetBy, k.SetIn), describeEnd(k), strconv.Quote(k.Reason))
+			t.row(k.Id, fmt.Sprintf("%.1f", k.Max), describeScope(k.Areas, k.Product), describeAct(k.CommitMs, k.SetBy, k.SetIn), describeEnd(k), strconv.Quote(k.Reason))
 		}
 		t.flush()
 		return nil

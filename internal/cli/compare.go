@@ -62,7 +62,7 @@ func printComparison(out io.Writer, c *operator.Comparison) {
 	}
 	t = newTable(out, "CELL", "COUNTER", "EAST BEFORE", "WEST", "EAST AFTER")
 	for _, d := range c.Differences {
-		t.row(d.Cell, d.Counter, d.EastBefore, d.West, d.EastAfter)
+		t.row(describeCell(d.Cell, d.Product), d.Counter, d.EastBefore, d.West, d.EastAfter)
 	}
 	t.flush()
 	if more := c.Totals.Differ + c.Windows.Differ - len(c.Differences); more > 0 {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,6 +33,7 @@ one line, as the API gives it, under "cell" and "multiplier".`,
 	connection, asJSON := connectionFlags(cmd), jsonFlag(cmd)
 	region := regionFlag(cmd, "region", "ask only this region")
 	ago := cmd.Flags().Duration("ago", 0, "show the windows that ended this long ago")
+	product := productFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
@@ -40,7 +42,7 @@ one line, as the API gives it, under "cell" and "multiplier".`,
 		defer c.Close()
 		cells := make([]client.Cell, len(args))
 		for i, arg := range args {
-			if cells[i], err = parsePlace(arg, c.Resolution()); err != nil {
+			if cells[i], err = parseSubject(c, arg, *product); err != nil {
 				return err
 			}
 		}
@@ -60,6 +62,19 @@ func parsePlace(s string, resolution int) (client.Cell, error) {
 	}
 	return client.ParseCell(s)
 }
+
+func productFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("product", "", "one of the cluster's --products; left out, the default one")
+}
+
+// parseSubject returns the cell of a place, for the product of that name.
+func parseSubject(c *client.Client, place, name string) (client.Cell, error) {
+	cell, err := parsePlace(place, c.Resolution())
+	product, unknown := c.Product(name)
+	return cell.For(product), cmp.Or(err, unknown)
+}
+
+func describeCell(cell, product string) string { return cell + either(product == "", "", " "+product) }
 
 func get(cmd *cobra.Command, c *client.Client, cells []client.Cell, options client.ReadOptions, asJSON bool) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), dialTimeout)
@@ -96,7 +111,7 @@ func cellAsJSON(cell *apiv1.Cell, price client.Price) map[string]any {
 }
 
 func printCell(out io.Writer, cell *apiv1.Cell) {
-	fmt.Fprintf(out, "%s: windows to %s, complete to %s%s\n\n", cell.Cell, timeOfDay(cell.WindowEndMs), timeOfDay(cell.WatermarkMs),
+	fmt.Fprintf(out, "%s: windows to %s, complete to %s%s\n\n", describeCell(cell.Cell, cell.Product), timeOfDay(cell.WindowEndMs), timeOfDay(cell.WatermarkMs),
 		either(cell.Partial, " (PARTIAL: later events may be missing)", ""))
 	t := newTable(out, "", "AVAILABLE", "BUSY", "REQUESTS", "TRIPS", "FARES", "DRIVERS", "RIDERS")
 	row := func(name string, c *apiv1.Counts, drivers, riders any) {
@@ -110,7 +125,9 @@ func printCell(out io.Writer, cell *apiv1.Cell) {
 	row("  taken in east", cell.Shards.GetEast(), "", "")
 	row("  taken in west", cell.Shards.GetWest(), "", "")
 	row("  taken in both", cell.Shards.GetBoth(), "", "")
-	t.flush()
+	if t.flush(); cell.FreeDrivers != nil {
+		fmt.Fprintf(out, "\nfree drivers: %d\n", *cell.FreeDrivers)
+	}
 }
 
 func printPrice(out io.Writer, price client.Price) {

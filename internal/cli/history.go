@@ -58,10 +58,11 @@ that each was made from, its policy, and the cap that held it down.
 	}
 	from, to := timeFlag(cmd, "from", "the start; left out, all that is kept"), timeFlag(cmd, "to", "the end; left out, now")
 	at, asJSON := timeFlag(cmd, "at", "show only the publication that was in force then"), jsonFlag(cmd)
+	product := productFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("at", "from")
 	cmd.MarkFlagsMutuallyExclusive("at", "to")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		cell, err := parsePlace(args[0], c.Resolution())
+		cell, err := parseSubject(c, args[0], *product)
 		if err != nil {
 			return err
 		}
@@ -98,7 +99,7 @@ func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write the history of prices as Parquet",
-		Long: `Writes every cell's publications to FILE, one row each, with the API's names for columns.
+		Long: `Writes the publications of every cell and product to FILE, one row each, with the API's names for columns.
 ` + timeHelp + `
 It fails, though it leaves the file, if part of the span has expired or may be missing.`,
 		Example: `  twinsurge export prices.parquet --from 30m --dir /tmp/surge

@@ -58,7 +58,7 @@ func (t table) row(values ...any) {
 
 func (t table) flush() { t.w.Flush() }
 
-func either(condition bool, yes, no string) string {
+func either[T any](condition bool, yes, no T) T {
 	if condition {
 		return yes
 	}

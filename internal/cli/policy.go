@@ -41,13 +41,14 @@ func newPolicySetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set",
 		Short: "Add or change the rule for an area",
-		Long: `Changes the fields that you give in the rule that has exactly these areas. If there
-is none, it adds one: before all others, or after them if it is for everywhere.`,
+		Long: `Changes the fields that you give in the rule that has exactly these areas and product. If
+there is none, it adds one: before all others, or if it is for everywhere, after those that cover less.`,
 		Example: `  twinsurge policy set --max 3 --dir /tmp/surge
   twinsurge policy set --area 40.64,-73.78,3km --max 2 --step 0.2 --dir /tmp/surge`,
 		Args: cobra.NoArgs,
 	}
 	flags, areas, asJSON := cmd.Flags(), areaFlag(cmd), jsonFlag(cmd)
+	product := coveredProductFlag(cmd)
 	highest := flags.Float64("max", 0, "the highest multiplier")
 	step := flags.Float64("step", 0, "the most that a multiplier moves in a second")
 	weights := flags.Int32Slice("weights", nil, "of the 1, 5 and 15 minute windows")
@@ -57,11 +58,12 @@ is none, it adds one: before all others, or after them if it is for everywhere.`
 	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion", "target", "deadband")
 	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
 		cells, err := parseAreas(*areas, resolution)
-		r := &apiv1.Rule{Areas: cells}
-		if i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return slices.Equal(r.Areas, cells) }); i >= 0 {
+		r := &apiv1.Rule{Areas: cells, Product: *product}
+		if i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return slices.Equal(r.Areas, cells) && r.Product == *product }); i >= 0 {
 			r = rules[i]
 		} else if len(cells) == 0 {
-			rules = append(rules, r)
+			i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return len(r.Areas) == 0 && r.Product == "" })
+			rules = slices.Insert(rules, either(i < 0, len(rules), i), r)
 		} else {
 			rules = slices.Insert(rules, 0, r)
 		}
@@ -199,7 +201,7 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 	}
 	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION", "DEADBAND", "TARGET")
 	for i, r := range p.Rules {
-		t.row(i, describeAreas(r.Areas), either(r.Max != nil, fmt.Sprintf("%.1f", r.GetMax()), "-"), either(r.Step != nil, fmt.Sprintf("%.1f", r.GetStep()), "-"),
+		t.row(i, describeScope(r.Areas, r.Product), either(r.Max != nil, fmt.Sprintf("%.1f", r.GetMax()), "-"), either(r.Step != nil, fmt.Sprintf("%.1f", r.GetStep()), "-"),
 			either(r.Weights != nil, fmt.Sprint(r.Weights), "-"), either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "-"),
 			either(r.Deadband != nil, fmt.Sprintf("%.1f", r.GetDeadband()), "-"), cmp.Or(strings.Join(strings.Fields(r.GetTarget()), " "), "-"))
 	}

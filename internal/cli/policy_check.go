@@ -34,6 +34,7 @@ and shows the largest changes. With --json it lists every cell that would change
 		Example: `  twinsurge policy check policy.json --area 40.75,-73.99,3km --dir /tmp/surge`,
 		Args:    cobra.ExactArgs(1),
 	}
+	name := productFlag(cmd)
 	areas := cmd.Flags().StringArray("area", nil, "an H3 cell, or a circle as LAT,LNG,RADIUS in m or km; repeat for more")
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
@@ -48,6 +49,13 @@ and shows the largest changes. With --json it lists every cell that would change
 		cells, err := cellsOf(*areas, c.Resolution())
 		if err != nil {
 			return err
+		}
+		product, err := c.Product(*name)
+		if err != nil {
+			return err
+		}
+		for i := range cells {
+			cells[i] = cells[i].For(product)
 		}
 		effect, err := tryPolicy(ctx, c, book, cells)
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
 object a line, or is CSV with headings. The fields are time_ms (or time, in RFC 3339),
-cell (or lat and lng), kind, actor and fare_cents. Any other is an error. For records
+cell (or lat and lng), kind, actor, fare_cents and product. Any other is an error. For records
 of your own shape, give a --mapping: see docs/guides/mapping.md.
 
 The whole file is checked first, so a malformed record stops it before anything is sent.
@@ -60,7 +60,7 @@ func newSendCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		load.Resolution = c.Resolution()
+		load.Grid = c.Grid()
 		if *deadLetters != "" {
 			letters, err := os.OpenFile(*deadLetters, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 			if err != nil {

@@ -23,6 +23,7 @@ resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
 	}
 	connection, asJSON := connectionFlags(cmd), jsonFlag(cmd)
 	region := regionFlag(cmd, "region", "ask only this region")
+	name := productFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		zone, err := parseZone(strings.Join(args, ""))
 		if err != nil {
@@ -33,19 +34,23 @@ resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
 			return err
 		}
 		defer c.Close()
-		return watch(cmd, c, zone, *asJSON)
+		product, err := c.Product(*name)
+		if err != nil {
+			return err
+		}
+		return watch(cmd, c, zone, product, *asJSON)
 	}
 	return cmd
 }
 
 const publicationColumns = "%-10v%-18v%-14v%-9v%-9v%-12v%v\n"
 
-func watch(cmd *cobra.Command, c *client.Client, zone client.Cell, asJSON bool) error {
+func watch(cmd *cobra.Command, c *client.Client, zone client.Cell, product client.Product, asJSON bool) error {
 	out := cmd.OutOrStdout()
 	if !asJSON {
 		fmt.Fprintf(out, publicationColumns, "TIME", "CELL", "MULTIPLIER", "DEMAND", "SUPPLY", "OWNER", "EPOCH/VERSION")
 	}
-	for m, err := range c.Watch(cmd.Context(), zone) {
+	for m, err := range c.WatchProduct(cmd.Context(), zone, product) {
 		switch {
 		case cmd.Context().Err() != nil:
 			return nil

@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// Cell is an H3 cell index. The few operations needed for each event are done
+// Cell is an H3 cell index, for one Product. The few operations needed for each event are done
 // on its bits, because a call into the H3 library costs more than the rest of
 // ingest; the tests hold them against that library.
 type Cell uint64
@@ -33,7 +33,13 @@ func ParseCell(s string) (Cell, error) {
 	return Cell(v), nil
 }
 
-func (c Cell) String() string { return strconv.FormatUint(uint64(c), 16) }
+// String returns the H3 index in hex, without the product.
+func (c Cell) String() string {
+	if bare := c.For(0); bare != c && bare.Valid() {
+		c = bare
+	}
+	return strconv.FormatUint(uint64(c), 16)
+}
 
 // Resolution returns the cell's H3 resolution, 0 to 15.
 func (c Cell) Resolution() int { return int(c >> resolutionShift & 15) }
@@ -55,7 +61,7 @@ func (c Cell) Digit(resolution int) int { return int(c >> ((15 - resolution) * d
 // unusedDigits masks the digits below a resolution, which H3 fills with ones.
 func unusedDigits(resolution int) Cell { return 1<<((15-resolution)*digitBits) - 1 }
 
-// Valid reports whether c is a cell of any resolution.
+// Valid reports whether c is a bare H3 index, of any resolution.
 func (c Cell) Valid() bool {
 	const cellMode = 0x08
 	base, unused := c.Base(), unusedDigits(c.Resolution())
@@ -68,7 +74,7 @@ func (c Cell) Valid() bool {
 	return !pentagons[base] || bits.Len64(uint64(digits))%digitBits != 1
 }
 
-// Parent returns the cell of that resolution that c lies in; for a coarser c, the one at its centre.
+// Parent returns the cell of that resolution that c lies in; for a coarser c, the one at its centre. It has no product.
 func (c Cell) Parent(resolution int) Cell {
 	c &^= unusedDigits(c.Resolution()) | 15<<resolutionShift
 	return c | Cell(resolution)<<resolutionShift | unusedDigits(resolution)

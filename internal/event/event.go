@@ -91,14 +91,14 @@ type Event struct {
 // ErrNoTime is what Check says of an event whose time was left out.
 var ErrNoTime = errors.New("time_ms: it is missing: say when the event happened, in Unix milliseconds")
 
-// Check says what is wrong with an event from a sender, in a cluster of that
-// resolution. Its message starts with the field's name in the API.
-func (e *Event) Check(resolution int) error {
+// Check says what is wrong with an event from a sender.
+// Its message starts with the field's name in the API.
+func (e *Event) Check(grid Grid) error {
 	switch {
-	case !e.Cell.Valid():
-		return fmt.Errorf("cell: %v is not an H3 cell index", e.Cell)
-	case e.Cell.Resolution() != resolution:
-		return fmt.Errorf("cell: %w", e.Cell.CheckResolution(resolution))
+	case !grid.Holds(e.Cell):
+		return fmt.Errorf("cell: %x is not an H3 cell index, for a product that is declared", uint64(e.Cell))
+	case e.Cell.Resolution() != grid.Resolution:
+		return fmt.Errorf("cell: %w", e.Cell.CheckResolution(grid.Resolution))
 	case e.Time == 0:
 		return ErrNoTime
 	case e.Kind >= Kinds:

@@ -139,3 +139,18 @@ func BenchmarkBlock(b *testing.B) {
 	run("decode", func() { events, _ = DecodeBlock(events[:0], block) })
 	run("summarize", func() { Summarize(0, events) })
 }
+
+func TestAProductRidesInACellOfAnyResolutionThatHasRoom(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 50_000 {
+		bare := randomCell(r)
+		product := Product(r.IntN(MaxProducts(bare.Resolution()) + 1))
+		c := bare.For(product)
+		if c.Product() != product || c.For(0) != bare || c.String() != bare.String() || c.Zone() != bare.Zone() || c.Valid() != (product == 0) {
+			t.Fatalf("%v for product %d is %x", bare, product, uint64(c))
+		}
+		if !(Grid{Products: make(Products, product)}).Holds(c) || product > 0 && (Grid{Products: make(Products, product-1)}).Holds(c) {
+			t.Fatalf("%v for product %d is in the wrong grids", bare, product)
+		}
+	}
+}

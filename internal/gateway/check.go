@@ -83,7 +83,7 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 		}
 	}
 	for i, in := range batch.Events {
-		e, err := schema.Event(in, g.Resolution)
+		e, err := schema.Event(in, g.grid)
 		if err != nil {
 			return nil, within(err, "events[%d]", i)
 		}
@@ -109,7 +109,7 @@ func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refus
 		return nil, invalid("packed", "%v", err)
 	}
 	for i := range dst {
-		if err := dst[i].Check(g.Resolution); err != nil {
+		if err := dst[i].Check(g.grid); err != nil {
 			return nil, refusal.New(refusal.Invalid, "events[%d].%v", i, err)
 		}
 	}
@@ -133,19 +133,42 @@ func mistimed(reason refusal.Reason, i int, t event.Millis, limit time.Duration,
 		i, t, limit, side, now)
 }
 
-func (g *Gateway) parseCells(hexes []string) ([]event.Cell, error) {
+// manyCells is a request about several.
+type manyCells interface {
+	GetCells() []string
+	GetProduct() string
+	GetProducts() []string
+}
+
+func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
+	hexes, products := req.GetCells(), req.GetProducts()
+	product, refused := schema.Product("product", req.GetProduct(), g.grid)
+	if refused != nil {
+		return nil, refused
+	}
+	if len(products) > 0 && (len(products) != len(hexes) || req.GetProduct() != "") {
+		return nil, invalid("products", "give one for each of the %d cells, or else one product for all", len(hexes))
+	}
 	if len(hexes) > maxCells {
 		return nil, refusal.New(refusal.TooLarge, "cells: a request may name at most %d, and this one has %d: split it", maxCells, len(hexes))
 	}
 	cells := make([]event.Cell, len(hexes))
 	for i, hex := range hexes {
 		var err *refusal.Error
-		if cells[i], err = schema.Cell("", hex, g.Resolution); err != nil {
+		if cells[i], err = schema.Cell("", hex, g.grid.Resolution); err != nil {
 			return nil, refusal.New(err.Reason, "cells[%d]%v", i, err)
 		}
+		if len(products) > 0 {
+			if product, err = schema.Product("", products[i], g.grid); err != nil {
+				return nil, refusal.New(err.Reason, "products[%d]%v", i, err)
+			}
+		}
+		cells[i] = cells[i].For(product)
 	}
 	return cells, nil
 }
+
+func (g *Gateway) productOf(cell event.Cell) string { return g.grid.Products.Name(cell.Product()) }
 
 // invalid refuses a field. Its message starts with the field's name.
 func invalid(field, format string, args ...any) *refusal.Error {

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema/quick"
@@ -30,12 +31,12 @@ import (
 // could claim far more memory than it was charged for.
 var withoutGzip = connect.WithCompression("gzip", nil, nil)
 
-// decoder reads requests for a cluster of one resolution.
+// decoder reads requests for one cluster.
 //
 // It counts a SendRequest's events before a library decodes it. An empty event
 // takes two or three bytes on the wire and a hundred in memory, so the limit on
 // bytes alone would let one request claim most of a gigabyte.
-type decoder struct{ resolution int }
+type decoder struct{ grid event.Grid }
 
 func (d decoder) codecs() connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithCodec(protoCodec{d}), connect.WithCodec(jsonCodec{d, "json"}),
@@ -81,7 +82,7 @@ func (c protoCodec) Unmarshal(data []byte, into any) error {
 
 func (d decoder) proto(data []byte, m proto.Message) error {
 	req, isSend := m.(*apiv1.SendRequest)
-	if isSend && quick.Proto(data, d.resolution, maxEvents, req) {
+	if isSend && quick.Proto(data, d.grid, maxEvents, req) {
 		return nil
 	}
 	if isSend && oversizedProto(data) {
@@ -166,7 +167,7 @@ func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 }
 
 func (d decoder) json(data []byte, m proto.Message) error {
-	if len(bytes.TrimSpace(data)) == 0 || quick.JSON(data, d.resolution, maxEvents, m) {
+	if len(bytes.TrimSpace(data)) == 0 || quick.JSON(data, d.grid, maxEvents, m) {
 		return nil
 	}
 	_, isSend := m.(*apiv1.SendRequest)

@@ -48,8 +48,6 @@ type Config struct {
 	Exposed   bool
 	// Metrics is served at /metrics, with the gateway's own added. It may be nil.
 	Metrics *prometheus.Registry
-	// Resolution is that of the cluster's cells; 9 if zero.
-	Resolution int
 	// MaxBytesInFlight bounds the memory that requests may hold, and again that
 	// which slow subscribers may; 256 MiB if zero.
 	MaxBytesInFlight int64
@@ -78,6 +76,7 @@ const (
 // request to the next, only hints about which node to ask.
 type Gateway struct {
 	Config
+	grid  event.Grid
 	life  context.Context // ends with Close
 	close context.CancelFunc
 
@@ -91,7 +90,6 @@ type Gateway struct {
 
 // New returns a gateway that answers "unavailable" until it is given a view.
 func New(c Config) *Gateway {
-	c.Resolution = cmp.Or(c.Resolution, 9)
 	c.MaxBytesInFlight = cmp.Or(c.MaxBytesInFlight, 256<<20)
 	if c.Admission == nil {
 		c.Admission = admission.New(runtime.GOMAXPROCS(0), c.MaxBytesInFlight)
@@ -104,7 +102,7 @@ func New(c Config) *Gateway {
 	if c.Pricing == nil {
 		c.Pricing = apiv1connect.UnimplementedPricingHandler{}
 	}
-	g := &Gateway{Config: c, self: &peer{name: c.Node, region: c.Region}}
+	g := &Gateway{Config: c, grid: c.Cluster.Grid(), self: &peer{name: c.Node, region: c.Region}}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.holdings = g.newHoldings()
 	g.watches = newHub(g)

@@ -98,13 +98,13 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ err
 	q.start, q.field = now-millis(g.Cluster.PriceHistory), "from_ms"
 	switch question := req.Question.(type) {
 	case *relaypb.RecallRequest_At:
-		q.cell, refused = schema.Cell("cell", question.At.GetCell(), g.Resolution)
+		q.cell, refused = schema.Subject(question.At, g.grid)
 		q.id, q.From, q.To, q.field = q.cell.Range(g.Cluster.Ranges), event.Millis(question.At.GetAtMs()), event.Millis(question.At.GetAtMs()), "at_ms"
 		if q.From > now+millis(g.Cluster.MaxAhead) {
 			refused = refusal.New(refusal.TooNew, "at_ms: it is %d ms in the future; leave it out for the present multiplier", q.From-now)
 		}
 	case *relaypb.RecallRequest_List:
-		q.cell, refused = schema.Cell("cell", question.List.GetCell(), g.Resolution)
+		q.cell, refused = schema.Subject(question.List, g.grid)
 		q.id, q.From, q.To = q.cell.Range(g.Cluster.Ranges), event.Millis(question.List.GetFromMs()), event.Millis(question.List.GetToMs())
 	default:
 		refused = g.parseScan(req.GetScan(), &q)
@@ -190,9 +190,9 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	case *relaypb.RecallRequest_At:
 		res.At, err = g.inForce(view, &q, watermark, watermark < complete)
 	case *relaypb.RecallRequest_List:
-		res.List, err = listed(view, &q, watermark < complete)
+		res.List, err = g.listed(view, &q, watermark < complete)
 	default:
-		res.Scan, err = scanned(view, &q, watermark)
+		res.Scan, err = g.scanned(view, &q, watermark)
 	}
 	return res, err
 }
@@ -203,40 +203,40 @@ func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Mi
 		r = &history.Record{Publication: board.Publication{Watermark: min(watermark, q.To)}, Region: g.Cluster.Home(q.cell.Zone())}
 		r.Cell, r.Value, r.Previous = q.cell, rule.Par, rule.Par
 	}
-	m := recorded(r)
+	m := g.recorded(r)
 	m.Partial = incomplete
 	return m, err
 }
 
-func listed(view history.View, q *recollection, incomplete bool) (*apiv1.ListMultipliersResponse, error) {
+func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*apiv1.ListMultipliersResponse, error) {
 	res, from := &apiv1.ListMultipliersResponse{Partial: incomplete}, q.From
 	if from == 0 {
 		first, err := view.At(q.cell, q.start)
 		if from = q.start + 1; err != nil {
 			return nil, err
 		} else if first != nil {
-			res.Publications = append(res.Publications, recorded(first))
+			res.Publications = append(res.Publications, g.recorded(first))
 		}
 	}
 	records, err := view.Between(q.cell, from, q.To, maxListed)
 	for i := range records {
-		res.Publications = append(res.Publications, recorded(&records[i]))
+		res.Publications = append(res.Publications, g.recorded(&records[i]))
 	}
 	return res, err
 }
 
-func scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {
+func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {
 	page, err := view.Next(q.Query)
 	res := &apiv1.ScanHistoryResponse{Cursor: fmt.Sprintf(cursorForm, page.Next[0], page.Next[1]), More: page.More, Skipped: page.Skipped,
 		WatermarkMs: int64(watermark), FromMs: int64(view.Start())}
 	for i := range page.Records {
 		r := &page.Records[i]
-		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})
+		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: g.recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})
 	}
 	return res, err
 }
 
 // recorded returns a publication as it was when it was made, and so the same from either region.
-func recorded(r *history.Record) *apiv1.Multiplier {
-	return (&quote{Publication: r.Publication, region: r.Region, node: r.Node}).message(r.Since())
+func (g *Gateway) recorded(r *history.Record) *apiv1.Multiplier {
+	return g.message(&quote{Publication: r.Publication, region: r.Region, node: r.Node}, r.Since())
 }

@@ -69,7 +69,7 @@ func (g *Gateway) clientTLS() *tls.Config {
 func (g *Gateway) Handler() http.Handler { return g.handler }
 
 func (g *Gateway) newHandler() http.Handler {
-	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), decoder: decoder{g.Resolution},
+	r := &router{gateway: g, meters: g.newMeters(), mux: http.NewServeMux(), decoder: decoder{g.grid},
 		framed: map[protoreflect.MethodDescriptor]framedHandler{}, rest: runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
 			runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
 				writeError(w, status, noSuchCall(r))

@@ -39,8 +39,8 @@ func newHub(g *Gateway) *hub {
 		byZone: map[event.Cell][]*subscriber{}}
 }
 
-func (h *hub) join(zone event.Cell, client admission.Client) *subscriber {
-	s := &subscriber{zone: zone, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
+func (h *hub) join(zone event.Cell, product event.Product, client admission.Client) *subscriber {
+	s := &subscriber{zone: zone, product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.byZone) == 0 {
@@ -133,7 +133,7 @@ func (h *hub) deliver(life context.Context, r event.Range, step *board.Step) {
 		for i := range list {
 			q, zone := quote{Publication: step.Publication(&list[i]), region: step.Region, node: step.Node}, list[i].Cell.Zone()
 			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
-				h.mark(zone, h.latest.keep(&q))
+				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
 			}
 		}
 	}
@@ -172,10 +172,12 @@ func (h *hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
 	return epoch == h.epochs[zone][r]
 }
 
-func (h *hub) mark(zone event.Cell, slot int) {
+func (h *hub) mark(zone event.Cell, product event.Product, slot int) {
 	for _, list := range [][]*subscriber{h.byZone[zone], h.byZone[everyZone]} {
 		for _, s := range list {
-			s.mark(slot)
+			if s.product == product {
+				s.mark(slot)
+			}
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 	if req.AtMs != 0 {
 		return g.multiplierAt(ctx, req)
 	}
-	cell, refused := schema.Cell("cell", req.Cell, g.Resolution)
+	cell, refused := schema.Subject(req, g.grid)
 	if refused != nil {
 		return nil, refused
 	}
@@ -61,11 +61,11 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 	if q.refused != nil {
 		return nil, q.refused
 	}
-	return q.message(g.Clock.Now()), nil
+	return g.message(&q, g.Clock.Now()), nil
 }
 
 func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultipliersRequest) (*apiv1.ReadMultipliersResponse, error) {
-	cells, err := g.parseCells(req.Cells)
+	cells, err := g.parseCells(req)
 	if err != nil {
 		return nil, err
 	}
@@ -93,9 +93,10 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
 	for i := range quotes {
 		if q := &quotes[i]; q.refused == nil {
-			res.Multipliers = append(res.Multipliers, q.message(now))
+			res.Multipliers = append(res.Multipliers, g.message(q, now))
 		} else {
-			res.Refused = append(res.Refused, &apiv1.Refused{Cell: cells[i].String(), Reason: string(q.refused.Reason), OwnerRegion: q.region.String()})
+			res.Refused = append(res.Refused, &apiv1.Refused{Cell: cells[i].String(), Product: g.productOf(cells[i]),
+				Reason: string(q.refused.Reason), OwnerRegion: q.region.String()})
 		}
 	}
 	return res, nil
@@ -226,8 +227,8 @@ func (g *Gateway) quoteHere(cell event.Cell) quote {
 	return quote{p, g.Region, g.Node, refusalOf(err)}
 }
 
-func (q *quote) message(now event.Millis) *apiv1.Multiplier {
-	return &apiv1.Multiplier{Cell: q.Cell.String(), Multiplier: q.Value.Float(), Previous: q.Previous.Float(),
+func (g *Gateway) message(q *quote, now event.Millis) *apiv1.Multiplier {
+	return &apiv1.Multiplier{Cell: q.Cell.String(), Product: g.productOf(q.Cell), Multiplier: q.Value.Float(), Previous: q.Previous.Float(),
 		Demand: q.Demand, Supply: q.Supply, Epoch: uint64(q.Epoch), Version: q.Version,
 		OwnerRegion: q.region.String(), OwnerNode: q.node, PublishedMs: int64(q.Published),
 		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now), PolicyVersion: q.Policy, Cap: register.CapID(q.Cap)}

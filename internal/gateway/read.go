@@ -50,7 +50,7 @@ type reading struct {
 }
 
 func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
-	cell, refused := schema.Cell("cell", req.Cell, g.Resolution)
+	cell, refused := schema.Subject(req, g.grid)
 	if refused != nil {
 		return nil, refused
 	}
@@ -62,7 +62,7 @@ func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv
 }
 
 func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*apiv1.ReadCellsResponse, error) {
-	cells, err := g.parseCells(req.Cells)
+	cells, err := g.parseCells(req)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)
-		if g.Cluster.PingLife > 0 {
+		if answers[i].Product = g.productOf(cells[i]); g.Cluster.PingLife > 0 {
 			answers[i].FreeDrivers = &r.FreeDrivers
 		}
 	}

@@ -267,7 +267,7 @@ func TestAManyCellReadNeedNotWaitForItsSlowestCell(t *testing.T) {
 		w.set(func() { w.publisher[0] = -1 })
 		time.AfterFunc(ownerPatience-time.Second, func() { w.set(func() { w.publisher[0] = 1 }) })
 		if _, got := w.nodes[0][1].curl(t, "/v1/multipliers:read", `{"cells":["892a100d2c3ffff"],"patience_ms":20}`); got !=
-			`{"multipliers":[],"refused":[{"cell":"892a100d2c3ffff","reason":"unavailable","owner_region":"east"}]}` {
+			`{"multipliers":[],"refused":[{"cell":"892a100d2c3ffff","reason":"unavailable","owner_region":"east","product":""}]}` {
 			t.Errorf("got %s", got)
 		}
 	})

@@ -94,7 +94,7 @@ func (r relay) parts(req *relaypb.AppendRequest) (parts []part, size int, ok boo
 }
 
 func (r relay) Read(ctx context.Context, req *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error) {
-	cells, ok := checkCells(req.Msg.Cells)
+	cells, ok := r.checkCells(req.Msg.Cells)
 	if !ok || len(req.Msg.Ends) != len(cells) {
 		return nil, errMalformed
 	}
@@ -111,7 +111,7 @@ func (r relay) Read(ctx context.Context, req *connect.Request[relaypb.ReadReques
 }
 
 func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
-	cells, ok := checkCells(req.Msg.Cells)
+	cells, ok := r.checkCells(req.Msg.Cells)
 	if !ok {
 		return nil, errMalformed
 	}
@@ -133,13 +133,13 @@ func (r relay) Scan(_ context.Context, req *connect.Request[apiv1.ScanRangeReque
 	return connect.NewResponse(res), nil
 }
 
-func checkCells(raw []uint64) ([]event.Cell, bool) {
+func (r relay) checkCells(raw []uint64) ([]event.Cell, bool) {
 	if len(raw) > maxBatch {
 		return nil, false
 	}
 	cells := make([]event.Cell, len(raw))
 	for i, v := range raw {
-		if cells[i] = event.Cell(v); !cells[i].Valid() {
+		if cells[i] = event.Cell(v); !r.g.grid.Holds(cells[i]) {
 			return nil, false
 		}
 	}

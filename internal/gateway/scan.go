@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -54,8 +55,9 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 		return 0, 0, invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
 	}
 	if req.After != "" {
-		if after, err = event.ParseCell(req.After); err != nil {
-			return 0, 0, invalid("after", "%v", err)
+		raw, err := strconv.ParseUint(req.After, 16, 64)
+		if after = event.Cell(raw); err != nil || !g.grid.Holds(after) {
+			return 0, 0, invalid("after", "give the cell of the previous page's last row, in hex")
 		}
 	}
 	return after, int(min(cmp.Or(req.Limit, defaultScanRows), maxScanRows)), nil

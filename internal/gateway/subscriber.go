@@ -78,10 +78,11 @@ func (l *latest) at(slot int) quote {
 // sent. So however slowly it reads, it costs about a byte a cell, and is given what
 // is newest when a cell is due. Pages alternate, so that no cell starves.
 type subscriber struct {
-	zone   event.Cell // zero for every zone
-	client admission.Client
-	budget *admission.Budget
-	wake   chan struct{}
+	zone    event.Cell // zero for every zone
+	product event.Product
+	client  admission.Client
+	budget  *admission.Budget
+	wake    chan struct{}
 
 	unsent map[int]uint64 // by page
 	queue  []int          // those pages, the longest waiting first

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -28,13 +29,17 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if err != nil {
 		return err
 	}
+	product, refused := schema.Product("product", req.Product, g.grid)
+	if refused != nil {
+		return refused
+	}
 	if err := g.placed(); err != nil {
 		return err
 	}
 	if conn, ok := connectionOf(ctx); ok {
 		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
 	}
-	s := g.watches.join(zone, visitOf(ctx).client)
+	s := g.watches.join(zone, product, visitOf(ctx).client)
 	defer g.watches.leave(s)
 	quiet := time.NewTimer(quickCallLimit) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
 	defer quiet.Stop()
@@ -56,7 +61,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		}
 		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(quotes))
 		for i := range quotes {
-			messages[i] = quotes[i].message(now)
+			messages[i] = g.message(&quotes[i], now)
 		}
 		if err := send(messages); err != nil {
 			return err

@@ -269,7 +269,7 @@ func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		hub, cells := newWorld(t).nodes[0][0].watches, cellsAround(1200)
 		hub.maxCells = 1000
-		slow, prompt := hub.join(everyZone, "slow"), hub.join(everyZone, "prompt")
+		slow, prompt := hub.join(everyZone, 0, "slow"), hub.join(everyZone, 0, "prompt")
 		defer hub.leave(slow)
 		defer hub.leave(prompt)
 		for some := range slices.Chunk(cells, 100) {

@@ -130,7 +130,7 @@ func (n *node) build() (err error) {
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, PeerDial: n.dial,
 		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Memory: func() int64 { return n.memory.read().Limit },
-		Resolution: n.Cluster.Resolution, Logger: n.logger,
+		Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report,
 			Levels: n.actors.Prices.Levels, TargetFailures: n.actors.Prices.TargetFailures})})
 	fix := n.fixSettings

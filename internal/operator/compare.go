@@ -32,6 +32,8 @@ type Comparison struct {
 	Totals      Tally        `json:"totals"`  // of every cell
 	Windows     Tally        `json:"windows"` // of a sample of cells, at each of a few times
 	Differences []Difference `json:"differences"`
+
+	products event.Products
 }
 
 // Tally counts the outcomes of a comparison.
@@ -45,6 +47,7 @@ type Tally struct {
 // Difference is the first counter of a cell in which west lies outside east's values.
 type Difference struct {
 	Cell       string `json:"cell"`
+	Product    string `json:"product,omitempty"`
 	Counter    string `json:"counter"`
 	EastBefore uint64 `json:"east_before"`
 	West       uint64 `json:"west"`
@@ -74,7 +77,11 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 	if err != nil {
 		return nil, fmt.Errorf("reading east: %w", err)
 	}
-	result := &Comparison{Differences: []Difference{}}
+	routes, err := ask(ctx, c[event.East], node.GetRoutes, new(apiv1.GetRoutesRequest))
+	if err != nil {
+		return nil, fmt.Errorf("east: %w", err)
+	}
+	result := &Comparison{Differences: []Difference{}, products: routes.Products}
 	var sample []event.Cell
 	group, done := max(1, groupCells/(1+len(first))), 0
 	for ranges := range slices.Chunk(status.Ranges, group) {
@@ -88,20 +95,16 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 			progress(fmt.Sprintf("compared %d of %d ranges", done, len(status.Ranges)))
 		}
 	}
-	if err := c.compareWindows(ctx, sample[:min(len(sample), sampleCells)], result); err != nil {
+	if err := c.compareWindows(ctx, sample[:min(len(sample), sampleCells)], int(routes.Resolution), result); err != nil {
 		return nil, err
 	}
 	result.Agree = len(result.Differences) == 0
 	return result, nil
 }
 
-func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, result *Comparison) error {
-	routes, err := ask(ctx, c[event.East], node.GetRoutes, new(apiv1.GetRoutesRequest))
-	if err != nil {
-		return fmt.Errorf("east: %w", err)
-	}
+func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, resolution int, result *Comparison) error {
 	// Early releases took cells of any resolution. Those keep their totals, but can't be read.
-	cells = slices.DeleteFunc(cells, func(cell event.Cell) bool { return cell.Resolution() != int(routes.Resolution) })
+	cells = slices.DeleteFunc(cells, func(cell event.Cell) bool { return cell.Resolution() != resolution })
 	if len(cells) == 0 {
 		return nil
 	}
@@ -111,7 +114,7 @@ func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, result 
 	}
 	for i, age := range windowAges {
 		end := (now - age.Milliseconds()) / 1000 * 1000
-		reads, err := c.sandwich(ctx, readWindows(cells, end))
+		reads, err := c.sandwich(ctx, readWindows(cells, result.products, end))
 		if i > 0 && final(err) {
 			break // the cluster keeps less history than this
 		} else if err != nil {
@@ -174,7 +177,8 @@ func (s sandwich) judge(result *Comparison, tally *Tally, counter func(int) stri
 		case i >= 0:
 			tally.Differ++
 			if len(result.Differences) < maxDifferences {
-				result.Differences = append(result.Differences, Difference{cell.String(), counter(i), before[i], west[i], after[i]})
+				result.Differences = append(result.Differences, Difference{cell.String(), result.products.Name(cell.Product()),
+					counter(i), before[i], west[i], after[i]})
 			}
 		case slices.Equal(before, after):
 			tally.Equal++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -80,15 +81,15 @@ func scanRange(ctx context.Context, r Region, which uint32, upToMs int64) (snaps
 		for _, row := range page.Rows {
 			cells[event.Cell(row.Cell)] = appendCounts(nil, row.Shards.GetEast(), row.Shards.GetWest(), row.Shards.GetBoth())
 		}
-		after = event.Cell(page.Rows[len(page.Rows)-1].Cell).String()
+		after = strconv.FormatUint(page.Rows[len(page.Rows)-1].Cell, 16)
 	}
 }
 
-func readWindows(cells []event.Cell, endMs int64) reader {
+func readWindows(cells []event.Cell, products event.Products, endMs int64) reader {
 	return func(ctx context.Context, r Region, upToMs int64) (snapshot, error) {
 		request := &apiv1.ReadCellsRequest{WindowEndMs: endMs, MinWatermarkMs: upToMs}
 		for _, cell := range cells {
-			request.Cells = append(request.Cells, cell.String())
+			request.Cells, request.Products = append(request.Cells, cell.String()), append(request.Products, products.Name(cell.Product()))
 		}
 		response, err := caughtUp(ctx, r, node.ReadCells, request, upToMs, func(response *apiv1.ReadCellsResponse) int64 {
 			least := upToMs

@@ -20,6 +20,7 @@ type Cluster struct {
 	Shards       int                         // replicated logs in each region
 	Ranges       int                         // parts that the cells are hashed into
 	Resolution   int                         // of the cells
+	Products     event.Products              // besides the default one
 	MaxAge       time.Duration               // older events are refused
 	MaxAhead     time.Duration               // and so are events further in the future
 	History      time.Duration               // how far back a window may end
@@ -45,6 +46,11 @@ func (c *Cluster) Home(zone event.Cell) event.Region {
 		return r
 	}
 	return event.Region(zone.Range(2))
+}
+
+// Grid returns the cells that the cluster counts.
+func (c *Cluster) Grid() event.Grid {
+	return event.Grid{Resolution: c.Resolution, Products: c.Products}
 }
 
 // Fingerprint differs whenever the settings do.
@@ -73,6 +79,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("ranges must be from the number of shards to %d", maxRanges)
 	case c.Resolution < 1 || c.Resolution > 15:
 		return errors.New("the resolution must be from 1 to 15")
+	case len(c.Products) > event.MaxProducts(c.Resolution):
+		return fmt.Errorf("cells of resolution %d have room for %d products", c.Resolution, event.MaxProducts(c.Resolution))
 	case c.MaxAge < time.Second || c.MaxAge > maxAge:
 		return fmt.Errorf("the age limit must be from 1s to %v", maxAge)
 	case c.MaxAhead < time.Second || c.MaxAhead > 10*time.Minute:

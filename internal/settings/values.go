@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,7 @@ func (c *Cluster) Flags() *flag.FlagSet {
 	f.IntVar(&c.Shards, "shards", c.Shards, "replicated logs in each region")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "parts that cells are hashed into; at least the most nodes a region will have")
 	f.IntVar(&c.Resolution, "resolution", c.Resolution, "H3 resolution of the cells")
+	f.Var((*products)(&c.Products), "products", "`names` such as pool,xl: each has its own windows and multiplier in every cell")
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "older events are refused")
 	f.DurationVar(&c.MaxAhead, "max-ahead", c.MaxAhead, "events further in the future are refused")
 	f.DurationVar(&c.History, "history", c.History, "how far back a window may end")
@@ -138,6 +140,24 @@ func (w *weights) Set(text string) (err error) {
 		w[i], err = strconv.ParseUint(strings.TrimSpace(numbers[i]), 10, 64)
 	}
 	return err
+}
+
+type products event.Products
+
+var productName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,31}$`)
+
+func (p *products) String() string { return strings.Join(*p, ",") }
+
+// Set sorts the names, so that their order in the flag means nothing.
+func (p *products) Set(text string) error {
+	names := strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' })
+	for _, name := range names {
+		if !productName.MatchString(name) || name == event.DefaultProductName {
+			return fmt.Errorf("%.64q can't name a product: use up to 32 letters, digits and _.- and leave out %q, which is always there", name, event.DefaultProductName)
+		}
+	}
+	*p = slices.Compact(slices.Sorted(slices.Values(names)))
+	return nil
 }
 
 type homes map[event.Cell]event.Region

@@ -67,7 +67,7 @@ type SurgeClient interface {
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
 	// Lists a cell's publications, from the history. Either region has those of both.
 	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
-	// Pages through the publications of every cell of one range, and goes on as more are made.
+	// Pages through the publications of every cell and product of one range, and goes on as more are made.
 	ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error)
 	// Send for a busy sender: a message costs a node far less than a call. Each is answered
 	// once, in any order, and a refusal doesn't end the stream. If the stream ends, send the
@@ -241,7 +241,7 @@ type SurgeHandler interface {
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
 	// Lists a cell's publications, from the history. Either region has those of both.
 	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
-	// Pages through the publications of every cell of one range, and goes on as more are made.
+	// Pages through the publications of every cell and product of one range, and goes on as more are made.
 	ScanHistory(context.Context, *connect.Request[v1.ScanHistoryRequest]) (*connect.Response[v1.ScanHistoryResponse], error)
 	// Send for a busy sender: a message costs a node far less than a call. Each is answered
 	// once, in any order, and a refusal doesn't end the stream. If the stream ends, send the

@@ -5,7 +5,7 @@ import re
 import secrets
 import threading
 import time
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from ._nodes import Call, Error, Node, by_standing
 
@@ -43,6 +43,8 @@ class Client:
     A call is retried for timeout seconds, and a node is passed over once it has
     been silent for patience seconds. Answers are the API's JSON, with ints for its
     64-bit strings. A call that fails raises Error.
+
+    An event, a read or a watch that names no product is for the default one.
 
     With streams, sends and the reads of windows and present multipliers go over
     gRPC streams, which needs the packages grpcio and protobuf.
@@ -90,7 +92,7 @@ class Client:
         return ack
 
     def cell(self, cell, **options):
-        """Reads a cell's windows. The options are window_end_ms and min_watermark_ms."""
+        """Reads a cell's windows. The options are product, window_end_ms and min_watermark_ms."""
         return self.cells([cell], **options)[0]
 
     def cells(self, cells, **options):
@@ -102,12 +104,12 @@ class Client:
             options["window_end_ms"] = readings[0]["window_end_ms"]
         return readings
 
-    def multiplier(self, cell):
+    def multiplier(self, cell, *, product=""):
         """Reads a multiplier, never with a lower (epoch, version) than this client has returned.
 
         In a cut it asks the owning region itself, and fails at once with "not_owner" if it can't.
         """
-        call = Call(f"/v1/cells/{quote(cell, safe='')}/multiplier", streamed=("ReadStream", "multiplier", {"cell": cell}))
+        call = Call(_path(cell, "multiplier", product=product), streamed=("ReadStream", "multiplier", {"cell": cell, "product": product}))
 
         def from_either_region(failing):
             failures = []
@@ -126,12 +128,12 @@ class Client:
 
         return self._retry(from_either_region)
 
-    def watch(self, zone=None):
+    def watch(self, zone=None, *, product=""):
         """Yields the publications of a zone, or of all, in the order that multiplier promises.
 
         It reconnects for as long as it is iterated, and may then repeat a publication or skip some.
         """
-        path = "/v1/multipliers:watch" + (f"?zone={quote(zone, safe='')}" if zone else "")
+        path = "/v1/multipliers:watch" + _query(zone=zone, product=product)
         served = time.monotonic()
         while True:
             self._refresh_routes()
@@ -146,23 +148,25 @@ class Client:
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.05, 0.25))
 
-    def history(self, cell, from_ms=0, to_ms=0):
+    def history(self, cell, from_ms=0, to_ms=0, *, product=""):
         """Reads a cell's "publications" from one time to another, the oldest first, and whether that is "partial".
 
         Without from_ms it gives all that is kept. An earlier time fails with "too_old".
         """
-        return self._ask(f"/v1/cells/{quote(cell, safe='')}/multipliers?from_ms={from_ms}&to_ms={to_ms}")
+        return self._ask(_path(cell, "multipliers", from_ms=from_ms, to_ms=to_ms, product=product))
 
-    def multiplier_at(self, cell, at_ms):
+    def multiplier_at(self, cell, at_ms, *, product=""):
         """Reads the publication that was in force at a time."""
-        return self._ask(f"/v1/cells/{quote(cell, safe='')}/multiplier?at_ms={at_ms}")
+        return self._ask(_path(cell, "multiplier", at_ms=at_ms, product=product))
 
-    def set_cap(self, max, *, areas=(), until_ms=0, reason="", id=None):
+    def set_cap(self, max, *, areas=(), product="", until_ms=0, reason="", id=None):
         """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the admin scope.
 
+        It covers all products unless it names one, or "default".
         However often it is retried, there is one cap. To retry after an Error, choose the id yourself: 16 hex digits.
         """
-        return self._ask("/v1/caps", {"max": max, "areas": list(areas), "until_ms": until_ms, "reason": reason, "id": id or secrets.token_hex(8)})
+        cap = {"max": max, "areas": list(areas), "product": product, "until_ms": until_ms, "reason": reason}
+        return self._ask("/v1/caps", {**cap, "id": id or secrets.token_hex(8)})
 
     def lift_cap(self, id):
         """Ends a cap for good, and returns the commit_ms. It needs the admin scope."""
@@ -185,11 +189,11 @@ class Client:
         return self._ask("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, method="PUT")
 
     def _admit(self, multiplier):
-        stamp = multiplier["epoch"], multiplier["version"]
+        key, stamp = (multiplier["cell"], multiplier["product"]), (multiplier["epoch"], multiplier["version"])
         with self._lock:
-            if stamp < self._seen.get(multiplier["cell"], stamp):
+            if stamp < self._seen.get(key, stamp):
                 return False
-            self._seen[multiplier["cell"]] = stamp
+            self._seen[key] = stamp
             return True
 
     def _ask(self, path, request=None, wait=0, method=None, streamed=None):
@@ -263,6 +267,15 @@ class Client:
                 self._nodes[region["name"]] = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
         self.region = self.region or regions[0]["name"]
         self._routes_due = time.monotonic() + _ROUTES_LAST
+
+
+def _query(**parameters):
+    given = urlencode({name: value for name, value in parameters.items() if value})
+    return given and f"?{given}"
+
+
+def _path(cell, resource, **parameters):
+    return f"/v1/cells/{quote(cell, safe='')}/{resource}{_query(**parameters)}"
 
 
 def _worth_retrying(error):

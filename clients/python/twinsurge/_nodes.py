@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
 _MAX_IDLE = 8  # connections kept to each node
 _REASONS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}  # for a proxy's refusals
-_TEXT_FIELDS = {"cell", "name", "url", "owner_node", "id", "cap", "reason"}  # which may be all digits
+_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason"}  # which may be all digits
 
 
 class Error(Exception):

@@ -7,14 +7,12 @@
 package clusterpb
 
 import (
+	v1 "github.com/twinsurge/twinsurge/api/v1"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	v1 "github.com/twinsurge/twinsurge/api/v1"
 )
 
 const (

@@ -27,6 +27,7 @@ const (
 // row is one publication, under the API's names.
 type row struct {
 	Cell          string  `parquet:"cell,dict"`
+	Product       string  `parquet:"product,dict"`
 	PublishedMs   int64   `parquet:"published_ms,delta"`
 	Multiplier    float64 `parquet:"multiplier,dict"`
 	Previous      float64 `parquet:"previous,dict"`
@@ -43,7 +44,7 @@ type row struct {
 }
 
 func rowOf(m *apiv1.Multiplier) row {
-	return row{m.Cell, m.PublishedMs, m.Multiplier, m.Previous, m.Demand, m.Supply, m.Epoch, m.Version,
+	return row{m.Cell, m.Product, m.PublishedMs, m.Multiplier, m.Previous, m.Demand, m.Supply, m.Epoch, m.Version,
 		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap}
 }
 

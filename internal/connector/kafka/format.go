@@ -47,12 +47,15 @@ func (f Format) unmarshal(value []byte, m proto.Message, discardUnknown bool) er
 }
 
 // decoder returns the function that makes an event of a record's value, by a mapping unless that is nil.
-func (f Format) decoder(m *mapping.Mapping, resolution int) (func([]byte) (event.Event, error), error) {
+func (f Format) decoder(m *mapping.Mapping, grid event.Grid) (func([]byte) (event.Event, error), error) {
 	if m == nil && f != CSV {
-		return func(value []byte) (event.Event, error) { return f.decodeEvent(value, resolution) }, nil
+		return func(value []byte) (event.Event, error) { return f.decodeEvent(value, grid) }, nil
 	}
 	if m == nil || f == Protobuf || (f == CSV) != (m.Columns != nil) {
 		return nil, errors.New("a --mapping goes with --format json, or if it has columns with --format csv, which needs one")
+	}
+	if err := m.CheckProducts(grid.Products); err != nil {
+		return nil, err
 	}
 	split := m.JSON
 	if f == CSV {
@@ -73,18 +76,18 @@ func (f Format) decoder(m *mapping.Mapping, resolution int) (func([]byte) (event
 		if err != nil {
 			return event.Event{}, err
 		}
-		return m.Event(record, resolution)
+		return m.Event(record, grid)
 	}, nil
 }
 
 // decodeEvent depends on nothing but its arguments, so that every reader of a
 // record gives its identity the same content.
-func (f Format) decodeEvent(value []byte, resolution int) (event.Event, error) {
+func (f Format) decodeEvent(value []byte, grid event.Grid) (event.Event, error) {
 	var m apiv1.Event
 	if err := f.unmarshal(value, &m, false); err != nil {
 		return event.Event{}, err
 	}
-	e, refused := schema.Event(&m, resolution)
+	e, refused := schema.Event(&m, grid)
 	if refused = cmp.Or(schema.KnownFields(m.ProtoReflect()), refused); refused != nil {
 		return e, refused
 	}

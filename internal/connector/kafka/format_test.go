@@ -22,7 +22,7 @@ func TestARecordThatDoesNotFitIsNamedByField(t *testing.T) {
 		{Protobuf, packed, "actor"},
 		{Protobuf, packed + "\x20\x00\x78\x01", "field 15"},
 	} {
-		_, err := test.format.decodeEvent([]byte(test.value), 9)
+		_, err := test.format.decodeEvent([]byte(test.value), event.Grid{Resolution: 9})
 		if (err == nil) != (test.names == "") || err != nil && !strings.Contains(err.Error(), test.names) {
 			t.Errorf("%q: got %v, want a complaint of %q", test.value, err, test.names)
 		}
@@ -37,7 +37,7 @@ func FuzzDecodeEvent(f *testing.F) {
 	f.Add([]byte("\x08\x01\x12\x0f892a100d2c3ffff\x18\x01\x20\x00"))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		for _, format := range []Format{JSON, Protobuf} {
-			e, err := format.decodeEvent(value, 9)
+			e, err := format.decodeEvent(value, event.Grid{Resolution: 9})
 			if err != nil {
 				continue
 			}

@@ -15,7 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/client"
 )
 
-// Sink writes every publication to a topic, keyed by cell.
+// Sink writes every publication to a topic, keyed by cell and product.
 //
 // It pages through each range's history, and goes on to a page only once Kafka has the last.
 // Every record names the cursor that its page was read with, so all before any cursor in the
@@ -84,7 +84,7 @@ func (s *Sink) recall(record *kgo.Record) {
 
 // advance notes a publication, and returns its range's position if it is news.
 func (s *Sink) advance(m *apiv1.Multiplier) *position {
-	cell, err := client.ParseCell(m.Cell)
+	cell, err := s.Cluster.CellOf(m)
 	p := &s.ranges[cell.Range(len(s.ranges))]
 	last, known := p.written[cell]
 	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
@@ -125,6 +125,14 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 	}
 }
 
+// keyOf tells a cell's products apart, so that compaction keeps the latest of each.
+func keyOf(m *apiv1.Multiplier) []byte {
+	if m.Product == "" {
+		return []byte(m.Cell)
+	}
+	return []byte(m.Cell + "/" + m.Product)
+}
+
 func (s *Sink) write(ctx context.Context, page *apiv1.ScanHistoryResponse, cursor string) error {
 	var records []*kgo.Record
 	var published []int64
@@ -137,7 +145,7 @@ func (s *Sink) write(ctx context.Context, page *apiv1.ScanHistoryResponse, curso
 		if err != nil {
 			return err
 		}
-		records, published = append(records, &kgo.Record{Key: []byte(m.Cell), Value: value, Headers: []kgo.RecordHeader{
+		records, published = append(records, &kgo.Record{Key: keyOf(m), Value: value, Headers: []kgo.RecordHeader{
 			{Key: "epoch", Value: strconv.AppendUint(nil, m.Epoch, 10)},
 			{Key: "version", Value: strconv.AppendUint(nil, m.Version, 10)},
 			{Key: "cursor", Value: []byte(cursor)},

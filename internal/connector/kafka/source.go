@@ -61,7 +61,7 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	if len(s.sourceOf(1<<31-1)) > event.MaxSourceBytes {
 		return fmt.Errorf("the prefix and the topic's name are too long for a source of %d bytes", event.MaxSourceBytes)
 	}
-	if s.eventOf, err = s.Format.decoder(s.Mapping, s.Cluster.Resolution()); err != nil {
+	if s.eventOf, err = s.Format.decoder(s.Mapping, s.Cluster.Grid()); err != nil {
 		return err
 	}
 	s.meters = newSourceMeters(s.Metrics)

@@ -20,8 +20,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// ErrSkipped is returned for a record of a kind that the mapping says to pass over.
-var ErrSkipped = errors.New("the mapping skips this kind")
+// ErrSkipped is returned for a record of a kind or product that the mapping says to pass over.
+var ErrSkipped = errors.New("the mapping skips this record")
 
 // Mapping says where in a record each field of an event is, and how it is written.
 // A place is a path in JSON, or the heading of a column in CSV.
@@ -43,7 +43,12 @@ type Mapping struct {
 		For    map[string]string // by a kind's name, in place of From
 		Format string
 	}
-	Fare struct{ From, Unit string }
+	Fare    struct{ From, Unit string }
+	Product struct {
+		From   string
+		Values map[string]string // to a product's name, to "default" or to "skip"
+		Always string
+	}
 
 	readTime  func(string) (event.Millis, error)
 	readActor func(string) (uint64, error)
@@ -58,7 +63,7 @@ var (
 		event.DriverAvailable: "DRIVER_AVAILABLE", event.DriverBusy: "DRIVER_BUSY",
 		event.RideRequest: "RIDE_REQUEST", event.TripCompleted: "TRIP_COMPLETED",
 	}
-	nativeNames = []string{"time_ms", "time", "cell", "lat", "lng", "kind", "actor", "fare_cents"}
+	nativeNames = []string{"time_ms", "time", "cell", "lat", "lng", "kind", "actor", "fare_cents", "product"}
 )
 
 // Native returns the mapping of records that have the API's own fields, or
@@ -66,7 +71,7 @@ var (
 func Native() *Mapping {
 	m := &Mapping{Cell: "cell", Lat: "lat", Lng: "lng", native: true,
 		readTime: timeFormats["unix_ms"], readActor: actorFormats["number"], readFare: fareUnits["cents"]}
-	m.Time.From, m.Kind.From, m.Actor.From, m.Fare.From = "time_ms", "kind", "actor", "fare_cents"
+	m.Time.From, m.Kind.From, m.Actor.From, m.Fare.From, m.Product.From = "time_ms", "kind", "actor", "fare_cents", "product"
 	return m
 }
 
@@ -98,6 +103,8 @@ func Parse(text []byte) (m *Mapping, err error) {
 		return nil, errors.New("give cell, or lat and lng")
 	case (m.Kind.From == "") == (m.Kind.Always == "") || m.Kind.Always != "" && m.Kind.Values != nil:
 		return nil, errors.New("give either kind.from, with its values, or kind.always")
+	case m.Product.From != "" && m.Product.Always != "" || m.Product.From == "" && m.Product.Values != nil:
+		return nil, errors.New("give either product.from, with its values, or product.always")
 	}
 	if m.readTime, err = timeReader(m.Time.Format, m.Time.Zone); err != nil {
 		return nil, err
@@ -146,9 +153,13 @@ func choose[T any](setting, name string, choices map[string]T) (choice T, _ erro
 	return choice, nil
 }
 
-// Event returns a record's event, in a cluster of that resolution. An error starts with the place to blame.
-func (m *Mapping) Event(record Record, resolution int) (e event.Event, err error) {
+// Event returns a record's event. An error starts with the place to blame.
+func (m *Mapping) Event(record Record, grid event.Grid) (e event.Event, err error) {
 	if e.Kind, err = m.kind(record); err != nil { // first, since a record to be skipped may lack the rest
+		return e, err
+	}
+	product, err := m.product(record, grid.Products)
+	if err != nil {
 		return e, err
 	}
 	if m.native && record(m.Time.From) == "" && record("time") != "" {
@@ -159,9 +170,10 @@ func (m *Mapping) Event(record Record, resolution int) (e event.Event, err error
 	if err != nil {
 		return e, err
 	}
-	if e.Cell, err = m.place(record, resolution); err != nil {
+	if e.Cell, err = m.place(record, grid.Resolution); err != nil {
 		return e, err
 	}
+	e.Cell = e.Cell.For(product)
 	if e.Actor, err = read(record, m.actorOf(kindNames[e.Kind]), m.readActor); err != nil || m.Fare.From == "" {
 		return e, err
 	}
@@ -202,6 +214,40 @@ func (m *Mapping) kind(record Record) (event.Kind, error) {
 		}
 		return 0, fmt.Errorf("is not one of %s", strings.Join(kindNames, ", "))
 	})
+}
+
+// CheckProducts refuses a mapping that names one which the cluster lacks.
+func (m *Mapping) CheckProducts(products event.Products) error {
+	for _, name := range append(slices.Sorted(maps.Values(m.Product.Values)), m.Product.Always) {
+		if _, err := products.Find(name); err != nil && name != skip {
+			return fmt.Errorf("the mapping's product %w", err)
+		}
+	}
+	return nil
+}
+
+func (m *Mapping) product(record Record, products event.Products) (event.Product, error) {
+	// If no record had to have one, a misspelt place would make them all the default.
+	if m.Product.From == "" || m.native && record(m.Product.From) == "" {
+		return products.Find(m.Product.Always)
+	}
+	text := record(m.Product.From)
+	name, known := m.Product.Values[text]
+	switch {
+	case name == skip:
+		return 0, ErrSkipped
+	case !known && text == "":
+		return 0, fmt.Errorf("%s: it is missing", m.Product.From)
+	case !known && m.Product.Values != nil:
+		return 0, fmt.Errorf("%s: %.64q is not among the mapping's product.values", m.Product.From, text)
+	case !known:
+		name = text
+	}
+	product, err := products.Find(name)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", m.Product.From, err)
+	}
+	return product, nil
 }
 
 func (m *Mapping) place(record Record, resolution int) (event.Cell, error) {

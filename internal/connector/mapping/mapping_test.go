@@ -24,12 +24,14 @@ func fromGuide(language string) (blocks []string) {
 	return blocks
 }
 
+var grid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}}
+
 func eventIn(m *Mapping, object string) (event.Event, error) {
 	record, err := m.JSON([]byte(object))
 	if err != nil {
 		return event.Event{}, err
 	}
-	return m.Event(record, 9)
+	return m.Event(record, grid)
 }
 
 // The actors were worked out with sha256sum.
@@ -44,7 +46,7 @@ func TestTheGuidesExamples(t *testing.T) {
 	}
 	row := must(must(taxis.Table(taxis.Columns)).Row(strings.Split(fromGuide("csv")[0], ",")))
 	want = event.Event{Time: at, Cell: timesSquare, Kind: event.TripCompleted, Actor: 0x599463ea77eb645c, FareCents: 1250}
-	if got := must(taxis.Event(row, 9)); got != want {
+	if got := must(taxis.Event(row, grid)); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -65,6 +67,25 @@ func TestARecordThatDoesNotFitIsNamedByPlace(t *testing.T) {
 		if _, err := eventIn(m, strings.Replace(good, c[0], c[1], 1)); err == nil || !strings.HasPrefix(err.Error(), c[2]) {
 			t.Errorf("with %s for %s: got %v, want %s", c[1], c[0], err, c[2])
 		}
+	}
+}
+
+func TestAProductIsMappedOrRefused(t *testing.T) {
+	const byValues = `product: {from: car, values: {van: xl, sedan: default, bike: skip, "": pool}}`
+	for _, c := range []struct{ product, car, want string }{
+		{byValues, `"van"`, "xl"}, {byValues, `"sedan"`, ""}, {byValues, `null`, "pool"},
+		{byValues, `"bike"`, ErrSkipped.Error()}, {byValues, `"xl"`, `car: "xl" is not among`},
+		{"product: {from: car}", `"pool"`, "pool"}, {"product: {from: car}", `"lux"`, `car: "lux" is not declared`},
+		{"product: {from: cat}", `"pool"`, "cat: it is missing"}, {"product: {always: xl}", `"pool"`, "xl"}, {"", `"pool"`, ""},
+	} {
+		m := must(Parse([]byte(fromGuide("yaml")[0] + "\n" + c.product)))
+		e, err := eventIn(m, strings.Replace(fromGuide("json")[0], "{", `{"car": `+c.car+",", 1))
+		if err == nil && grid.Products.Name(e.Cell.Product()) != c.want || err != nil && (len(c.want) < 5 || !strings.HasPrefix(err.Error(), c.want)) {
+			t.Errorf("%+v: got product %d, %v", c, e.Cell.Product(), err)
+		}
+	}
+	if m := must(Parse([]byte(fromGuide("yaml")[0] + "\n" + byValues))); m.CheckProducts(grid.Products) != nil || m.CheckProducts(event.Products{"pool"}) == nil {
+		t.Error("a mapping is not held to the cluster's products")
 	}
 }
 
@@ -117,7 +138,7 @@ func FuzzEvent(f *testing.F) {
 	f.Add(fromGuide("json")[0])
 	f.Fuzz(func(t *testing.T, object string) {
 		for _, m := range []*Mapping{m, Native()} {
-			if e, err := eventIn(m, object); err == nil && e.Check(9) != nil {
+			if e, err := eventIn(m, object); err == nil && e.Check(grid) != nil {
 				t.Errorf("accepted %+v", e)
 			}
 		}

@@ -73,7 +73,7 @@ func (m *Mapping) Table(headings []string) (Table, error) {
 		}
 		return table, nil
 	}
-	for _, place := range slices.AppendSeq([]string{m.Time.From, m.Cell, m.Lat, m.Lng, m.Kind.From, m.Actor.From, m.Fare.From}, maps.Values(m.Actor.For)) {
+	for _, place := range slices.AppendSeq([]string{m.Time.From, m.Cell, m.Lat, m.Lng, m.Kind.From, m.Actor.From, m.Fare.From, m.Product.From}, maps.Values(m.Actor.For)) {
 		if _, ok := table[heading(place)]; !ok && place != "" {
 			return nil, fmt.Errorf("%s: the mapping names it, but no column has that heading", place)
 		}

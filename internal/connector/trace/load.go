@@ -33,8 +33,11 @@ type Survey struct {
 
 // Check reads a whole file. It stops at the first misfit, unless there is a place for DeadLetters.
 func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
+	if err := l.Mapping.CheckProducts(l.Grid.Products); err != nil {
+		return s, err
+	}
 	digest := sha256.New()
-	for record, err := range Read(io.TeeReader(file, digest), l.Mapping, l.Resolution) {
+	for record, err := range Read(io.TeeReader(file, digest), l.Mapping, l.Grid) {
 		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
 			s.Misfits, err = s.Misfits+1, json.NewEncoder(l.DeadLetters).Encode(misfit)
 		} else if err == nil {
@@ -54,10 +57,10 @@ func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
 // Load says how to send a file. The i-th event has seq i, so sending the same
 // file in the same way again adds nothing.
 type Load struct {
-	Source      string // if empty, a digest of the file, Resolution, Start and Speed
+	Source      string // if empty, a digest of the file, the resolution, Start and Speed
 	Mapping     *mapping.Mapping
 	DeadLetters io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
-	Resolution  int
+	Grid        event.Grid
 	Start       time.Time // if set, replay: the earliest event is moved to this time
 	Speed       float64   // and the others follow this many times faster than they did
 	Progress    func(stored int)
@@ -92,13 +95,13 @@ func (l Load) Send(ctx context.Context, c *client.Client, file io.Reader, survey
 }
 
 func (l Load) identity(survey Survey) string {
-	digest := sha256.Sum256(fmt.Appendln(nil, survey.Digest, l.Resolution, l.Start.UnixMilli(), l.Speed))
+	digest := sha256.Sum256(fmt.Appendln(nil, survey.Digest, l.Grid.Resolution, l.Start.UnixMilli(), l.Speed))
 	return fmt.Sprintf("file-%x", digest[:12])
 }
 
 func (l Load) queueAll(ctx context.Context, u *upload, file io.Reader, survey Survey) error {
 	var batch []Record
-	for record, err := range Read(file, l.Mapping, l.Resolution) {
+	for record, err := range Read(file, l.Mapping, l.Grid) {
 		if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
 			continue
 		} else if err != nil {

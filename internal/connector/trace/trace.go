@@ -35,8 +35,8 @@ type Misfit struct {
 func (m *Misfit) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Message) }
 
 // Read yields the records of r that the mapping doesn't skip. It goes on after
-// a *Misfit, and ends after any other error. A lat and lng become a cell of that resolution.
-func Read(r io.Reader, m *mapping.Mapping, resolution int) iter.Seq2[Record, error] {
+// a *Misfit, and ends after any other error.
+func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for next := splitter(r, m); ; {
 			raw, err := next()
@@ -48,7 +48,7 @@ func Read(r io.Reader, m *mapping.Mapping, resolution int) iter.Seq2[Record, err
 			}
 			var e event.Event
 			if err = raw.bad; err == nil {
-				e, err = m.Event(raw.values, resolution)
+				e, err = m.Event(raw.values, grid)
 			}
 			if err == mapping.ErrSkipped {
 				continue

@@ -10,7 +10,7 @@ import (
 )
 
 func readAll(input string) (records []Record, _ error) {
-	for record, err := range Read(strings.NewReader(input), mapping.Native(), 9) {
+	for record, err := range Read(strings.NewReader(input), mapping.Native(), event.Grid{Resolution: 9}) {
 		if err != nil {
 			return records, err
 		}

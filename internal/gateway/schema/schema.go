@@ -18,8 +18,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-// Event returns the event that a message describes, in a cluster of that resolution.
-func Event(in *apiv1.Event, resolution int) (event.Event, *refusal.Error) {
+// Event returns the event that a message describes.
+func Event(in *apiv1.Event, grid event.Grid) (event.Event, *refusal.Error) {
 	switch kind := in.GetKind(); {
 	case kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED:
 		return event.Event{}, invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
@@ -28,7 +28,10 @@ func Event(in *apiv1.Event, resolution int) (event.Event, *refusal.Error) {
 	case in.Actor == nil:
 		return event.Event{}, invalid("actor", "it is missing: give the number of the driver or rider")
 	}
-	cell, err := place(in, resolution)
+	cell, err := place(in, grid.Resolution)
+	if err == nil {
+		cell, err = For(cell, "product", in.Product, grid)
+	}
 	return event.Event{Time: event.Millis(in.TimeMs), Cell: cell, Actor: *in.Actor, FareCents: in.FareCents,
 		Kind: event.Kind(in.Kind - apiv1.Kind_DRIVER_AVAILABLE)}, err
 }
@@ -69,6 +72,36 @@ func Cell(field, hex string, resolution int) (event.Cell, *refusal.Error) {
 		return 0, invalid(field, "%v", err)
 	}
 	return cell, nil
+}
+
+// Product reads a field that names one.
+func Product(field, name string, grid event.Grid) (event.Product, *refusal.Error) {
+	product, err := grid.Products.Find(name)
+	if err != nil {
+		return 0, invalid(field, "%v", err)
+	}
+	return product, nil
+}
+
+// For returns a cell for the product that a field names.
+func For(cell event.Cell, field, name string, grid event.Grid) (event.Cell, *refusal.Error) {
+	product, refused := Product(field, name, grid)
+	return cell.For(product), refused
+}
+
+// A Question is a request about one cell.
+type Question interface {
+	GetCell() string
+	GetProduct() string
+}
+
+// Subject returns the cell that a question is about.
+func Subject(q Question, grid event.Grid) (event.Cell, *refusal.Error) {
+	cell, refused := Cell("cell", q.GetCell(), grid.Resolution)
+	if refused != nil {
+		return 0, refused
+	}
+	return For(cell, "product", q.GetProduct(), grid)
 }
 
 // KnownFields refuses the first field, at any depth, that protobuf's decoder set

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"strconv"
 	"sync"
 	"time"
 
@@ -196,7 +197,7 @@ func (r *run) scan(ctx context.Context, nodes []*apiv1.NodeStatus, keyRange uint
 			}
 			for _, row := range resp.Msg.Rows {
 				add(row)
-				req.After = event.Cell(row.Cell).String()
+				req.After = strconv.FormatUint(row.Cell, 16)
 			}
 		}
 	})

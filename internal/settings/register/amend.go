@@ -57,12 +57,12 @@ func (r *Register) Unheard(request *pb.Request) bool {
 
 func (r *Register) setCap(in *apiv1.SetCapRequest, by string, at Stamp) (*apiv1.Cap, *refusal.Error) {
 	if old := r.capByID(in.Id); old != nil {
-		if old.Max != in.Max || old.UntilMs != in.UntilMs || old.Reason != in.Reason || !slices.Equal(old.Areas, in.Areas) {
+		if old.Max != in.Max || old.UntilMs != in.UntilMs || old.Reason != in.Reason || old.Product != in.Product || !slices.Equal(old.Areas, in.Areas) {
 			return nil, refusal.New(refusal.Conflict, "id: another cap is called %s; leave the id out, or draw a new one", in.Id)
 		}
 		return old, nil
 	}
-	c := &apiv1.Cap{Id: in.Id, Max: in.Max, Areas: in.Areas, UntilMs: in.UntilMs, Reason: in.Reason,
+	c := &apiv1.Cap{Id: in.Id, Max: in.Max, Areas: in.Areas, Product: in.Product, UntilMs: in.UntilMs, Reason: in.Reason,
 		CommitMs: int64(at.Commit), SetBy: by, SetIn: at.Region.String()}
 	switch inForce, past := r.capBytes(at.Commit); {
 	case ended(c, at.Commit):

@@ -41,7 +41,7 @@ func Check(request *pb.Request, cluster *settings.Cluster) (err error) {
 	switch call := request.GetCall().(type) {
 	case *pb.Request_SetCap:
 		in := call.SetCap
-		if _, err = parseCap(&apiv1.Cap{Id: in.GetId(), Max: in.GetMax(), Areas: in.GetAreas()}, cluster); len(in.GetReason()) > maxReasonBytes {
+		if _, err = parseCap(&apiv1.Cap{Id: in.GetId(), Max: in.GetMax(), Areas: in.GetAreas(), Product: in.GetProduct()}, cluster); len(in.GetReason()) > maxReasonBytes {
 			err = fmt.Errorf("reason: it may have %d bytes at most", maxReasonBytes)
 		}
 	case *pb.Request_LiftCap:
@@ -62,7 +62,7 @@ func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) 
 		return c, errors.New("max: it is needed, and must be at least 1.0, which turns surge off")
 	}
 	if c.ID, err = parseCapID(in.Id); err == nil {
-		c.Areas, err = parseAreas(in.Areas, cluster)
+		c.Scope, err = parseScope(in.Areas, in.Product, cluster)
 	}
 	return c, err
 }
@@ -122,9 +122,21 @@ func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err er
 		c.Weights[i] = uint64(w)
 	}
 	if err = c.Validate(); err == nil {
-		c.Areas, err = parseAreas(in.Areas, cluster)
+		c.Scope, err = parseScope(in.Areas, in.Product, cluster)
 	}
 	return c, err
+}
+
+func parseScope(areas []string, name string, cluster *settings.Cluster) (s rule.Scope, err error) {
+	if name != "" {
+		product, err := cluster.Products.Find(name)
+		if err != nil {
+			return s, fmt.Errorf("product: %w", err)
+		}
+		s.Product = &product
+	}
+	s.Areas, err = parseAreas(areas, cluster)
+	return s, err
 }
 
 func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ error) {

@@ -12,17 +12,23 @@ type Policy struct {
 	Clauses []Clause
 }
 
-// Clause is a rule for some areas, or for everywhere if it has none.
+// Scope is what a rule or a cap covers.
+type Scope struct {
+	Areas   []event.Cell   // none means everywhere
+	Product *event.Product // nil means all
+}
+
+// Clause is a rule and what it covers.
 type Clause struct {
-	Areas []event.Cell
+	Scope
 	Rule
 }
 
-// Cap holds prices down in some areas, or everywhere if it has none.
+// Cap holds prices down.
 type Cap struct {
-	ID    uint64
-	Areas []event.Cell
-	Max   Tenths
+	ID uint64
+	Scope
+	Max Tenths
 }
 
 // Book finds a cell's Terms by walking down H3's hierarchy for as long as any area lies
@@ -35,7 +41,12 @@ type Book struct {
 	rules []Rule   // the policy's, and then the default
 	caps  []uint64 // their IDs, after a zero for none
 
-	// A trie. Node 0 is the whole world, and so no node's child.
+	forAll    trie
+	byProduct map[event.Product]*trie // those that name one
+}
+
+// trie has what holds each area. Node 0 is the whole world, and so no node's child.
+type trie struct {
 	bases    [128]int32 // by Cell.Base
 	children [][8]int32
 	matches  []match
@@ -58,66 +69,91 @@ func (m match) with(o match) match {
 // NewBook indexes valid rules, and the caps in force. Cells that no clause matches get the fallback.
 func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 	none := match{rule: int32(len(policy.Clauses)), ceiling: math.MaxUint16}
-	b := &Book{Version: policy.Version, caps: []uint64{0}, children: make([][8]int32, 1), matches: []match{none}}
-	add := func(areas []event.Cell, m match) {
-		if len(areas) == 0 {
-			b.matches[0] = b.matches[0].with(m)
+	b := &Book{Version: policy.Version, caps: []uint64{0}, forAll: newTrie(none), byProduct: map[event.Product]*trie{}}
+	add := func(s Scope, m match) {
+		t := &b.forAll
+		if s.Product != nil {
+			if t = b.byProduct[*s.Product]; t == nil {
+				t = new(newTrie(none))
+				b.byProduct[*s.Product] = t
+			}
 		}
-		for _, area := range areas {
-			node := b.grow(area, none)
-			b.matches[node] = b.matches[node].with(m)
-		}
+		t.add(s.Areas, m, none)
 	}
 	for i, c := range policy.Clauses {
 		b.rules = append(b.rules, c.Rule)
 		b.CountsEvents = b.CountsEvents || c.Formula != nil && c.Formula.CountsEvents
-		add(c.Areas, match{rule: int32(i), ceiling: none.ceiling})
+		add(c.Scope, match{rule: int32(i), ceiling: none.ceiling})
 	}
 	b.rules = append(b.rules, fallback)
 	for _, c := range caps {
 		b.caps = append(b.caps, c.ID)
-		add(c.Areas, match{none.rule, int32(len(b.caps) - 1), c.Max})
+		add(c.Scope, match{none.rule, int32(len(b.caps) - 1), c.Max})
 	}
-	b.handDown(0, b.bases[:])
+	b.forAll.handDown(0, b.forAll.bases[:])
+	for _, t := range b.byProduct {
+		t.handDown(0, t.bases[:])
+	}
 	return b
 }
 
+func newTrie(none match) trie { return trie{children: make([][8]int32, 1), matches: []match{none}} }
+
+func (t *trie) add(areas []event.Cell, m, none match) {
+	if len(areas) == 0 {
+		t.matches[0] = t.matches[0].with(m)
+	}
+	for _, area := range areas {
+		node := t.grow(area, none)
+		t.matches[node] = t.matches[node].with(m)
+	}
+}
+
 // grow returns an area's node, and makes the way to it.
-func (b *Book) grow(area event.Cell, none match) (node int32) {
+func (t *trie) grow(area event.Cell, none match) (node int32) {
 	for resolution := range area.Resolution() + 1 {
-		link := &b.bases[area.Base()]
+		link := &t.bases[area.Base()]
 		if resolution > 0 {
-			link = &b.children[node][area.Digit(resolution)]
+			link = &t.children[node][area.Digit(resolution)]
 		}
 		if node = *link; node == 0 {
-			node = int32(len(b.matches))
+			node = int32(len(t.matches))
 			*link = node
-			b.children, b.matches = append(b.children, [8]int32{}), append(b.matches, none)
+			t.children, t.matches = append(t.children, [8]int32{}), append(t.matches, none)
 		}
 	}
 	return node
 }
 
 // handDown gives each node what holds its ancestors.
-func (b *Book) handDown(parent int32, children []int32) {
+func (t *trie) handDown(parent int32, children []int32) {
 	for _, child := range children {
 		if child != 0 {
-			b.matches[child] = b.matches[parent].with(b.matches[child])
-			b.handDown(child, b.children[child][:])
+			t.matches[child] = t.matches[parent].with(t.matches[child])
+			t.handDown(child, t.children[child][:])
 		}
 	}
 }
 
-// For returns the terms of a cell.
-func (b *Book) For(cell event.Cell) Terms {
-	node, next := int32(0), b.bases[cell.Base()]
+func (t *trie) find(cell event.Cell) match {
+	node, next := int32(0), t.bases[cell.Base()]
 	for resolution := 1; next != 0; resolution++ {
 		if node = next; resolution > cell.Resolution() {
 			break
 		}
-		next = b.children[node][cell.Digit(resolution)]
+		next = t.children[node][cell.Digit(resolution)]
 	}
-	m := b.matches[node]
+	return t.matches[node]
+}
+
+// For returns the terms of a cell.
+func (b *Book) For(cell event.Cell) Terms {
+	m := b.forAll.find(cell)
+	if len(b.byProduct) > 0 {
+		if own := b.byProduct[cell.Product()]; own != nil {
+			m = m.with(own.find(cell))
+		}
+	}
 	r := &b.rules[m.rule]
 	if m.ceiling < r.Max {
 		return Terms{r, m.ceiling, b.caps[m.cap]}

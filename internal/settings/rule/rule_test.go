@@ -25,8 +25,17 @@ func drawAreas(random *rand.Rand, n, coarsest int) (areas []event.Cell) {
 	return areas
 }
 
-func holds(areas []event.Cell, cell event.Cell) bool {
-	return len(areas) == 0 || slices.ContainsFunc(areas, func(area event.Cell) bool { return cell.Parent(area.Resolution()) == area })
+func drawScope(random *rand.Rand) Scope {
+	s := Scope{Areas: drawAreas(random, random.IntN(20), 4)}
+	if random.IntN(3) == 0 {
+		s.Product = new(event.Product(random.IntN(3)))
+	}
+	return s
+}
+
+func holds(s Scope, cell event.Cell) bool {
+	inArea := len(s.Areas) == 0 || slices.ContainsFunc(s.Areas, func(area event.Cell) bool { return cell.Parent(area.Resolution()) == area })
+	return inArea && (s.Product == nil || *s.Product == cell.Product())
 }
 
 func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
@@ -35,18 +44,18 @@ func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
 		var policy Policy
 		var caps []Cap
 		for i := range random.IntN(12) {
-			policy.Clauses = append(policy.Clauses, Clause{drawAreas(random, random.IntN(20), 4), Rule{Cushion: uint64(i), Max: Par + Tenths(random.IntN(50))}})
-			caps = append(caps, Cap{uint64(i + 1), drawAreas(random, random.IntN(20), 4), Par + Tenths(random.IntN(50))})
+			policy.Clauses = append(policy.Clauses, Clause{drawScope(random), Rule{Cushion: uint64(i), Max: Par + Tenths(random.IntN(50))}})
+			caps = append(caps, Cap{uint64(i + 1), drawScope(random), Par + Tenths(random.IntN(50))})
 		}
 		book := NewBook(Default(), policy, caps)
 		for range 200 {
-			cell, want := drawCell(random), Default()
-			if i := slices.IndexFunc(policy.Clauses, func(c Clause) bool { return holds(c.Areas, cell) }); i >= 0 {
+			cell, want := drawCell(random).For(event.Product(random.IntN(3))), Default()
+			if i := slices.IndexFunc(policy.Clauses, func(c Clause) bool { return holds(c.Scope, cell) }); i >= 0 {
 				want = policy.Clauses[i].Rule
 			}
 			ceiling := want.Max
 			for _, c := range caps {
-				if holds(c.Areas, cell) {
+				if holds(c.Scope, cell) {
 					ceiling = min(ceiling, c.Max)
 				}
 			}
@@ -54,7 +63,7 @@ func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
 			if *got.Rule != want || got.Ceiling != ceiling || (got.Cap != 0) != (ceiling < want.Max) {
 				t.Fatalf("%v: got %+v under %v, want %+v under %v", cell, got.Rule, got.Ceiling, want, ceiling)
 			}
-			if got.Cap != 0 && (caps[got.Cap-1].Max != ceiling || !holds(caps[got.Cap-1].Areas, cell)) {
+			if got.Cap != 0 && (caps[got.Cap-1].Max != ceiling || !holds(caps[got.Cap-1].Scope, cell)) {
 				t.Fatalf("%v: cap %d is not what holds it at %v", cell, got.Cap, ceiling)
 			}
 		}
@@ -91,8 +100,8 @@ func BenchmarkFor(b *testing.B) {
 	var policy Policy
 	var caps []Cap
 	for i := range 1000 {
-		policy.Clauses = append(policy.Clauses, Clause{drawAreas(random, 3, 4), Default()})
-		caps = append(caps, Cap{uint64(i + 1), drawAreas(random, 3, 4), 20})
+		policy.Clauses = append(policy.Clauses, Clause{Scope{Areas: drawAreas(random, 3, 4)}, Default()})
+		caps = append(caps, Cap{uint64(i + 1), Scope{Areas: drawAreas(random, 3, 4)}, 20})
 	}
 	book, cells := NewBook(Default(), policy, caps), drawAreas(random, 1<<16, 9)
 	for i := 0; b.Loop(); i++ {

@@ -5,14 +5,12 @@
 package clusterpbconnect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	clusterpb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	clusterpb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are

@@ -19,7 +19,7 @@ func AppendJSON(b []byte, m proto.Message) ([]byte, bool) {
 	case *apiv1.ReadCellsResponse:
 		return appendCellsJSON(slices.Grow(b, len(m.Cells)*cellJSONBytes), m.Cells), true
 	case *apiv1.Multiplier:
-		if needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) {
+		if needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product) {
 			return appendMultiplierJSON(b, m), true
 		}
 	case *apiv1.SendResponse:
@@ -52,6 +52,7 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	b = strconv.AppendBool(append(b, `","partial":`...), m.Partial)
 	b = strconv.AppendUint(append(b, `,"policy_version":"`...), m.PolicyVersion, 10)
 	b = append(append(b, `","cap":"`...), m.Cap...)
+	b = append(append(b, `","product":"`...), m.Product...)
 	return append(b, `"}`...)
 }
 
@@ -88,10 +89,10 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 	b = appendCountsJSON(append(b, `,"shards":{"east":`...), c.Shards.East)
 	b = appendCountsJSON(append(b, `,"west":`...), c.Shards.West)
 	b = appendCountsJSON(append(b, `,"both":`...), c.Shards.Both)
-	if c.FreeDrivers != nil {
-		return append(strconv.AppendUint(append(b, `},"free_drivers":"`...), *c.FreeDrivers, 10), `"}`...)
+	if b = append(b, '}'); c.FreeDrivers != nil {
+		b = append(strconv.AppendUint(append(b, `,"free_drivers":"`...), *c.FreeDrivers, 10), '"')
 	}
-	return append(b, "}}"...)
+	return append(append(append(b, `,"product":"`...), c.Product...), `"}`...)
 }
 
 func appendCountsJSON(b []byte, c *apiv1.Counts) []byte {

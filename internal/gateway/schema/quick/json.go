@@ -15,11 +15,11 @@ import (
 )
 
 // JSON is Proto for JSON. It also takes a ReadCellsRequest that has nothing but its cells.
-func JSON(data []byte, resolution, maxEvents int, m proto.Message) bool {
+func JSON(data []byte, grid event.Grid, maxEvents int, m proto.Message) bool {
 	s := &scanner{data: data}
 	switch req := m.(type) {
 	case *apiv1.SendRequest:
-		p := newPacker(resolution, maxEvents)
+		p := newPacker(grid, maxEvents)
 		defer packers.Put(p)
 		var batches []*apiv1.Batch
 		if s.soleList(`"batches"`, func() bool {
@@ -192,6 +192,9 @@ func (s *scanner) event(p *packer) bool {
 			d.lat, ok = s.real()
 		case lngField:
 			d.lng, ok = s.real()
+		case productField:
+			name, closed := s.text()
+			ok = closed && d.setProduct(name, p.grid.Products)
 		}
 		if !ok {
 			return false
@@ -219,6 +222,8 @@ func (s *scanner) eventKey() int {
 		return latField
 	case s.word(`"lng"`):
 		return lngField
+	case s.word(`"product"`):
+		return productField
 	}
 	return 0
 }

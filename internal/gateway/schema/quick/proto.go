@@ -21,8 +21,8 @@ const (
 
 // Proto fills req, with every batch packed, unless it has over maxEvents events or batches.
 // It keeps no part of data.
-func Proto(data []byte, resolution, maxEvents int, req *apiv1.SendRequest) bool {
-	p := newPacker(resolution, maxEvents)
+func Proto(data []byte, grid event.Grid, maxEvents int, req *apiv1.SendRequest) bool {
+	p := newPacker(grid, maxEvents)
 	defer packers.Put(p)
 	var batches []*apiv1.Batch
 	for len(data) > 0 {
@@ -90,6 +90,10 @@ func (p *packer) protoEvent(data []byte) bool {
 			d.lat = math.Float64frombits(value)
 		case lngField<<3 | fixed64:
 			d.lng = math.Float64frombits(value)
+		case productField<<3 | delimited:
+			var name []byte
+			name, size = protowire.ConsumeBytes(rest)
+			ok = d.setProduct(name, p.grid.Products)
 		default:
 			ok = false
 		}

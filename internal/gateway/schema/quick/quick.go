@@ -26,6 +26,7 @@ const (
 	fareField
 	latField
 	lngField
+	productField
 )
 
 // fieldSet notices a field that is missing or given twice.
@@ -41,12 +42,23 @@ func (s *fieldSet) add(field int) (fresh bool) {
 type draft struct {
 	event.Event
 	lat, lng float64
+	product  event.Product
 	seen     fieldSet
 }
 
 func (d *draft) setKind(kind uint64) bool {
 	d.Kind = event.Kind(kind - uint64(apiv1.Kind_DRIVER_AVAILABLE))
 	return kind >= uint64(apiv1.Kind_DRIVER_AVAILABLE) && kind <= uint64(apiv1.Kind_TRIP_COMPLETED)
+}
+
+func (d *draft) setProduct(name []byte, products event.Products) bool {
+	for i := range products {
+		if products[i] == string(name) {
+			d.product = event.Product(i + 1)
+			return true
+		}
+	}
+	return len(name) == 0
 }
 
 // cellDigits is the length of every H3 cell in hex.
@@ -74,34 +86,37 @@ func (d *draft) setCell(hex *[cellDigits]byte) bool {
 
 // packer collects the events of one request, a batch at a time.
 type packer struct {
-	resolution int
-	room       int // for events
-	events     []event.Event
+	grid   event.Grid
+	room   int // for events
+	events []event.Event
 }
 
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
-func newPacker(resolution, maxEvents int) *packer {
+func newPacker(grid event.Grid, maxEvents int) *packer {
 	p := packers.Get().(*packer)
-	p.resolution, p.room, p.events = resolution, maxEvents, p.events[:0]
+	p.grid, p.room, p.events = grid, maxEvents, p.events[:0]
 	return p
 }
 
 // add leaves the resolution and the age to whoever unpacks the block.
 func (p *packer) add(d *draft) bool {
 	const required, byCell, byPlace = 1<<timeField | 1<<kindField | 1<<actorField, 1 << cellField, 1<<latField | 1<<lngField
-	switch d.seen &^ (1 << fareField) {
+	switch d.seen &^ (1<<fareField | 1<<productField) {
 	case required | byCell:
 		if !d.Cell.Valid() {
 			return false
 		}
 	case required | byPlace:
-		cell, refused := schema.Place(d.lat, d.lng, p.resolution)
+		cell, refused := schema.Place(d.lat, d.lng, p.grid.Resolution)
 		if d.Cell = cell; refused != nil {
 			return false
 		}
 	default:
 		return false
+	}
+	if d.product != 0 {
+		d.Cell = d.Cell.For(d.product)
 	}
 	p.events, p.room = append(p.events, d.Event), p.room-1
 	return d.Time > 0 && p.room >= 0

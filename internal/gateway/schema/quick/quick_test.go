@@ -17,11 +17,13 @@ import (
 )
 
 const (
-	resolution, most = 9, 4
-	good             = `{"time_ms":1798761600123,"cell":"892a100d2c3ffff","kind":"RIDE_REQUEST","actor":42}`
-	placed           = `{"lat": -4.5e1, "lng": 0, "fareCents": 7, "actor": "18446744073709551615", "kind": "TRIP_COMPLETED", "timeMs": "5"}`
-	ordinary         = ` { "batches" : [ {"events": [` + placed + `, ` + good + `], "source": "é", "packed": ""}, {"first_seq": 7, "events": []} ] }` + "\n"
+	most     = 4
+	good     = `{"time_ms":1798761600123,"cell":"892a100d2c3ffff","kind":"RIDE_REQUEST","actor":42}`
+	placed   = `{"lat": -4.5e1, "lng": 0, "fareCents": 7, "actor": "18446744073709551615", "kind": "TRIP_COMPLETED", "timeMs": "5", "product": "xl"}`
+	ordinary = ` { "batches" : [ {"events": [` + placed + `, ` + good + `], "source": "é", "packed": ""}, {"first_seq": 7, "events": []} ] }` + "\n"
 )
+
+var grid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}}
 
 // agree holds what a short cut took to what the library and the schema make of the same input.
 func agree(t *testing.T, got, want *apiv1.SendRequest, err error) {
@@ -33,9 +35,9 @@ func agree(t *testing.T, got, want *apiv1.SendRequest, err error) {
 	for _, batch := range want.Batches {
 		var events []event.Event
 		for _, in := range batch.Events {
-			own := resolution // which is checked later
+			own := grid // which is checked later
 			if cell, err := event.ParseCell(in.Cell); err == nil {
-				own = cell.Resolution()
+				own.Resolution = cell.Resolution()
 			}
 			e, refused := schema.Event(in, own)
 			if total++; refused != nil || total > most || len(batch.Packed) > 0 {
@@ -53,7 +55,7 @@ func agree(t *testing.T, got, want *apiv1.SendRequest, err error) {
 }
 
 func FuzzJSON(f *testing.F) {
-	if !JSON([]byte(ordinary), resolution, most, new(apiv1.SendRequest)) {
+	if !JSON([]byte(ordinary), grid, most, new(apiv1.SendRequest)) {
 		f.Fatal("an ordinary request misses the short cut")
 	}
 	for _, text := range []string{ordinary, ordinary + "}", ordinary + "\x00", `{"cells":["a", "b\u0061"]}`, `{"cells":["a", "b"]}`, `{"cells":["a",]}`,
@@ -63,6 +65,7 @@ func FuzzJSON(f *testing.F) {
 	for old, odds := range map[string][]string{
 		"42":            {`042`, `"042"`, `"+4"`, `4e2`, `4.0`, `null`, `4,"actor":4`, `4,`, `4,"\u006cat":1`, `18446744073709551616`, `"4`, `4,"fare_cents":4294967296`, `4,"tip":1`},
 		"-4.5e1":        {`1e999`, `"0x1p2"`, `0x1p2`, `1.`, `91`, `NaN`},
+		`"xl"`:          {`""`, `"XL"`, `"default"`, `"x\u006c"`, `"xl","product":"pool"`},
 		"892a":          {`\u0038`, "\xff\t", "892A", "192a"},
 		"1798761600123": {"0", "9223372036854775808"},
 		`,"actor":42`:   {""},
@@ -73,11 +76,11 @@ func FuzzJSON(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		var got, want apiv1.SendRequest
-		if JSON([]byte(text), resolution, most, &got) {
+		if JSON([]byte(text), grid, most, &got) {
 			agree(t, &got, &want, protojson.Unmarshal([]byte(text), &want))
 		}
 		var cells, wanted apiv1.ReadCellsRequest
-		if JSON([]byte(text), resolution, most, &cells) && (protojson.Unmarshal([]byte(text), &wanted) != nil || !proto.Equal(&cells, &wanted)) {
+		if JSON([]byte(text), grid, most, &cells) && (protojson.Unmarshal([]byte(text), &wanted) != nil || !proto.Equal(&cells, &wanted)) {
 			t.Errorf("got %v, want %v", &cells, &wanted)
 		}
 	})
@@ -94,7 +97,7 @@ func encode(t testing.TB, text string) []byte {
 
 func FuzzProto(f *testing.F) {
 	data := encode(f, ordinary)
-	if !Proto(data, resolution, most, new(apiv1.SendRequest)) {
+	if !Proto(data, grid, most, new(apiv1.SendRequest)) {
 		f.Fatal("an ordinary request misses the short cut")
 	}
 	f.Add(encode(f, strings.Replace(ordinary, `"packed": ""`, `"packed": "AQ=="`, 1)))
@@ -104,7 +107,7 @@ func FuzzProto(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got, want apiv1.SendRequest
-		if Proto(data, resolution, most, &got) {
+		if Proto(data, grid, most, &got) {
 			agree(t, &got, &want, proto.Unmarshal(data, &want))
 		}
 	})
@@ -115,7 +118,7 @@ func fill(m protoreflect.Message, n *int) {
 	for i := range m.Descriptor().Fields().Len() {
 		*n++
 		switch field := m.Descriptor().Fields().Get(i); {
-		case field.HasOptionalKeyword():
+		case field.HasOptionalKeyword() && field.Kind() == protoreflect.MessageKind:
 		case field.IsList():
 			fill(m.Mutable(field).List().AppendMutable().Message(), n)
 			fill(m.Mutable(field).List().AppendMutable().Message(), n)
@@ -151,12 +154,12 @@ func BenchmarkDecode500(b *testing.B) {
 	asJSON, asProto := []byte(text), encode(b, text)
 	b.Run("JSON", func(b *testing.B) {
 		for b.Loop() {
-			JSON(asJSON, resolution, 500, new(apiv1.SendRequest))
+			JSON(asJSON, grid, 500, new(apiv1.SendRequest))
 		}
 	})
 	b.Run("Proto", func(b *testing.B) {
 		for b.Loop() {
-			Proto(asProto, resolution, 500, new(apiv1.SendRequest))
+			Proto(asProto, grid, 500, new(apiv1.SendRequest))
 		}
 	})
 }
