@@ -77,6 +77,8 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.DurationVar(&f.Settle, "settle", 15*time.Second, "how long the cluster must be level after the fill")
 	flags.Float64SliceVar(&f.Steps, "steps", nil, "multiples of the rate to go through, such as 1,2,4, each for an equal share of the duration")
 	flags.IntVar(&f.Streams, "streams", 0, "streams of one zone's multipliers to keep open, each for up to a minute at any node")
+	flags.StringSliceVar(&f.Products, "products", nil, "the cluster's products, such as pool,xl: half of all people keep to one of them")
+	flags.DurationVar(&f.PingLife, "ping-life", 0, "the cluster's life of a ping, with which free drivers are recounted too")
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
 	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
 	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node stays dead or frozen, or the overload lasts")

@@ -119,10 +119,14 @@ func (r *run) readChecked(ctx context.Context, region event.Region, level event.
 			return err
 		}
 		for i, a := range answers {
-			if end != 0 && event.Millis(a.WindowEndMs) != end || a.Cell != cells[i].String() {
+			if end != 0 && event.Millis(a.WindowEndMs) != end || a.Cell != cells[i].String() || a.Product != r.products().Name(cells[i].Product()) {
 				r.violate("asked for cell %s at %d, the %s answered for %s at %d", cells[i], end, region, a.Cell, a.WindowEndMs)
 			}
-			into.Answers = append(into.Answers, answerFrom(cells[i], a))
+			answer := answerFrom(cells[i], a)
+			if r.PingLife != 0 {
+				answer.FreeDrivers = a.GetFreeDrivers()
+			}
+			into.Answers = append(into.Answers, answer)
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
@@ -60,6 +61,10 @@ type Load struct {
 	Steps    []float64     `json:"steps,omitempty"`   // multiples of the rate, each for an equal share of Duration
 	Streams  int           `json:"streams,omitempty"` // of multipliers, over all parts
 	Crowd    bool          `json:"crowd,omitempty"`   // the concert's crowd comes, whatever the scenario
+
+	// The cluster's settings of these names. The load is spread over the products, and free drivers are recounted.
+	Products []string      `json:"products,omitempty"`
+	PingLife time.Duration `json:"ping_life_ns,omitempty"`
 
 	// FaultAt is when, after the start, the fault or the crowd comes; FaultFor is how long a fault lasts.
 	FaultAt  time.Duration `json:"fault_at_ns"`
@@ -120,9 +125,21 @@ func (c *Config) check() error {
 	return nil
 }
 
+// nodeFlags returns the flags of a cluster of the run's own.
+func (c *Config) nodeFlags() []string {
+	flags := slices.Clone(c.NodeFlags)
+	if len(c.Products) > 0 {
+		flags = append(flags, "--products="+strings.Join(c.Products, ","))
+	}
+	if c.PingLife != 0 {
+		flags = append(flags, "--ping-life="+c.PingLife.String())
+	}
+	return flags
+}
+
 func (l *Load) rate() float64 { return traffic.StandardRate * l.Scale }
 
 func (l *Load) spec(from time.Time) traffic.Spec {
-	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts,
+	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products),
 		Cells: cmp.Or(l.Cells, int(traffic.StandardCells*l.Scale)), From: traffic.Millis(from)}
 }

@@ -63,8 +63,12 @@ func (r *run) arrive(ctx context.Context, timing metric, perSecond float64, read
 	})
 }
 
+func (r *run) popular(owner event.Region) event.Cell {
+	return r.traffic.Popular(owner, rand.Uint64()).For(r.traffic.Product(rand.Uint64()))
+}
+
 func (r *run) readOne(ctx context.Context, c way, owner event.Region) error {
-	cell := r.traffic.Popular(owner, rand.Uint64())
+	cell := r.popular(owner)
 	if rand.N(2) == 0 {
 		return c.ReadCell(ctx, cell)
 	}
@@ -78,7 +82,7 @@ func (r *run) readOne(ctx context.Context, c way, owner event.Region) error {
 func (r *run) readMany(ctx context.Context, c way, owner event.Region) error {
 	cells := make([]event.Cell, manyReadCells)
 	for i := range cells {
-		cells[i] = r.traffic.Popular(owner, rand.Uint64())
+		cells[i] = r.popular(owner)
 	}
 	return c.ReadCells(ctx, cells)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/recount"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
 )
@@ -109,5 +110,5 @@ func (r *Record) recount() (recount.Verdict, error) {
 		return recount.Verdict{}, err
 	}
 	t.Reschedule(r.Schedule)
-	return recount.Check(*r.Claims, t.Replay(r.Skipped)), nil
+	return recount.Check(*r.Claims, t.Replay(r.Skipped), event.Millis(r.Load.PingLife.Milliseconds())), nil
 }

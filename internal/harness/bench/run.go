@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +97,7 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 		return nil, err
 	}
 	r.say("starting a cluster in %s", dir)
-	r.cluster, err = local.Up(ctx, local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.NodeFlags,
+	r.cluster, err = local.Up(ctx, local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
 		Faults: r.Scenario == PausedOwner, Progress: r.waiting})
 	if err != nil {
 		return nil, err
@@ -108,6 +109,8 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 		}
 	}, nil
 }
+
+func (r *run) products() event.Products { return r.pinned[event.East].Grid().Products }
 
 // connect makes the clients, which last until ctx ends.
 func (r *run) connect(ctx context.Context) (err error) {
@@ -124,6 +127,9 @@ func (r *run) connect(ctx context.Context) (err error) {
 		return c
 	}
 	r.pinned = [2]*client.Client{dial(event.East, true), dial(event.West, true)}
+	if err == nil && len(r.Products) > 0 && !slices.Equal(r.products(), slices.Sorted(slices.Values(r.Products))) {
+		return fmt.Errorf("the cluster's products are %q, not %q", r.products(), r.Products)
+	}
 	for _, p := range r.traffic.ProbersOf(r.Part) {
 		for range r.Clients {
 			r.senders[p.Region] = append(r.senders[p.Region], dial(p.Region, false))

@@ -27,7 +27,8 @@ func (r *run) wayIn(ctx context.Context, region event.Region, c *client.Client) 
 	if !ok {
 		return library{c}
 	}
-	return plain.New(ctx, plain.Config{Protocol: protocol, URLs: r.URLs[region], First: int(r.dialled[region].Add(1)), Token: r.Token, TLS: r.TLS})
+	return plain.New(ctx, plain.Config{Protocol: protocol, URLs: r.URLs[region], First: int(r.dialled[region].Add(1)), Token: r.Token, TLS: r.TLS,
+		Products: r.products()})
 }
 
 // library is the way through the Go client.

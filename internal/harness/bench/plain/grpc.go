@@ -14,14 +14,16 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // grpcNode calls grpc-go as its generated stubs do. Connect's client would share
 // code with the server, and puts other frames on the wire than most services would.
 type grpcNode struct {
-	conn  *grpc.ClientConn
-	err   error // why there is no conn
-	token string
+	conn     *grpc.ClientConn
+	err      error // why there is no conn
+	token    string
+	products event.Products
 }
 
 func dialGRPC(life context.Context, url string, cfg Config) grpcNode {
@@ -34,7 +36,7 @@ func dialGRPC(life context.Context, url string, cfg Config) grpcNode {
 	if err == nil {
 		context.AfterFunc(life, func() { conn.Close() })
 	}
-	return grpcNode{conn, err, cfg.Token}
+	return grpcNode{conn, err, cfg.Token, cfg.Products}
 }
 
 func (n grpcNode) withToken(ctx context.Context) context.Context {
@@ -65,30 +67,30 @@ func explained(err error, trailer metadata.MD) error {
 
 func (n grpcNode) send(ctx context.Context, b client.Batch) (client.Ack, error) {
 	var res apiv1.SendResponse
-	err := n.call(ctx, apiv1connect.SurgeSendProcedure, requestOf(b), &res)
+	err := n.call(ctx, apiv1connect.SurgeSendProcedure, n.requestOf(b), &res)
 	return ackOf(&res), err
 }
 
-func (n grpcNode) cell(ctx context.Context, cell string) error {
-	return n.call(ctx, apiv1connect.SurgeGetCellProcedure, &apiv1.GetCellRequest{Cell: cell}, new(apiv1.Cell))
+func (n grpcNode) cell(ctx context.Context, cell, product string) error {
+	return n.call(ctx, apiv1connect.SurgeGetCellProcedure, &apiv1.GetCellRequest{Cell: cell, Product: product}, new(apiv1.Cell))
 }
 
-func (n grpcNode) multiplier(ctx context.Context, cell string) (int64, error) {
+func (n grpcNode) multiplier(ctx context.Context, cell, product string) (int64, error) {
 	var m apiv1.Multiplier
-	err := n.call(ctx, apiv1connect.SurgeGetMultiplierProcedure, &apiv1.GetMultiplierRequest{Cell: cell}, &m)
+	err := n.call(ctx, apiv1connect.SurgeGetMultiplierProcedure, &apiv1.GetMultiplierRequest{Cell: cell, Product: product}, &m)
 	return m.WatermarkMs, err
 }
 
-func (n grpcNode) cells(ctx context.Context, cells []string) error {
-	return n.call(ctx, apiv1connect.SurgeReadCellsProcedure, &apiv1.ReadCellsRequest{Cells: cells}, new(apiv1.ReadCellsResponse))
+func (n grpcNode) cells(ctx context.Context, cells, products []string) error {
+	return n.call(ctx, apiv1connect.SurgeReadCellsProcedure, &apiv1.ReadCellsRequest{Cells: cells, Products: products}, new(apiv1.ReadCellsResponse))
 }
 
-func requestOf(b client.Batch) *apiv1.SendRequest {
+func (n grpcNode) requestOf(b client.Batch) *apiv1.SendRequest {
 	messages, events := make([]apiv1.Event, len(b.Events)), make([]*apiv1.Event, len(b.Events))
 	for i := range b.Events {
 		e, m := &b.Events[i], &messages[i]
 		m.TimeMs, m.Cell, m.Kind, m.Actor, m.FareCents = int64(e.Time), e.Cell.String(), kindOf(*e), &e.Actor, e.FareCents
-		events[i] = m
+		m.Product, events[i] = n.products.Name(e.Cell.Product()), m
 	}
 	return &apiv1.SendRequest{Batches: []*apiv1.Batch{{Source: b.Source, FirstSeq: b.FirstSeq, Events: events}}}
 }

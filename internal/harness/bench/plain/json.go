@@ -13,18 +13,20 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 type jsonNode struct {
 	url, token string
 	transport  *http.Transport
+	products   event.Products
 }
 
 func dialJSON(life context.Context, url string, cfg Config) node {
 	transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: cfg.TLS.Clone(), MaxIdleConnsPerHost: maxUnanswered}
 	transport.Protocols.SetHTTP1(true)
 	context.AfterFunc(life, transport.CloseIdleConnections)
-	return jsonNode{url, cfg.Token, transport}
+	return jsonNode{url, cfg.Token, transport, cfg.Products}
 }
 
 // send writes its JSON by hand, since a library would need more cores than the whole cluster does.
@@ -37,7 +39,10 @@ func (n jsonNode) send(ctx context.Context, b client.Batch) (client.Ack, error) 
 			body = append(body, ',')
 		}
 		body = strconv.AppendInt(append(body, `{"time_ms":`...), int64(e.Time), 10)
-		body = strconv.AppendUint(append(body, `,"cell":"`...), uint64(e.Cell), 16)
+		body = strconv.AppendUint(append(body, `,"cell":"`...), uint64(e.Cell.For(0)), 16)
+		if product := e.Cell.Product(); product != 0 {
+			body = append(append(body, `","product":"`...), n.products.Name(product)...)
+		}
 		body = append(append(body, `","kind":"`...), apiv1.Kind_name[int32(kindOf(e))]...)
 		body = strconv.AppendUint(append(body, `","actor":`...), e.Actor, 10)
 		if e.FareCents != 0 {
@@ -54,13 +59,20 @@ func (n jsonNode) send(ctx context.Context, b client.Batch) (client.Ack, error) 
 	return ackOf(&res), err
 }
 
-func (n jsonNode) cell(ctx context.Context, cell string) error {
-	return n.call(ctx, http.MethodGet, "/v1/cells/"+cell, nil, io.Discard)
+func query(product string) string {
+	if product == "" {
+		return ""
+	}
+	return "?product=" + product
 }
 
-func (n jsonNode) multiplier(ctx context.Context, cell string) (int64, error) {
+func (n jsonNode) cell(ctx context.Context, cell, product string) error {
+	return n.call(ctx, http.MethodGet, "/v1/cells/"+cell+query(product), nil, io.Discard)
+}
+
+func (n jsonNode) multiplier(ctx context.Context, cell, product string) (int64, error) {
 	var answer bytes.Buffer
-	if err := n.call(ctx, http.MethodGet, "/v1/cells/"+cell+"/multiplier", nil, &answer); err != nil {
+	if err := n.call(ctx, http.MethodGet, "/v1/cells/"+cell+"/multiplier"+query(product), nil, &answer); err != nil {
 		return 0, err
 	}
 	var m struct {
@@ -70,8 +82,11 @@ func (n jsonNode) multiplier(ctx context.Context, cell string) (int64, error) {
 	return m.WatermarkMs, err
 }
 
-func (n jsonNode) cells(ctx context.Context, cells []string) error {
-	body, _ := json.Marshal(map[string][]string{"cells": cells})
+func (n jsonNode) cells(ctx context.Context, cells, products []string) error {
+	body, _ := json.Marshal(struct {
+		Cells    []string `json:"cells"`
+		Products []string `json:"products,omitempty"`
+	}{cells, products})
 	return n.call(ctx, http.MethodPost, "/v1/cells:read", body, io.Discard)
 }
 

@@ -42,26 +42,28 @@ type Config struct {
 	First    int // which of URLs to begin with, modulo their number
 	Token    string
 	TLS      *tls.Config
+	Products event.Products // the cluster's
 }
 
 // node makes one attempt at each request. A refusal is a *client.Error.
 type node interface {
 	send(context.Context, client.Batch) (client.Ack, error)
-	cell(ctx context.Context, cell string) error
-	multiplier(ctx context.Context, cell string) (watermarkMs int64, _ error)
-	cells(ctx context.Context, cells []string) error
+	cell(ctx context.Context, cell, product string) error
+	multiplier(ctx context.Context, cell, product string) (watermarkMs int64, _ error)
+	cells(ctx context.Context, cells, products []string) error
 }
 
 // Client is safe for concurrent use. Its reads take the whole answer, and keep little or none of it.
 type Client struct {
 	nodes      []func() node // dialled on first use
+	products   event.Products
 	at         atomic.Int64
 	unanswered chan struct{}
 }
 
 // New returns a Client whose connections last until life ends.
 func New(life context.Context, cfg Config) *Client {
-	c := &Client{unanswered: make(chan struct{}, maxUnanswered)}
+	c := &Client{products: cfg.Products, unanswered: make(chan struct{}, maxUnanswered)}
 	c.at.Store(int64(cfg.First))
 	for _, url := range cfg.URLs {
 		c.nodes = append(c.nodes, sync.OnceValue(func() node {
@@ -128,13 +130,15 @@ func (c *Client) SendAsync(ctx context.Context, b client.Batch, done func(client
 
 // ReadCell reads a cell's windows.
 func (c *Client) ReadCell(ctx context.Context, cell event.Cell) error {
-	return c.retry(ctx, func(ctx context.Context, n node) error { return n.cell(ctx, cell.String()) })
+	return c.retry(ctx, func(ctx context.Context, n node) error {
+		return n.cell(ctx, cell.String(), c.products.Name(cell.Product()))
+	})
 }
 
 // ReadMultiplier reads a cell's multiplier, and returns its watermark.
 func (c *Client) ReadMultiplier(ctx context.Context, cell event.Cell) (watermarkMs int64, err error) {
 	err = c.retry(ctx, func(ctx context.Context, n node) (err error) {
-		watermarkMs, err = n.multiplier(ctx, cell.String())
+		watermarkMs, err = n.multiplier(ctx, cell.String(), c.products.Name(cell.Product()))
 		return err
 	})
 	return watermarkMs, err
@@ -143,10 +147,13 @@ func (c *Client) ReadMultiplier(ctx context.Context, cell event.Cell) (watermark
 // ReadCells reads several cells' windows in one request.
 func (c *Client) ReadCells(ctx context.Context, cells []event.Cell) error {
 	names := make([]string, len(cells))
+	var products []string
 	for i, cell := range cells {
-		names[i] = cell.String()
+		if names[i] = cell.String(); len(c.products) > 0 {
+			products = append(products, c.products.Name(cell.Product()))
+		}
 	}
-	return c.retry(ctx, func(ctx context.Context, n node) error { return n.cells(ctx, names) })
+	return c.retry(ctx, func(ctx context.Context, n node) error { return n.cells(ctx, names, products) })
 }
 
 func refused(reason, message string, retryAfterSeconds int) *client.Error {

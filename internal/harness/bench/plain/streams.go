@@ -26,25 +26,25 @@ func newStreams(life context.Context, n grpcNode) node {
 }
 
 func (n streamsNode) send(ctx context.Context, b client.Batch) (client.Ack, error) {
-	req := &apiv1.SendStreamRequest{Send: requestOf(b)}
+	req := &apiv1.SendStreamRequest{Send: n.sends.requestOf(b)}
 	res, err := n.sends.ask(ctx, req, &req.Id)
 	return ackOf(res.GetAck()), err
 }
 
-func (n streamsNode) cell(ctx context.Context, cell string) error {
-	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cell{Cell: &apiv1.GetCellRequest{Cell: cell}}}
+func (n streamsNode) cell(ctx context.Context, cell, product string) error {
+	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cell{Cell: &apiv1.GetCellRequest{Cell: cell, Product: product}}}
 	_, err := n.reads.ask(ctx, req, &req.Id)
 	return err
 }
 
-func (n streamsNode) multiplier(ctx context.Context, cell string) (int64, error) {
-	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Multiplier{Multiplier: &apiv1.GetMultiplierRequest{Cell: cell}}}
+func (n streamsNode) multiplier(ctx context.Context, cell, product string) (int64, error) {
+	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Multiplier{Multiplier: &apiv1.GetMultiplierRequest{Cell: cell, Product: product}}}
 	res, err := n.reads.ask(ctx, req, &req.Id)
 	return res.GetMultiplier().GetWatermarkMs(), err
 }
 
-func (n streamsNode) cells(ctx context.Context, cells []string) error {
-	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cells{Cells: &apiv1.ReadCellsRequest{Cells: cells}}}
+func (n streamsNode) cells(ctx context.Context, cells, products []string) error {
+	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cells{Cells: &apiv1.ReadCellsRequest{Cells: cells, Products: products}}}
 	_, err := n.reads.ask(ctx, req, &req.Id)
 	return err
 }

@@ -46,8 +46,9 @@ type Question struct {
 
 // Result is the answer to a Question.
 type Result struct {
-	Windows [len(windowMillis)]Window
-	Totals  Counts
+	Windows     [len(windowMillis)]Window
+	Totals      Counts
+	FreeDrivers uint64
 }
 
 // Shards is a cell's totals by the region that took each event in.
@@ -105,8 +106,8 @@ type Verdict struct {
 // cell, so that their distinct counts add up.
 type Group = func(visit func([]event.Event))
 
-// Check recounts what both regions claim, east first.
-func Check(claims [2]Claims, groups []Group) Verdict {
+// Check recounts what both regions claim, east first. With a pingLife of zero no driver is free.
+func Check(claims [2]Claims, groups []Group, pingLife event.Millis) Verdict {
 	truth := newLedger(claims)
 	var mu sync.Mutex
 	var workers errgroup.Group
@@ -117,7 +118,7 @@ func Check(claims [2]Claims, groups []Group) Verdict {
 			group(part.count)
 			mu.Lock()
 			defer mu.Unlock()
-			truth.add(part)
+			truth.add(part, pingLife)
 			return nil
 		})
 	}
@@ -135,7 +136,7 @@ type ledger struct {
 type tally struct {
 	end event.Millis
 	Result
-	drivers, riders map[uint64]event.Millis // when each was last seen before end
+	drivers, busy, riders map[uint64]event.Millis // when each was last seen before end
 }
 
 func newLedger(claims [2]Claims) *ledger {
@@ -143,7 +144,7 @@ func newLedger(claims [2]Claims) *ledger {
 	for _, region := range claims {
 		for _, a := range region.Answers {
 			if l.tally(a.Question) == nil {
-				t := &tally{end: a.End, drivers: map[uint64]event.Millis{}, riders: map[uint64]event.Millis{}}
+				t := &tally{end: a.End, drivers: map[uint64]event.Millis{}, busy: map[uint64]event.Millis{}, riders: map[uint64]event.Millis{}}
 				l.tallies[a.Cell], l.maybe[weight(a.Cell)>>48] = append(l.tallies[a.Cell], t), true
 			}
 		}
@@ -188,18 +189,25 @@ func (t *tally) count(e *event.Event) {
 	switch e.Kind {
 	case event.DriverAvailable:
 		t.drivers[e.Actor] = max(t.drivers[e.Actor], e.Time)
+	case event.DriverBusy:
+		t.busy[e.Actor] = max(t.busy[e.Actor], e.Time)
 	case event.RideRequest:
 		t.riders[e.Actor] = max(t.riders[e.Actor], e.Time)
 	}
 }
 
-func (l *ledger) add(part *ledger) {
+func (l *ledger) add(part *ledger, pingLife event.Millis) {
 	l.sum.Plain.add(part.sum.Plain)
 	l.sum.Weighted.add(part.sum.Weighted)
 	for cell, tallies := range part.tallies {
 		for _, t := range tallies {
 			into := l.tally(Question{cell, t.end})
 			into.Totals.add(t.Totals)
+			for driver, at := range t.drivers {
+				if at >= t.end-pingLife && at > t.busy[driver] {
+					into.FreeDrivers++
+				}
+			}
 			for i, length := range windowMillis {
 				into.Windows[i].Counts.add(t.Windows[i].Counts)
 				into.Windows[i].Drivers += seenSince(t.drivers, t.end-length)
@@ -231,7 +239,7 @@ func (l *ledger) judge(claims [2]Claims) Verdict {
 			}
 			if flaw := l.flaw(a, shards[a.Cell]); flaw != "" && !wrong[a.Cell] {
 				wrong[a.Cell] = true
-				v.Wrong = append(v.Wrong, fmt.Sprintf("cell %s in the %s, ending at %d: %s", a.Cell, event.Region(r), a.End, flaw))
+				v.Wrong = append(v.Wrong, fmt.Sprintf("cell %s, product %d, in the %s, ending at %d: %s", a.Cell, a.Cell.Product(), event.Region(r), a.End, flaw))
 			}
 		}
 	}

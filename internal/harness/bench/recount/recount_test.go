@@ -31,7 +31,7 @@ var groups = []Group{
 func honest() Claims {
 	totals := Counts{4, 0, 2, 0, 0}
 	c := Claims{Answers: []Answer{{Question{hot, end}, Result{
-		Windows: [3]Window{{Counts{1}, 1, 0}, {Counts{3}, 2, 0}, {Counts{3, 0, 1}, 2, 1}}, Totals: totals,
+		Windows: [3]Window{{Counts{1}, 1, 0}, {Counts{3}, 2, 0}, {Counts{3, 0, 1}, 2, 1}}, Totals: totals, FreeDrivers: 1,
 	}, Shards{East: totals, West: Counts{1}, Both: Counts{1}}}}}
 	c.All.Add(hot, totals)
 	c.All.Add(unchecked, Counts{0, 0, 0, 1, 70})
@@ -39,7 +39,7 @@ func honest() Claims {
 }
 
 func TestHonestAnswersPass(t *testing.T) {
-	if v := Check([2]Claims{honest(), honest()}, groups); len(v.Wrong) > 0 || v.CellsChecked != 1 || v.Events != 7 {
+	if v := Check([2]Claims{honest(), honest()}, groups, 60_000); len(v.Wrong) > 0 || v.CellsChecked != 1 || v.Events != 7 {
 		t.Errorf("got %+v", v)
 	}
 }
@@ -48,6 +48,7 @@ func TestTamperedAnswersFail(t *testing.T) {
 	for name, tamper := range map[string]func(*Claims){
 		"a count":           func(c *Claims) { c.Answers[0].Windows[1].Counts[0]++ },
 		"drivers":           func(c *Claims) { c.Answers[0].Windows[0].Drivers++ },
+		"free drivers":      func(c *Claims) { c.Answers[0].FreeDrivers++ },
 		"riders":            func(c *Claims) { c.Answers[0].Windows[2].Riders-- },
 		"totals":            func(c *Claims) { c.Answers[0].Totals[4]++ },
 		"one shard":         func(c *Claims) { c.Answers[0].Shards.West[0]++ },
@@ -63,7 +64,7 @@ func TestTamperedAnswersFail(t *testing.T) {
 		for region := range 2 {
 			claims := [2]Claims{honest(), honest()}
 			tamper(&claims[region])
-			if v := Check(claims, groups); len(v.Wrong) != 1 {
+			if v := Check(claims, groups, 60_000); len(v.Wrong) != 1 {
 				t.Errorf("%s in region %d: got %q", name, region, v.Wrong)
 			}
 		}
@@ -80,5 +81,5 @@ func BenchmarkEvent(b *testing.B) {
 		claims[0].Answers = append(claims[0].Answers, Answer{Question: Question{cell, last}}, Answer{Question: Question{cell, last - 3000}})
 	}
 	b.ResetTimer()
-	Check(claims, load.Replay(nil))
+	Check(claims, load.Replay(nil), 0)
 }

@@ -153,6 +153,9 @@ func (s *Source) fill(events []event.Event, due event.Millis, turn uint64, d *di
 	if shape.hotSpot > 0 {
 		s.gather(events)
 	}
+	for i := 0; s.t.Products > 0 && i < len(events); i++ {
+		events[i].Cell = events[i].Cell.For(s.t.Product(hash(^s.t.Seed, events[i].Actor)))
+	}
 }
 
 // draft stands in for a cell until it is looked up: a random word, with the owner in its lowest bit.

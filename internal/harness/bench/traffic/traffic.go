@@ -32,13 +32,14 @@ const (
 
 // Spec is what is fixed before the first event.
 type Spec struct {
-	Seed    uint64
-	Shape   string
-	Rate    float64 // events a second, over both regions
-	Cells   int     // there are as many drivers, and 40 riders for every 3
-	Sources int
-	Parts   int          // machines that share the sending
-	From    event.Millis // the time of the first events; in the past, to fill the windows
+	Seed     uint64
+	Shape    string
+	Rate     float64 // events a second, over both regions
+	Cells    int     // there are as many drivers, and 40 riders for every 3
+	Sources  int
+	Products int          // besides the default one
+	Parts    int          // machines that share the sending
+	From     event.Millis // the time of the first events; in the past, to fill the windows
 }
 
 // Never stands for a time that isn't known yet.
@@ -141,10 +142,23 @@ func (t *Traffic) Replay(skipped map[int][]Ticks) (groups []func(visit func([]ev
 	return groups
 }
 
+// Product draws one: the default for half of all people, and the others alike.
+func (t *Traffic) Product(random uint64) event.Product {
+	if t.Products == 0 || random&1 == 0 {
+		return 0
+	}
+	return event.Product(1 + below(random, uint64(t.Products)))
+}
+
 // Checked returns the cells to recount: the hottest, samples of the warm and
-// the cold, the concert's, and samples of the probes'.
+// the cold, for each product; the concert's; and samples of the probes'.
 func (t *Traffic) Checked() []event.Cell {
-	cells := append(slices.Clone(t.sample), t.ConcertCell())
+	cells := []event.Cell{t.ConcertCell()}
+	for product := range event.Product(t.Products + 1) {
+		for _, cell := range t.sample {
+			cells = append(cells, cell.For(product))
+		}
+	}
 	for _, p := range t.probers {
 		cells = append(cells, p.Watched...)
 		for i := range int64(max(1, 100/len(t.probers))) {
