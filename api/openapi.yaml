@@ -811,6 +811,14 @@ components:
                 product:
                     type: string
                     description: Empty for the default product.
+                inputs:
+                    type: object
+                    additionalProperties:
+                        type: number
+                        format: double
+                    description: |-
+                        What else its target was worked out from, if its rule has a target or smoothing: the variables
+                         that the target reads, own_target unless that failed, and with smoothing neighbours_target.
         NodeStatus:
             type: object
             properties:
@@ -1153,6 +1161,10 @@ components:
                 product:
                     type: string
                     description: As in a cap.
+                smoothing:
+                    type: number
+                    description: 'From 0 to 1: the weight that the mean of the neighbouring cells'' own targets has in a cell''s target.'
+                    format: double
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanHistoryResponse:
             type: object

@@ -27,7 +27,7 @@ func (c *cluster) trips(cell string, n int, at time.Time) (commitMs int64) {
 	return commitMs
 }
 
-func TestATargetInCELAndADeadbandSteerPrices(t *testing.T) {
+func TestATargetInCELADeadbandAndSmoothingSteerPrices(t *testing.T) {
 	c := newCluster(t)
 	const cell, passing, silent = "892a100d2c3ffff", "892a100d2c7ffff", "892a100d2cbffff"
 	expect := func(cell string, commitMs int64, want float64) {
@@ -41,7 +41,7 @@ func TestATargetInCELAndADeadbandSteerPrices(t *testing.T) {
 		`{"rules": [{}, {"target": "1.0 + trip_60"}]}`: "rules[1].target: line 1, column 7",
 		`{"rules": [{"target": "free_drivers"}]}`:      "not available",
 		`{"rules": [{"deadband": 0.25}]}`:              "rules[0].deadband",
-		`{"rules": [{"smoothing": 0.5}]}`:              "smoothing",
+		`{"rules": [{"smoothing": 1.5}]}`:              "rules[0].smoothing",
 		`{"rules": [{"product": "xl"}]}`:               "rules[0].product",
 	} {
 		err := c.steer(east, http.MethodPut, "/v1/policy", body, new(policy))
@@ -74,8 +74,9 @@ func TestATargetInCELAndADeadbandSteerPrices(t *testing.T) {
 
 	must(t, os.WriteFile(file, []byte(`{"rules": [{"target": "2"}]}`), 0o600))
 	fails(t, "must give a double", "policy", "check", file, "--dir", c.dir)
-	contains(t, c.run("policy", "set", "--target", "1.2", "--deadband", "0.1"), "0.1", "1.2")
+	contains(t, c.run("policy", "set", "--target", "trips_900 > 0.0 ? 1.2 : 1.0", "--deadband", "0.1"), "0.1", "1.2")
 	c.priceReaches(cell, 1.2)
+	c.smoothAround(cell, silent)
 }
 
 func (c *cluster) expectAFailureCounted() {

@@ -441,7 +441,9 @@ type Rule struct {
 	// How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
 	Deadband *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`
 	// As in a cap.
-	Product       string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
+	Product string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
+	// From 0 to 1: the weight that the mean of the neighbouring cells' own targets has in a cell's target.
+	Smoothing     *float64 `protobuf:"fixed64,9,opt,name=smoothing,proto3,oneof" json:"smoothing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *Rule) GetProduct() string {
 		return x.Product
 	}
 	return ""
+}
+
+func (x *Rule) GetSmoothing() float64 {
+	if x != nil && x.Smoothing != nil {
+		return *x.Smoothing
+	}
+	return 0
 }
 
 type Policy struct {
@@ -838,7 +847,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x0eLiftCapRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\x92\x02\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xc3\x02\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
@@ -847,13 +856,16 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\acushion\x18\x05 \x01(\rH\x02R\acushion\x88\x01\x01\x12\x1b\n" +
 	"\x06target\x18\x06 \x01(\tH\x03R\x06target\x88\x01\x01\x12\x1f\n" +
 	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01\x12\x18\n" +
-	"\aproduct\x18\b \x01(\tR\aproductB\x06\n" +
+	"\aproduct\x18\b \x01(\tR\aproduct\x12!\n" +
+	"\tsmoothing\x18\t \x01(\x01H\x05R\tsmoothing\x88\x01\x01B\x06\n" +
 	"\x04_maxB\a\n" +
 	"\x05_stepB\n" +
 	"\n" +
 	"\b_cushionB\t\n" +
 	"\a_targetB\v\n" +
-	"\t_deadband\"\xd2\x01\n" +
+	"\t_deadbandB\f\n" +
+	"\n" +
+	"_smoothing\"\xd2\x01\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1b\n" +

@@ -1562,7 +1562,10 @@ type Multiplier struct {
 	// The id of the cap that held it down, if any.
 	Cap string `protobuf:"bytes,14,opt,name=cap,proto3" json:"cap,omitempty"`
 	// Empty for the default product.
-	Product       string `protobuf:"bytes,15,opt,name=product,proto3" json:"product,omitempty"`
+	Product string `protobuf:"bytes,15,opt,name=product,proto3" json:"product,omitempty"`
+	// What else its target was worked out from, if its rule has a target or smoothing: the variables
+	// that the target reads, own_target unless that failed, and with smoothing neighbours_target.
+	Inputs        map[string]float64 `protobuf:"bytes,16,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1703,13 @@ func (x *Multiplier) GetProduct() string {
 		return x.Product
 	}
 	return ""
+}
+
+func (x *Multiplier) GetInputs() map[string]float64 {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
 }
 
 type SendStreamRequest struct {
@@ -2395,7 +2405,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2417,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2464,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2476,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2512,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2524,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2707,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xb1\x03\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xaa\x04\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -2718,7 +2728,11 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\apartial\x18\f \x01(\bR\apartial\x12%\n" +
 	"\x0epolicy_version\x18\r \x01(\x04R\rpolicyVersion\x12\x10\n" +
 	"\x03cap\x18\x0e \x01(\tR\x03cap\x12\x18\n" +
-	"\aproduct\x18\x0f \x01(\tR\aproduct\"R\n" +
+	"\aproduct\x18\x0f \x01(\tR\aproduct\x12<\n" +
+	"\x06inputs\x18\x10 \x03(\v2$.twinsurge.v1.Multiplier.InputsEntryR\x06inputs\x1a9\n" +
+	"\vInputsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -2808,7 +2822,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -2842,9 +2856,10 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*GetRoutesRequest)(nil),           // 29: twinsurge.v1.GetRoutesRequest
 	(*Routes)(nil),                     // 30: twinsurge.v1.Routes
 	(*ScanHistoryResponse_Record)(nil), // 31: twinsurge.v1.ScanHistoryResponse.Record
-	(*Routes_Node)(nil),                // 32: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 33: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 34: twinsurge.v1.Routes.Region
+	nil,                                // 32: twinsurge.v1.Multiplier.InputsEntry
+	(*Routes_Node)(nil),                // 33: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 34: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 35: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
@@ -2864,50 +2879,51 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	31, // 14: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
 	22, // 15: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
 	21, // 16: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	3,  // 17: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	27, // 18: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 19: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	6,  // 20: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	7,  // 21: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	14, // 22: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	19, // 23: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	27, // 24: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	13, // 25: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	8,  // 26: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	22, // 27: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	20, // 28: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	34, // 29: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	22, // 30: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	32, // 31: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	33, // 32: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	33, // 33: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 34: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 35: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	7,  // 36: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	14, // 37: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	19, // 38: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	15, // 39: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	17, // 40: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	23, // 41: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	25, // 42: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	28, // 43: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	29, // 44: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 45: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	13, // 46: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	8,  // 47: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	22, // 48: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	20, // 49: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	16, // 50: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	18, // 51: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	24, // 52: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	26, // 53: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	22, // 54: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	30, // 55: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	45, // [45:56] is the sub-list for method output_type
-	34, // [34:45] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 17: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	3,  // 18: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	27, // 19: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 20: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	6,  // 21: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	7,  // 22: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	14, // 23: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	19, // 24: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	27, // 25: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	13, // 26: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	8,  // 27: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	22, // 28: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	20, // 29: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	35, // 30: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	22, // 31: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	33, // 32: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	34, // 33: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	34, // 34: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 35: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 36: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	7,  // 37: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	14, // 38: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	19, // 39: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	15, // 40: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	17, // 41: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	23, // 42: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	25, // 43: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	28, // 44: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	29, // 45: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 46: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	13, // 47: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	8,  // 48: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	22, // 49: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	20, // 50: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	16, // 51: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	18, // 52: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	24, // 53: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	26, // 54: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	22, // 55: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	30, // 56: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	46, // [46:57] is the sub-list for method output_type
+	35, // [35:46] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -2941,7 +2957,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

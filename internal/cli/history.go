@@ -6,8 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -49,8 +52,8 @@ func newHistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history CELL",
 		Short: "Show what a cell's multiplier was, and why",
-		Long: `Lists the publications of CELL, an H3 index or LAT,LNG, with the demand and supply
-that each was made from, its policy, and the cap that held it down.
+		Long: `Lists the publications of CELL, an H3 index or LAT,LNG, with the demand, supply and
+other inputs that each was made from, its policy, and the cap that held it down.
 ` + timeHelp,
 		Example: `  twinsurge history 40.7505,-73.9934 --from 10m --dir /tmp/surge
   twinsurge history 892a100d2c3ffff --at 2027-01-02T15:04:05Z --json --dir /tmp/surge`,
@@ -85,14 +88,23 @@ that each was made from, its policy, and the cap that held it down.
 }
 
 func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
-	t := newTable(cmd.OutOrStdout(), "PUBLISHED", "MULTIPLIER", "DEMAND", "SUPPLY", "POLICY", "CAP", "OWNER", "VERSION")
+	t := newTable(cmd.OutOrStdout(), "PUBLISHED", "MULTIPLIER", "DEMAND", "SUPPLY", "POLICY", "CAP", "OWNER", "VERSION", "INPUTS")
 	for _, m := range list.Publications {
 		published := either(m.PublishedMs == 0, "never", time.UnixMilli(m.PublishedMs).Format("2006-01-02T15:04:05.000Z07:00"))
-		t.row(published, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version)
+		t.row(published, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version,
+			describeInputs(m.Inputs))
 	}
 	if t.flush(); list.Partial {
 		fmt.Fprintln(cmd.OutOrStdout(), "PARTIAL: the regions are not level, so later publications may be missing")
 	}
+}
+
+func describeInputs(inputs map[string]float64) string {
+	var words []string
+	for _, name := range slices.Sorted(maps.Keys(inputs)) {
+		words = append(words, name+"="+humanize.FtoaWithDigits(inputs[name], 3))
+	}
+	return cmp.Or(strings.Join(words, " "), "-")
 }
 
 func newExportCommand() *cobra.Command {

@@ -55,7 +55,8 @@ there is none, it adds one: before all others, or if it is for everywhere, after
 	cushion := flags.Uint32("cushion", 0, "added to demand and to supply")
 	target := flags.String("target", "", "a CEL expression for the target, in place of the weights and the cushion; empty to remove it")
 	deadband := flags.Float64("deadband", 0, "how far a target must be from the multiplier to move it")
-	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion", "target", "deadband")
+	smoothing := flags.Float64("smoothing", 0, "the weight of the neighbouring cells' targets, from 0 to 1")
+	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion", "target", "deadband", "smoothing")
 	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
 		cells, err := parseAreas(*areas, resolution)
 		r := &apiv1.Rule{Areas: cells, Product: *product}
@@ -83,6 +84,9 @@ there is none, it adds one: before all others, or if it is for everywhere, after
 		}
 		if flags.Changed("deadband") {
 			r.Deadband = deadband
+		}
+		if flags.Changed("smoothing") {
+			r.Smoothing = smoothing
 		}
 		if flags.Changed("weights") {
 			r.Weights = nil
@@ -199,11 +203,12 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 		fmt.Fprintln(out, "no rules: the default prices every cell")
 		return nil
 	}
-	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION", "DEADBAND", "TARGET")
+	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION", "DEADBAND", "SMOOTHING", "TARGET")
 	for i, r := range p.Rules {
 		t.row(i, describeScope(r.Areas, r.Product), either(r.Max != nil, fmt.Sprintf("%.1f", r.GetMax()), "-"), either(r.Step != nil, fmt.Sprintf("%.1f", r.GetStep()), "-"),
 			either(r.Weights != nil, fmt.Sprint(r.Weights), "-"), either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "-"),
-			either(r.Deadband != nil, fmt.Sprintf("%.1f", r.GetDeadband()), "-"), cmp.Or(strings.Join(strings.Fields(r.GetTarget()), " "), "-"))
+			either(r.Deadband != nil, fmt.Sprintf("%.1f", r.GetDeadband()), "-"), either(r.Smoothing != nil, fmt.Sprint(r.GetSmoothing()), "-"),
+			cmp.Or(strings.Join(strings.Fields(r.GetTarget()), " "), "-"))
 	}
 	t.flush()
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -134,7 +136,7 @@ func (c priceChange) size() float64 { return math.Round(10 * math.Abs(c.Toward-c
 func tryPolicy(ctx context.Context, c *client.Client, book *rule.Book, cells []client.Cell) (*policyEffect, error) {
 	e := &policyEffect{Cells: len(cells), Changes: []priceChange{}}
 	for part := range slices.Chunk(cells, 1000) { // so that a cell's windows and price are of much the same moment
-		readings, err := c.Cells(ctx, part, client.ReadOptions{})
+		readings, err := readAround(ctx, c, book, part)
 		if err != nil {
 			return nil, err
 		}
@@ -143,32 +145,69 @@ func tryPolicy(ctx context.Context, c *client.Client, book *rule.Book, cells []c
 			return nil, err
 		}
 		for i, cell := range part {
-			e.add(book.For(cell), readings[i], prices[i])
+			e.add(book.For(cell), readings[cell], meanAround(book, cell, readings), prices[i])
 		}
 	}
 	slices.SortStableFunc(e.Changes, func(a, b priceChange) int { return cmp.Compare(b.size(), a.size()) })
 	return e, nil
 }
 
-func (e *policyEffect) add(terms rule.Terms, reading *apiv1.Cell, now client.Price) {
+// readAround returns the windows of some cells, and of the neighbours of those that are smoothed.
+func readAround(ctx context.Context, c *client.Client, book *rule.Book, cells []client.Cell) (map[client.Cell]*apiv1.Cell, error) {
+	readings := map[client.Cell]*apiv1.Cell{}
+	for _, cell := range cells {
+		if readings[cell] = nil; book.For(cell).Smoothing != 0 {
+			for neighbour := range grid.Neighbours(cell) {
+				readings[neighbour] = nil
+			}
+		}
+	}
+	for part := range slices.Chunk(slices.Collect(maps.Keys(readings)), 1000) {
+		read, err := c.Cells(ctx, part, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		for i, cell := range part {
+			readings[cell] = read[i]
+		}
+	}
+	return readings, nil
+}
+
+// meanAround takes a neighbour whose target fails to be at par.
+func meanAround(book *rule.Book, cell client.Cell, readings map[client.Cell]*apiv1.Cell) rule.Mean {
+	var sum rule.Tenths
+	for neighbour := range grid.Neighbours(cell) {
+		own := book.For(neighbour).Own(inputsOf(readings[neighbour]))
+		if own == rule.Failed {
+			own = rule.Par
+		}
+		sum += own
+	}
+	return rule.MeanOf(sum, grid.Count(cell))
+}
+
+func inputsOf(reading *apiv1.Cell) *rule.Inputs {
+	in := &rule.Inputs{FreeDrivers: uint32(reading.GetFreeDrivers())}
+	for w, window := range reading.GetWindows() {
+		in.Drivers[w], in.Riders[w] = uint32(window.Drivers), uint32(window.Riders)
+		in.Requests[w], in.Trips[w] = window.Counts.GetRideRequest(), window.Counts.GetTripCompleted()
+	}
+	return in
+}
+
+func (e *policyEffect) add(terms rule.Terms, reading *apiv1.Cell, neighbours rule.Mean, now client.Price) {
 	price, err := rule.TenthsOf(now.GetMultiplier())
 	if now.Err != nil || err != nil {
 		e.Unread++
 		return
 	}
-	var in rule.Inputs
-	for w, window := range reading.Windows {
-		in.Drivers[w], in.Riders[w] = uint32(window.Drivers), uint32(window.Riders)
-		in.Requests[w], in.Trips[w] = window.Counts.GetRideRequest(), window.Counts.GetTripCompleted()
-	}
-	target, _ := terms.Target(terms.Weigh(&in.Riders), terms.Weigh(&in.Drivers))
-	if terms.Formula != nil {
-		target, _ = terms.Evaluate(in)
-	}
+	in := inputsOf(reading)
+	target, _ := terms.Target(terms.Own(in), neighbours)
 	goal := terms.Goal(price, target)
 	change := priceChange{Cell: reading.Cell, Multiplier: price.Float(), Toward: goal.Float()}
 	if target == rule.Failed {
-		_, err := terms.Formula.Eval(in)
+		_, err := terms.Formula.Eval(*in)
 		e.Fail, change.Failure = e.Fail+1, err.Error()
 	}
 	if goal > price {

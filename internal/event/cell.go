@@ -58,6 +58,14 @@ func (c Cell) Base() int { return int(c >> baseCellShift & 127) }
 // Digit returns which child of its parent c's ancestor of that resolution is, from 1 to 15.
 func (c Cell) Digit(resolution int) int { return int(c >> ((15 - resolution) * digitBits) & 7) }
 
+// WithDigit returns c with another Digit.
+func (c Cell) WithDigit(resolution, digit int) Cell {
+	return c ^ Cell(c.Digit(resolution)^digit)<<((15-resolution)*digitBits)
+}
+
+// InPentagon reports whether c's Base is one of the twelve pentagons.
+func (c Cell) InPentagon() bool { return pentagons[c.Base()] }
+
 // unusedDigits masks the digits below a resolution, which H3 fills with ones.
 func unusedDigits(resolution int) Cell { return 1<<((15-resolution)*digitBits) - 1 }
 

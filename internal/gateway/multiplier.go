@@ -231,5 +231,6 @@ func (g *Gateway) message(q *quote, now event.Millis) *apiv1.Multiplier {
 	return &apiv1.Multiplier{Cell: q.Cell.String(), Product: g.productOf(q.Cell), Multiplier: q.Value.Float(), Previous: q.Previous.Float(),
 		Demand: q.Demand, Supply: q.Supply, Epoch: uint64(q.Epoch), Version: q.Version,
 		OwnerRegion: q.region.String(), OwnerNode: q.node, PublishedMs: int64(q.Published),
-		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now), PolicyVersion: q.Policy, Cap: register.CapID(q.Cap)}
+		WatermarkMs: int64(q.Watermark), Partial: partial(q.Watermark, now), PolicyVersion: q.Policy, Cap: register.CapID(q.Cap),
+		Inputs: q.Receipt.Values()}
 }

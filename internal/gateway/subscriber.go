@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"math/bits"
+	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const (
@@ -27,11 +30,14 @@ type latest struct {
 	slots      map[event.Cell]int
 	pages      []*[cellsPerPage]lastWord
 	publishers []publisher
-	numbers    map[publisher]int // in publishers
+	numbers    map[publisher]int    // in publishers
+	receipts   map[int]rule.Receipt // by slot
 }
 
 type lastWord struct {
-	board.Publication
+	board.Quote
+	epoch     lease.Epoch
+	watermark event.Millis
 	publisher int
 }
 
@@ -41,7 +47,7 @@ type publisher struct {
 }
 
 func newLatest() *latest {
-	return &latest{slots: map[event.Cell]int{}, numbers: map[publisher]int{}}
+	return &latest{slots: map[event.Cell]int{}, numbers: map[publisher]int{}, receipts: map[int]rule.Receipt{}}
 }
 
 // keep stores q in place of its cell's last.
@@ -53,7 +59,10 @@ func (l *latest) keep(q *quote) (slot int) {
 		}
 		l.slots[q.Cell] = slot
 	}
-	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Publication, l.number(publisher{q.region, q.node})}
+	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Quote, q.Epoch, q.Watermark, l.number(publisher{q.region, q.node})}
+	if delete(l.receipts, slot); q.Receipt != "" {
+		l.receipts[slot] = rule.Receipt(strings.Clone(string(q.Receipt))) // or it would keep its whole step
+	}
 	return slot
 }
 
@@ -69,7 +78,8 @@ func (l *latest) number(p publisher) int {
 func (l *latest) at(slot int) quote {
 	word := &l.pages[slot/cellsPerPage][slot%cellsPerPage]
 	from := l.publishers[word.publisher]
-	return quote{Publication: word.Publication, region: from.region, node: from.node}
+	return quote{Publication: board.Publication{Quote: word.Quote, Epoch: word.epoch, Watermark: word.watermark, Receipt: l.receipts[slot]},
+		region: from.region, node: from.node}
 }
 
 // subscriber is one stream's place in a hub, and is guarded by the hub's lock.

@@ -110,7 +110,7 @@ func (g *Gateway) tailHere(req *relaypb.TailRequest) *relaypb.TailResponse {
 	var parsed board.Step
 	for _, step := range steps {
 		if wanted[everyZone] && step.Overruled == nil {
-			res.Steps = append(res.Steps, step)
+			res.Steps = append(res.Steps, lease.WithoutNotices(step))
 		} else if parsed.Parse(step) == nil && g.sift(&parsed, wanted, step.Overruled) {
 			res.Steps = append(res.Steps, &leasepb.Step{Range: step.Range, Term: step.Term, Region: step.Region, CommitMs: step.CommitMs, Body: parsed.Body()})
 		}

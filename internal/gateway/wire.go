@@ -127,6 +127,7 @@ func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
 		m.Refusal, m.Cell, m.Tenths, m.PreviousTenths = encodeRefusal(q.refused), uint64(q.Cell), uint32(q.Value), uint32(q.Previous)
 		m.Demand, m.Supply, m.Epoch, m.Version = q.Demand, q.Supply, uint64(q.Epoch), q.Version
 		m.PublishedMs, m.WatermarkMs, m.PolicyVersion, m.Cap = int64(q.Published), int64(q.Watermark), q.Policy, q.Cap
+		m.Receipt = []byte(q.Receipt)
 		res.Quotes[i] = m
 	}
 	return res
@@ -139,7 +140,7 @@ func decodeQuotes(res *relaypb.Quotes, region event.Region) []quote {
 		q.refused, q.Cell, q.Value, q.Previous = decodeRefusal(m.Refusal), event.Cell(m.Cell), rule.Tenths(m.Tenths), rule.Tenths(m.PreviousTenths)
 		q.Demand, q.Supply, q.Epoch, q.Version = m.Demand, m.Supply, lease.Epoch(m.Epoch), m.Version
 		q.Published, q.Watermark, q.Policy, q.Cap = event.Millis(m.PublishedMs), event.Millis(m.WatermarkMs), m.PolicyVersion, m.Cap
-		q.region, q.node = region, res.Node
+		q.region, q.node, q.Receipt = region, res.Node, rule.Receipt(m.Receipt)
 	}
 	return quotes
 }

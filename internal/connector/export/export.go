@@ -26,26 +26,27 @@ const (
 
 // row is one publication, under the API's names.
 type row struct {
-	Cell          string  `parquet:"cell,dict"`
-	Product       string  `parquet:"product,dict"`
-	PublishedMs   int64   `parquet:"published_ms,delta"`
-	Multiplier    float64 `parquet:"multiplier,dict"`
-	Previous      float64 `parquet:"previous,dict"`
-	Demand        uint64  `parquet:"demand"`
-	Supply        uint64  `parquet:"supply"`
-	Epoch         uint64  `parquet:"epoch,dict"`
-	Version       uint64  `parquet:"version"`
-	OwnerRegion   string  `parquet:"owner_region,dict"`
-	OwnerNode     string  `parquet:"owner_node,dict"`
-	WatermarkMs   int64   `parquet:"watermark_ms,delta"`
-	Partial       bool    `parquet:"partial"`
-	PolicyVersion uint64  `parquet:"policy_version,dict"`
-	Cap           string  `parquet:"cap,optional,dict"`
+	Cell          string             `parquet:"cell,dict"`
+	Product       string             `parquet:"product,dict"`
+	PublishedMs   int64              `parquet:"published_ms,delta"`
+	Multiplier    float64            `parquet:"multiplier,dict"`
+	Previous      float64            `parquet:"previous,dict"`
+	Demand        uint64             `parquet:"demand"`
+	Supply        uint64             `parquet:"supply"`
+	Epoch         uint64             `parquet:"epoch,dict"`
+	Version       uint64             `parquet:"version"`
+	OwnerRegion   string             `parquet:"owner_region,dict"`
+	OwnerNode     string             `parquet:"owner_node,dict"`
+	WatermarkMs   int64              `parquet:"watermark_ms,delta"`
+	Partial       bool               `parquet:"partial"`
+	PolicyVersion uint64             `parquet:"policy_version,dict"`
+	Cap           string             `parquet:"cap,optional,dict"`
+	Inputs        map[string]float64 `parquet:"inputs"`
 }
 
 func rowOf(m *apiv1.Multiplier) row {
 	return row{m.Cell, m.Product, m.PublishedMs, m.Multiplier, m.Previous, m.Demand, m.Supply, m.Epoch, m.Version,
-		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap}
+		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap, m.Inputs}
 }
 
 // Export is the publications from one time to another, both included.

@@ -1093,6 +1093,7 @@ type Quotes_Quote struct {
 	WatermarkMs    int64                  `protobuf:"varint,10,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	PolicyVersion  uint64                 `protobuf:"varint,11,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	Cap            uint64                 `protobuf:"fixed64,12,opt,name=cap,proto3" json:"cap,omitempty"`
+	Receipt        []byte                 `protobuf:"bytes,13,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1211,6 +1212,13 @@ func (x *Quotes_Quote) GetCap() uint64 {
 	return 0
 }
 
+func (x *Quotes_Quote) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
@@ -1260,10 +1268,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xc5\x03\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xdf\x03\n" +
 	"\x06Quotes\x125\n" +
 	"\x06quotes\x18\x01 \x03(\v2\x1d.twinsurge.relay.Quotes.QuoteR\x06quotes\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xef\x02\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x1a\x89\x03\n" +
 	"\x05Quote\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x06R\x04cell\x12\x16\n" +
@@ -1277,7 +1285,8 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\fwatermark_ms\x18\n" +
 	" \x01(\x03R\vwatermarkMs\x12%\n" +
 	"\x0epolicy_version\x18\v \x01(\x04R\rpolicyVersion\x12\x10\n" +
-	"\x03cap\x18\f \x01(\x06R\x03cap\"O\n" +
+	"\x03cap\x18\f \x01(\x06R\x03cap\x12\x18\n" +
+	"\areceipt\x18\r \x01(\fR\areceipt\"O\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +

@@ -44,7 +44,8 @@ type Part struct {
 	Late    digest.Sum // see digest.Step
 	// Steps are the prices that both regions published for the range, in its lease shard.
 	// After an override, one of the twin's may come twice.
-	Steps []*leasepb.Step
+	Steps   []*leasepb.Step
+	Notices Notices // about the neighbours of its cells
 }
 
 // Len returns the number of events that a part stands for.

@@ -70,6 +70,7 @@ type split struct {
 	closed    event.Millis
 	batches   []Batch
 	steps     []*leasepb.Step
+	notices   []Notices // by range, if there are any
 	firstTwin event.Millis
 	lastTwin  event.Millis
 	events    []event.Event
@@ -245,6 +246,9 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 				r.Steps = append(r.Steps, step)
 			}
 		}
+		if whole.notices != nil {
+			r.Notices = append(r.Notices, whole.notices[r.Range]...)
+		}
 		// If an override lost entries that the range had read, the twin's events
 		// in them are merged a second time. The range must not see them again.
 		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
@@ -288,6 +292,7 @@ func (s *Server) read(closed event.Millis, keep bool, only []bool) (*split, erro
 	}
 	s.split(entry, batches, only)
 	entry.closed, entry.steps = closed, steps
+	s.address(entry, only)
 	return entry, nil
 }
 

@@ -28,7 +28,7 @@ type stretch struct {
 // release ends the use of the parts' events.
 func (s *stretch) release() {
 	for _, entry := range s.borrowed {
-		entry.batches, entry.steps = nil, nil
+		entry.batches, entry.steps, entry.notices = nil, nil, nil
 		spareSplits.give(entry)
 	}
 	s.borrowed = nil
@@ -55,6 +55,11 @@ func (s *stretch) marshal(combine bool) *feedpb.Stretch {
 	if slices.ContainsFunc(s.parts, func(p Part) bool { return p.Late != digest.Sum{} }) {
 		for _, part := range s.parts {
 			pb.Late = append(pb.Late, part.Late[:]...)
+		}
+	}
+	if slices.ContainsFunc(s.parts, func(p Part) bool { return len(p.Notices) > 0 }) {
+		for _, part := range s.parts {
+			pb.Notices = append(pb.Notices, part.Notices)
 		}
 	}
 	return pb
@@ -133,6 +138,9 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 		}
 		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}}
 		late = late[copy(part.Late[:], late):]
+		if i < len(pb.Notices) {
+			part.Notices = pb.Notices[i]
+		}
 		for ; len(steps) > 0 && steps[0].Range == r; steps = steps[1:] {
 			part.Steps = append(part.Steps, steps[0])
 		}

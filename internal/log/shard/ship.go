@@ -169,7 +169,7 @@ func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
 	}
 	s := &shardpb.Shipment{After: int64(before), Through: e.Closed, Saw: e.TwinClosed}
 	if len(e.Accepted)+len(e.Steps) > 0 {
-		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: e.Accepted, Steps: e.Steps}}
+		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: e.Accepted, Steps: stepsToShip(e)}}
 	}
 	l.ship(s)
 }
@@ -213,7 +213,7 @@ func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 		}
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
 		if len(e.Accepted)+len(e.Steps) > 0 {
-			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted, Steps: e.Steps})
+			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted, Steps: stepsToShip(e)})
 			bytes += weighAll(e.Accepted) + weighSteps(e.Steps)
 		}
 	}

@@ -61,7 +61,7 @@ func (f *fence) acceptSteps(p *proposal, draining bool) {
 		for _, s := range o.Steps {
 			if f.leases.Accepts(s, o.ZonesSeen) && f.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
 				f.leases.Advance(s)
-				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
+				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Notices: s.Notices,
 					Region: uint32(f.ledger.region), CommitMs: p.Closed})
 			}
 		}
@@ -108,10 +108,19 @@ func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.
 	return steps
 }
 
+// stepsToShip returns an entry's own steps as the twin needs them.
+func stepsToShip(e *shardpb.Entry) []*leasepb.Step {
+	steps := make([]*leasepb.Step, len(e.Steps))
+	for i, s := range e.Steps {
+		steps[i] = lease.WithoutNotices(s)
+	}
+	return steps
+}
+
 func weighSteps(steps []*leasepb.Step) (bytes int) {
 	const stepOverhead = 32
 	for _, s := range steps {
-		bytes += stepOverhead + len(s.Body)
+		bytes += stepOverhead + len(s.Body) + len(s.Notices)
 	}
 	return bytes
 }

@@ -21,7 +21,11 @@ type Board struct {
 	cluster *settings.Cluster
 
 	table
-	bases []Basis // few, so that an entry needs only a place in it
+	receipts receipts
+	bases    []Basis // few, so that an entry needs only a place in it
+
+	// Rings is the caller's to keep up. It is here to be saved with the prices.
+	Rings Rings
 
 	zones  zone.Table // the terms that have been claimed
 	claims int
@@ -31,7 +35,8 @@ type Board struct {
 
 type entry struct {
 	numbers
-	basis uint32
+	basis   uint32
+	receipt uint32 // its place in receipts
 }
 
 type last struct {
@@ -53,6 +58,14 @@ func (b *Board) Quote(cell event.Cell) Quote {
 }
 
 func (b *Board) quote(e *entry) Quote { return Quote{e.numbers, b.bases[e.basis]} }
+
+// Receipt returns that of a cell's latest quote.
+func (b *Board) Receipt(cell event.Cell) rule.Receipt {
+	if e := b.find(cell); e != nil {
+		return b.receipts.at(e.receipt)
+	}
+	return ""
+}
 
 // All yields every quote, in an order that depends only on the steps.
 func (b *Board) All(yield func(Quote) bool) {
@@ -82,7 +95,7 @@ func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <=
 func (b *Board) Apply(s *Step) {
 	b.last[s.Region] = last{s.Commit, s.Term}
 	if s.Claims() {
-		b.drop(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
+		b.forget(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
 		b.zones, b.claims = b.zones.Merge(s.Claim), b.claims+1
 	}
 	var z event.Cell
@@ -95,7 +108,7 @@ func (b *Board) Apply(s *Step) {
 				z, term = q.Cell.Zone(), b.ZoneTerm(q.Cell.Zone())
 			}
 			if q.ZoneTerm >= term {
-				b.put(&q.Quote)
+				b.put(q)
 			}
 		}
 	}
@@ -107,25 +120,36 @@ func (b *Board) Yields(z event.Cell, s *Step) bool {
 	return claimed.Owner() == s.Region && (claimed > held || claimed == held && s.Afresh)
 }
 
-func (b *Board) put(q *Quote) {
+func (b *Board) put(q *Dated) {
 	basis := len(b.bases) - 1
 	if basis < 0 || b.bases[basis] != q.Basis {
 		if basis = slices.Index(b.bases, q.Basis); basis < 0 {
 			basis, b.bases = len(b.bases), append(b.bases, q.Basis)
 		}
 	}
-	b.set(entry{q.numbers, uint32(basis)})
+	e := b.claim(q.Cell)
+	*e = entry{q.numbers, uint32(basis), b.receipts.replace(e.receipt, q.Receipt)}
 }
 
 // Forget drops the quotes that have rested at par since before that time, and raises the version
 // of every cell without one. No step that was made from this Board may still be on its way into the
 // log, or it would bring a cell's version down again.
 func (b *Board) Forget(before event.Millis) {
-	b.drop(func(e *entry) bool {
+	b.forget(func(e *entry) bool {
 		rested := e.Value == rule.Par && e.Published < before
 		if rested {
 			b.floor = max(b.floor, e.Version+1)
 		}
 		return rested
 	})
+}
+
+func (b *Board) forget(unwanted func(*entry) bool) {
+	b.drop(unwanted)
+	b.receipts.compact(b.entries)
+}
+
+// MemoryBytes returns about how much memory it takes.
+func (b *Board) MemoryBytes() int64 {
+	return b.table.memoryBytes() + int64(cap(b.receipts)) + b.Rings.memoryBytes()
 }

@@ -4,9 +4,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -94,7 +96,8 @@ func logged(t *testing.T, s *Step) *Step {
 }
 
 func dated(n int, term zone.Term, version uint64, value rule.Tenths) Dated {
-	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 11, Published: noon}, Basis{Policy: version % 2}}, term}
+	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 11, Published: noon}, Basis{Policy: version % 2}}, term,
+		rule.Receipt(strings.Repeat("r", int(value)%4*5))}
 }
 
 func contents(b *Board) map[event.Cell]Quote {
@@ -158,4 +161,44 @@ func FuzzStep(f *testing.F) {
 			t.Fatalf("%d quotes were saved: %v", b.Len(), err)
 		}
 	})
+}
+
+func TestReceiptsAndRingsSurviveAnyUseAndACheckpoint(t *testing.T) {
+	b, random := New(cluster), rand.New(rand.NewPCG(1, 2))
+	receipts := map[event.Cell]rule.Receipt{}
+	for i := range 5000 {
+		q := dated(random.IntN(50), 1, 1, rule.Par+rule.Tenths(random.IntN(8)))
+		b.Apply(logged(t, &Step{Published: []Dated{q}}))
+		receipts[q.Cell] = q.Receipt
+		b.Rings.Set(q.Cell, grid.Side(random.IntN(7)), rule.Par+rule.Tenths(random.IntN(2)*random.IntN(9990)))
+		if i%100 == 0 {
+			b.Forget(noon)
+			b.Rings.Age()
+			saved, err := Restore(cluster, b.Snapshot()())
+			if err != nil || !maps.Equal(saved.Rings.rings, b.Rings.rings) {
+				t.Fatalf("%v: %v became %v", err, b.Rings, saved.Rings)
+			}
+			b = saved
+		}
+		for cell, want := range receipts {
+			if got := b.Receipt(cell); got != want {
+				t.Fatalf("%v has %q, not %q", cell, got, want)
+			}
+		}
+	}
+}
+
+func TestAnAnnouncementThatIsNotRepeatedLapses(t *testing.T) {
+	var rings Rings
+	rings.Set(stadium, 1, 40)
+	for age, want := range []float64{2, 2, 1.5, 1.5} {
+		rings.Set(stadium, 2, 40)
+		stirred, ring := rings.Age(), rings.Of(stadium)
+		if got := ring.Neighbours(stadium).Float(); got != want || len(stirred) > 0 != (age == 2) {
+			t.Fatalf("at age %d the mean is %v, and %v are stirred", age+1, got, stirred)
+		}
+	}
+	if rings.Set(stadium, 2, rule.Par); rings.Len() != 0 {
+		t.Fatal("a ring at par takes memory")
+	}
 }

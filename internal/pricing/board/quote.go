@@ -42,6 +42,7 @@ type Publication struct {
 	Quote
 	Epoch     lease.Epoch
 	Watermark event.Millis // of the latest inputs from which it was published or found still right
+	Receipt   rule.Receipt
 }
 
 // Toward returns the publication that follows q at about now, on the way to

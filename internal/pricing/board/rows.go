@@ -19,10 +19,11 @@ var errMalformed = errors.New("malformed prices")
 type group struct {
 	zoneTerm zone.Term
 	Basis
+	receipts bool
 }
 
-// pack encodes n quotes. Within a group they keep their order.
-func pack(n int, quote func(i int) (*numbers, group)) (packed []*boardpb.Quotes) {
+// pack encodes n quotes, and has receipt end the rows of those that have one. Within a group they keep their order.
+func pack(n int, quote func(i int) (*numbers, group), receipt func(row []byte, i int) []byte) (packed []*boardpb.Quotes) {
 	type writer struct {
 		*boardpb.Quotes
 		cell event.Cell // of the last row
@@ -42,7 +43,7 @@ func pack(n int, quote func(i int) (*numbers, group)) (packed []*boardpb.Quotes)
 		if w == nil || g != current {
 			if w, current = writers[g], g; w == nil {
 				w = &writer{&boardpb.Quotes{ZoneTerm: uint32(g.zoneTerm), PolicyVersion: g.Policy, Cap: g.Cap,
-					FirstCell: uint64(q.Cell), FirstPublishedMs: int64(q.Published), Shift: shift}, q.Cell}
+					FirstCell: uint64(q.Cell), FirstPublishedMs: int64(q.Published), Shift: shift, Receipts: g.receipts}, q.Cell}
 				if writers[g], packed = w, append(packed, w.Quotes); i == 0 {
 					const usualRowBytes = 14
 					w.Rows = make([]byte, 0, n*usualRowBytes)
@@ -50,6 +51,9 @@ func pack(n int, quote func(i int) (*numbers, group)) (packed []*boardpb.Quotes)
 			}
 		}
 		w.Rows, w.cell = appendRow(w.Rows, q, int64(q.Cell-w.cell)>>shift, event.Millis(w.FirstPublishedMs)), q.Cell
+		if g.receipts {
+			w.Rows = receipt(w.Rows, i)
+		}
 	}
 	return packed
 }
@@ -74,7 +78,11 @@ func appendRow(row []byte, q *numbers, gap int64, first event.Millis) []byte {
 // unpack passes fn each quote, which it may not keep.
 func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
 	for _, g := range packed {
-		q := Dated{Quote{numbers{Cell: event.Cell(g.FirstCell)}, Basis{g.PolicyVersion, g.Cap}}, zone.Term(g.ZoneTerm)}
+		q := Dated{Quote{numbers{Cell: event.Cell(g.FirstCell)}, Basis{g.PolicyVersion, g.Cap}}, zone.Term(g.ZoneTerm), ""}
+		var rows rule.Receipt // for all the receipts to share
+		if g.Receipts {
+			rows = rule.Receipt(g.Rows)
+		}
 		for in := (reader{rest: g.Rows}); len(in.rest) > 0; {
 			q.Cell += event.Cell(in.signed() << (g.Shift % 64))
 			ticks := in.signed()
@@ -85,6 +93,9 @@ func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
 				if q.earlier[i] = 0; ticks&1 != 0 {
 					q.earlier[i] = rule.Tenths(in.unsigned())
 				}
+			}
+			if g.Receipts {
+				q.Receipt = in.receipt(rows)
 			}
 			if in.short {
 				return errMalformed
@@ -108,6 +119,21 @@ func (r *reader) unsigned() uint64 {
 	}
 	r.rest = r.rest[n:]
 	return v
+}
+
+// receipt reads one from rows, which is a copy of all that r started with.
+func (r *reader) receipt(rows rule.Receipt) rule.Receipt {
+	n := r.unsigned()
+	if n > min(uint64(len(r.rest)), maxReceiptBytes) {
+		r.short = true
+		return ""
+	}
+	rows, r.rest = rows[len(rows)-len(r.rest):], r.rest[n:]
+	return rows[:n]
+}
+
+func appendReceipt[R rule.Receipt | []byte](row []byte, r R) []byte {
+	return append(binary.AppendUvarint(row, uint64(len(r))), r...)
 }
 
 func (r *reader) signed() int64 {

@@ -1,6 +1,7 @@
 package board
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -18,14 +19,17 @@ var spareEntries = sync.Pool{New: func() any { return new([]entry) }}
 func (b *Board) Snapshot() (encode func() []byte) {
 	loan := spareEntries.Get().(*[]entry)
 	*loan = append((*loan)[:0], b.entries...)
-	entries, bases := *loan, slices.Clone(b.bases)
+	entries, bases, receipts, rings := *loan, slices.Clone(b.bases), slices.Clone(b.receipts), b.Rings.clone()
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor}
 	for _, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
 	}
 	return sync.OnceValue(func() []byte {
 		defer spareEntries.Put(loan)
-		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) { return &entries[i].numbers, group{Basis: bases[entries[i].basis]} })
+		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
+			return &entries[i].numbers, group{Basis: bases[entries[i].basis], receipts: entries[i].receipt != 0}
+		}, func(row []byte, i int) []byte { return appendReceipt(row, receipts.bytesAt(entries[i].receipt)) })
+		pb.Rings = rings.pack()
 		saved, err := proto.Marshal(pb)
 		if err != nil {
 			panic(err)
@@ -44,5 +48,5 @@ func Restore(cluster *settings.Cluster, saved []byte) (*Board, error) {
 	for r, l := range pb.Last {
 		b.last[r] = last{event.Millis(l.CommitMs), l.Term}
 	}
-	return b, unpack(pb.Quotes, func(q *Dated) { b.put(&q.Quote) })
+	return b, errors.Join(b.Rings.unpack(pb.Rings), unpack(pb.Quotes, b.put))
 }

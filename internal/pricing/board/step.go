@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // Step is what a range's holder publishes at one tick.
@@ -32,10 +33,11 @@ type Step struct {
 	Carried []Dated
 }
 
-// Dated is a quote with the term that its zone had.
+// Dated is a quote with the term that its zone had, and its receipt.
 type Dated struct {
 	Quote
 	ZoneTerm zone.Term
+	Receipt  rule.Receipt
 }
 
 // Claims reports whether the step is a claim.
@@ -43,7 +45,7 @@ func (s *Step) Claims() bool { return s.Afresh || len(s.Claim) > 0 }
 
 // Publication returns one of the step's quotes as it was given out.
 func (s *Step) Publication(q *Dated) Publication {
-	return Publication{q.Quote, lease.EpochOf(q.ZoneTerm, s.Term), s.Watermark}
+	return Publication{q.Quote, lease.EpochOf(q.ZoneTerm, s.Term), s.Watermark, q.Receipt}
 }
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
@@ -61,7 +63,9 @@ func (s *Step) Body() []byte {
 }
 
 func packList(list []Dated) []*boardpb.Quotes {
-	return pack(len(list), func(i int) (*numbers, group) { return &list[i].numbers, group{list[i].ZoneTerm, list[i].Basis} })
+	return pack(len(list), func(i int) (*numbers, group) {
+		return &list[i].numbers, group{list[i].ZoneTerm, list[i].Basis, list[i].Receipt != ""}
+	}, func(row []byte, i int) []byte { return appendReceipt(row, list[i].Receipt) })
 }
 
 // Parse fills s from a step in the log, and uses the memory of its lists again.

@@ -49,14 +49,16 @@ func (t *table) find(cell event.Cell) (e *entry) {
 	return e
 }
 
-func (t *table) set(e entry) {
-	if old := t.find(e.Cell); old != nil {
-		*old = e
-	} else if t.entries = append(t.entries, e); 2*len(t.entries) > len(t.index) {
+// claim returns a cell's entry, which is blank if it had none.
+func (t *table) claim(cell event.Cell) *entry {
+	if old := t.find(cell); old != nil {
+		return old
+	} else if t.entries = append(t.entries, entry{numbers: numbers{Cell: cell}}); 2*len(t.entries) > len(t.index) {
 		t.reindex()
 	} else {
 		t.enter(len(t.entries) - 1)
 	}
+	return &t.entries[len(t.entries)-1]
 }
 
 func (t *table) enter(i int) {
@@ -113,7 +115,6 @@ func (t *table) Prefetch(n int, cell func(i int) event.Cell) {
 	}
 }
 
-// MemoryBytes returns about how much memory the quotes take.
-func (t *table) MemoryBytes() int64 {
+func (t *table) memoryBytes() int64 {
 	return int64(cap(t.entries))*int64(unsafe.Sizeof(entry{})) + 4*int64(len(t.index))
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -132,7 +133,7 @@ func (h *History) Add(raw *leasepb.Step, step *board.Step) {
 		e.from, e.to = min(e.from, step.Published[i].Published), max(e.to, step.Published[i].Published)
 	}
 	e.last[step.Region] = step.Commit
-	h.view.unsaved = append(h.view.unsaved, unsaved{raw, e})
+	h.view.unsaved = append(h.view.unsaved, unsaved{lease.WithoutNotices(raw), e})
 }
 
 type unsaved struct {

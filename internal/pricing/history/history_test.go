@@ -62,7 +62,7 @@ func (g *rig) step(published, cells int) *leasepb.Step {
 		q := g.quotes[cell]
 		q.Cell, q.Version, q.Previous, q.Value, q.Published = cell, q.Version+1, max(q.Value, rule.Par), rule.Par+rule.Tenths(g.random.IntN(4)), g.now
 		q.Demand, q.Supply, q.Policy, q.Cap = 300+g.random.Uint64N(30), 200+g.random.Uint64N(30), g.term/2, uint64(cell>>18&1)*g.term
-		g.quotes[cell], step.Published = q, append(step.Published, board.Dated{Quote: q})
+		g.quotes[cell], step.Published = q, append(step.Published, board.Dated{Quote: q, Receipt: rule.Receipt("receipt"[:q.Demand%8*(g.term%2)])})
 	}
 	raw := &leasepb.Step{Term: g.term, Region: uint32(g.term / 4 % 2), CommitMs: int64(g.now + 20), Body: step.Body()}
 	g.add(raw)

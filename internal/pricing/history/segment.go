@@ -31,6 +31,7 @@ type origin struct {
 	node                         uint32
 	region                       event.Region
 	restated                     bool
+	receipts                     bool // each row ends with one
 }
 
 // row is the rest of a record. It is written as its difference from the cell's last.
@@ -70,7 +71,8 @@ func newWriter() *writer {
 }
 
 func (w *writer) placeOf(r *Record) int64 {
-	o := origin{Basis: r.Basis, epoch: r.Epoch, commit: r.Commit, watermark: r.Watermark, node: w.last.node, region: r.Region, restated: r.Restated}
+	o := origin{Basis: r.Basis, epoch: r.Epoch, commit: r.Commit, watermark: r.Watermark, node: w.last.node, region: r.Region, restated: r.Restated,
+		receipts: r.Receipt != ""}
 	if len(w.nodes) == 0 || w.nodes[o.node] != r.Node {
 		if !slices.Contains(w.nodes, r.Node) {
 			w.nodes = append(w.nodes, r.Node)
@@ -112,6 +114,9 @@ func (w *writer) add(r *Record) {
 	if head&flagTime != 0 {
 		rows = binary.AppendVarint(rows, int64(late))
 	}
+	if r.Receipt != "" {
+		rows = append(binary.AppendUvarint(rows, uint64(len(r.Receipt))), r.Receipt...)
+	}
 	c.rows, c.last = rows, next
 }
 
@@ -146,9 +151,12 @@ func (w *writer) finish() []byte {
 func packOrigins(origins []origin) (packed []byte) {
 	var last origin
 	for _, o := range origins {
-		who := int64(o.node)<<2 | int64(o.region)<<1
+		who := int64(o.node)<<3 | int64(o.region)<<1
 		if o.restated {
 			who |= 1
+		}
+		if o.receipts {
+			who |= 4
 		}
 		for _, v := range [...]int64{who, int64(o.commit - last.commit), int64(o.commit - o.watermark), int64(o.commit - o.published),
 			int64(o.epoch - last.epoch), int64(o.Policy - last.Policy), int64(o.Cap - last.Cap)} {
@@ -164,7 +172,7 @@ func unpackOrigins(index *historypb.Index) (origins []origin, _ error) {
 	in := reader{rest: index.Origins}
 	for len(in.rest) > 0 {
 		who := in.signed()
-		o.node, o.region, o.restated = uint32(who>>2), event.Region(who>>1&1), who&1 != 0
+		o.node, o.region, o.restated, o.receipts = uint32(who>>3), event.Region(who>>1&1), who&1 != 0, who&4 != 0
 		o.commit += event.Millis(in.signed())
 		o.watermark, o.published = o.commit-event.Millis(in.signed()), o.commit-event.Millis(in.signed())
 		o.epoch, o.Policy, o.Cap = o.epoch+lease.Epoch(in.signed()), o.Policy+uint64(in.signed()), o.Cap+uint64(in.signed())
@@ -279,6 +287,9 @@ func eachRow(rows []byte, origins []origin, nodes []string, r *Record, fn func(*
 		}
 		if head&flagTime != 0 {
 			r.Published += event.Millis(in.signed())
+		}
+		if r.Receipt = ""; o.receipts {
+			r.Receipt = rule.Receipt(in.bytes())
 		}
 		if in.err != nil {
 			return in.err

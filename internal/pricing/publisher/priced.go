@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -39,15 +41,17 @@ type holding struct {
 
 	checked bool // it has completed a step, or a look that found nothing to change
 
-	// settled has, by slot, a target for which the cell needs no step, or unsettled.
+	// settled has, by slot, an own target for which the cell needs no step, or unsettled.
 	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.
 	settled  []rule.Tenths
 	premises premises
+	// stirred has the cells that the next step must look at, whatever the windows report. They need have no slot.
+	stirred []event.Cell
 }
 
 const unsettled rule.Tenths = 0
 
-// premises is all that can make a step necessary, other than a change of a cell's counts.
+// premises is all that can make a step necessary, other than a change of a cell's counts or of its ring.
 type premises struct {
 	book   *rule.Book
 	zones  uint64
@@ -73,6 +77,7 @@ func Loader(cluster *settings.Cluster, region event.Region, share *history.Share
 			}
 		}
 		if err == nil {
+			r.Rings.KeepFor(region)
 			r.history, err = history.Load(segments, disk, priceHistory(cluster), share)
 		}
 		if err != nil {
@@ -99,6 +104,9 @@ func (r *priced) Apply(step *leasepb.Step) {
 	r.Board.Apply(parsed)
 	r.history.Add(step, parsed)
 	if parsed.Region == r.region {
+		for n := range feed.Notices(step.Notices).All {
+			r.Rings.Set(n.Cell, grid.Centre, rule.Tenths(n.Word))
+		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {
 			r.applied, r.checked = step.Seq, true
 		}

@@ -35,6 +35,7 @@ const (
 	tickPhase = event.Millis(timing.Beat * 7 / 10 / time.Millisecond)
 
 	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for longer than the history.
+	// It ages its rings as often.
 	forgetTicks = 256
 )
 
@@ -67,8 +68,9 @@ type Publisher struct {
 	failures atomic.Uint64 // of formulas
 
 	// These are kept for their memory.
-	step board.Step
-	aims []aim
+	step    board.Step
+	aims    []aim
+	notices []byte
 }
 
 // New returns a Publisher that starts with its first view.
@@ -135,6 +137,9 @@ func (p *Publisher) tick() {
 			}
 			if (p.ticks+int(id))%forgetTicks == 0 && !r.inFlight() {
 				r.Forget(p.read(id, locked) - priceHistory(p.Cluster))
+			}
+			if (p.ticks+int(id))%forgetTicks == forgetTicks/2 {
+				r.ageRings()
 			}
 			p.draft(id, r, locked, tenure, &drafts[id.LeaseShard(len(drafts))])
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
 // Every exported method in this file may be called from any goroutine.
@@ -38,16 +39,14 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		return board.Publication{}, errNoLease
 	}
 
-	out := board.Publication{Quote: r.Quote(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), through)}
-	distinct, slot := locked.Windows().Distinct(cell)
-	terms := book.For(cell)
-	demand, supply := terms.Weigh(&distinct.Riders), terms.Weigh(&distinct.Drivers)
-	target, heldBy := terms.Target(demand, supply)
-	if terms.Formula != nil {
-		target, heldBy = terms.Evaluate(inputs(locked.Windows(), slot, distinct))
-	}
+	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), through)}
+	c, terms, ring := &window.Change{Cell: cell}, book.For(cell), r.Rings.Of(cell)
+	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
+	own, neighbours := terms.Own(inputs(locked.Windows(), c)), ring.Neighbours(cell)
+	target, heldBy := terms.Target(own, neighbours)
 	if out.Published == 0 {
-		out.Demand, out.Supply, out.Policy = demand, supply, book.Version
+		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), book.Version
+		out.Receipt = receipt(terms.Rule, locked.Windows(), c, own, neighbours)
 	}
 	switch {
 	case out.Value == target && out.Published == 0:

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -33,7 +34,8 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if now := (premises{book, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
-		locked.Windows().WatchRides(book.CountsEvents)
+		locked.Windows().WatchRides(book.Reads&rule.Rides != 0)
+		locked.Windows().WatchFreeDrivers(book.Reads.Has(rule.FreeDrivers))
 	}
 	p.move(s, r, locked.Windows(), tenure)
 	if s.Claims() {
@@ -41,7 +43,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		p.restate(s, r, owned)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
-	if len(s.Published) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
+	if len(s.Published)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
 		r.checked, r.checkedAt = true, s.Watermark
 		return
 	}
@@ -55,60 +57,110 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		d.Claimed = lease.MergeZones(d.Claimed, lease.EncodeZones(forgotten))
 	}
 	if r.proposed = r.applied + 1; d.ZonesSeen == tenure.Digest { // else a grant came in mid-tick, and the next tick tries again
-		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: s.Body()})
+		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: s.Body(), Notices: bytes.Clone(p.notices)})
 	}
 }
 
-// unsettleAll has the next move look at every cell that is in a window, or off par.
+// unsettleAll has the next move look at every cell that is in a window, off par, or beside one that is.
 func (r *priced) unsettleAll(windows *window.Range) {
-	r.settled = r.settled[:0]
+	r.settled, r.stirred = r.settled[:0], slices.AppendSeq(r.stirred, r.Rings.Cells)
 	for q := range r.All {
 		if q.Value != rule.Par {
-			windows.Admit(q.Cell)
+			r.stirred = append(r.stirred, q.Cell)
 		}
 	}
 	// A slot passes to another cell only when it is settled at par, as any new cell is.
 	windows.Watch(func(slot window.Slot) bool { return int(slot) < len(r.settled) && r.settled[slot] == rule.Par })
 }
 
-// move fills in the publications of the cells that are off their targets.
+// changes passes fn the cells that have changed or were stirred, each once. One that is not in memory has the slot zero.
+func (r *priced) changes(windows *window.Range, fn func([]window.Change)) {
+	var silent []window.Change
+	slices.Sort(r.stirred)
+	for _, cell := range slices.Compact(r.stirred) {
+		if _, slot := windows.Distinct(cell); slot == 0 {
+			silent = append(silent, window.Change{Cell: cell})
+		} else {
+			r.repeat(windows, &window.Change{Slot: slot})
+		}
+	}
+	r.stirred = nil
+	if windows.Changed(fn); len(silent) > 0 {
+		fn(silent)
+	}
+}
+
+// repeat has the next move look at a cell.
+func (r *priced) repeat(windows *window.Range, c *window.Change) {
+	if c.Slot == 0 {
+		r.stirred = append(r.stirred, c.Cell)
+		return
+	} else if int(c.Slot) < len(r.settled) {
+		r.settled[c.Slot] = unsettled
+	}
+	windows.Repeat(c.Slot)
+}
+
+func (r *priced) settle(slot window.Slot, own rule.Tenths) {
+	if slot != 0 {
+		r.settled[slot] = own
+	}
+}
+
+// move fills in the publications of the cells that are off their targets, and the notices.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure) {
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
-	now := max(p.env.Now(), tenure.Stamp)
-	windows.Changed(func(changes []window.Change) {
+	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
+	p.notices = p.notices[:0]
+	r.changes(windows, func(changes []window.Change) {
 		aims := p.aim(r, windows, changes, tenure)
-		r.Prefetch(len(aims), func(i int) event.Cell { return aims[i].cell })
+		r.Prefetch(len(aims), func(i int) event.Cell { return aims[i].Cell })
 		for i := range aims {
 			a := &aims[i]
-			q := r.Quote(a.cell)
-			goal := a.terms.Goal(q.Value, a.target)
-			if q.Value == goal && (r.settled[a.slot] != unsettled || !r.inFlight()) { // or the step in flight may yet move it
-				r.settled[a.slot] = a.target
-				continue
+			var ring board.Ring
+			var off bool
+			if announcing {
+				ring = r.Rings.Of(a.Cell)
+				off = p.announce(r, a, &ring)
 			}
-			r.settled[a.slot] = unsettled
-			windows.Repeat(a.slot)
-			if next, moved := q.Toward(goal, a.terms, now); moved {
-				next.Demand, next.Supply, next.Policy = a.demand, a.supply, r.premises.book.Version
-				if next.Value == a.terms.Ceiling && (a.capped || q.Value > next.Value) {
-					next.Cap = a.terms.Cap
-				}
-				s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm})
+			if a.owned {
+				off = r.approach(s, windows, a, ring.Neighbours(a.Cell), now) || off
+			}
+			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
+				r.repeat(windows, a.Change)
+			} else {
+				r.settle(a.Slot, a.own)
 			}
 		}
 	})
 	slices.SortFunc(s.Published, byCell)
 }
 
-// aim is the target of an owned cell, and its reasons.
+// approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.
+func (r *priced) approach(s *board.Step, windows *window.Range, a *aim, neighbours rule.Mean, now event.Millis) (off bool) {
+	q := r.Quote(a.Cell)
+	target, heldBy := a.terms.Target(a.own, neighbours)
+	goal := a.terms.Goal(q.Value, target)
+	if goal == q.Value {
+		return false
+	}
+	if next, moved := q.Toward(goal, a.terms, now); moved {
+		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), r.premises.book.Version
+		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
+			next.Cap = a.terms.Cap
+		}
+		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: receipt(a.terms.Rule, windows, a.Change, a.own, neighbours)})
+	}
+	return true
+}
+
+// aim is a cell whose own target is new.
 type aim struct {
-	slot           window.Slot
-	cell           event.Cell
-	zoneTerm       zone.Term
-	terms          rule.Terms
-	demand, supply uint64
-	target         rule.Tenths
-	capped         bool
+	*window.Change
+	terms    rule.Terms
+	own      rule.Tenths
+	zoneTerm zone.Term
+	owned    bool
 }
 
 // aim returns the changed cells that may need a step. They are valid until the next call.
@@ -117,40 +169,39 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 		r.settled = append(r.settled, unsettled)
 	}
 	p.aims = p.aims[:0]
+	announcing := r.announcing()
 	for i := range changes {
 		c := &changes[i]
-		terms := r.premises.book.For(c.Cell)
-		demand, supply := terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers)
-		target, heldBy := terms.Target(demand, supply)
-		if terms.Formula != nil {
-			target, heldBy = p.evaluate(terms, windows, c, tenure)
+		terms, own := r.premises.book.For(c.Cell), rule.Par
+		if terms.Formula == nil {
+			own = terms.Ratio(terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers))
+		} else if _, owned := p.owns(c.Cell.Zone(), tenure); owned || announcing { // else the formula is spared
+			if own = terms.Own(inputs(windows, c)); own == rule.Failed && owned {
+				p.failures.Add(1)
+			}
 		}
-		if r.settled[c.Slot] == target {
+		if r.settled[c.Slot] == own {
 			continue
 		}
-		if zoneTerm, owned := p.owns(c.Cell.Zone(), tenure); owned {
-			p.aims = append(p.aims, aim{c.Slot, c.Cell, zoneTerm, terms, demand, supply, target, heldBy != 0})
+		if zoneTerm, owned := p.owns(c.Cell.Zone(), tenure); owned || announcing {
+			p.aims = append(p.aims, aim{c, terms, own, zoneTerm, owned})
 		} else {
-			r.settled[c.Slot] = target
+			r.settle(c.Slot, own)
 		}
 	}
 	return p.aims
 }
 
-// evaluate spares the formula the cells that the twin prices.
-func (p *Publisher) evaluate(terms rule.Terms, windows *window.Range, c *window.Change, tenure lease.Tenure) (target rule.Tenths, heldBy uint64) {
-	if _, owned := p.owns(c.Cell.Zone(), tenure); !owned {
-		return rule.Par, 0
-	}
-	if target, heldBy = terms.Evaluate(inputs(windows, c.Slot, c.Distinct)); target == rule.Failed {
-		p.failures.Add(1)
-	}
-	return target, heldBy
+func inputs(windows *window.Range, c *window.Change) *rule.Inputs {
+	requests, trips := windows.Rides(c.Slot)
+	return &rule.Inputs{Drivers: c.Drivers, Riders: c.Riders, Requests: requests, Trips: trips, FreeDrivers: windows.FreeDrivers(c.Slot)}
 }
 
-func inputs(windows *window.Range, slot window.Slot, distinct window.Distinct) rule.Inputs {
-	requests, trips := windows.Rides(slot)
-	return rule.Inputs{Drivers: distinct.Drivers, Riders: distinct.Riders, Requests: requests, Trips: trips}
+func receipt(by *rule.Rule, windows *window.Range, c *window.Change, own rule.Tenths, neighbours rule.Mean) rule.Receipt {
+	if by.Formula == nil {
+		return by.Receipt(nil, own, neighbours)
+	}
+	return by.Receipt(inputs(windows, c), own, neighbours)
 }
 
 func byCell(a, b board.Dated) int { return cmp.Compare(a.Cell, b.Cell) }
@@ -168,7 +219,7 @@ func (p *Publisher) restate(s *board.Step, r *priced, owned func(zone event.Cell
 		if _, moved := slices.BinarySearchFunc(s.Published, restated, byCell); moved || !r.Yields(q.Cell.Zone(), s) {
 			continue
 		}
-		if owned(q.Cell.Zone()) {
+		if restated.Receipt = r.Receipt(q.Cell); owned(q.Cell.Zone()) {
 			s.Restated = append(s.Restated, restated)
 		} else {
 			s.Carried = append(s.Carried, restated)

@@ -25,35 +25,24 @@ const (
 	maxParts = 200 // numbers, names and operations. The default price takes 31.
 )
 
-type variable struct {
-	read         func(*rule.Inputs) uint64
-	countsEvents bool
-}
-
-var variables = func() map[string]variable {
-	all := map[string]variable{}
-	for w, seconds := range []string{"60", "300", "900"} {
-		all["riders_"+seconds] = variable{func(in *rule.Inputs) uint64 { return uint64(in.Riders[w]) }, false}
-		all["drivers_"+seconds] = variable{func(in *rule.Inputs) uint64 { return uint64(in.Drivers[w]) }, false}
-		all["requests_"+seconds] = variable{func(in *rule.Inputs) uint64 { return in.Requests[w] }, true}
-		all["trips_"+seconds] = variable{func(in *rule.Inputs) uint64 { return in.Trips[w] }, true}
+var variables = func() map[string]rule.Variable {
+	all := map[string]rule.Variable{}
+	for v := rule.FirstVariable; v <= rule.FreeDrivers; v++ {
+		all[v.String()] = v
 	}
 	return all
 }()
 
-// unavailable is declared only so that it can be refused in plain words.
-const unavailable = "free_drivers"
-
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	options := []cel.EnvOption{cel.ClearMacros(), ext.Math(), cel.CrossTypeNumericComparisons(true), cel.Variable(unavailable, cel.DoubleType)}
+	options := []cel.EnvOption{cel.ClearMacros(), ext.Math(), cel.CrossTypeNumericComparisons(true)}
 	for name := range variables {
 		options = append(options, cel.Variable(name, cel.DoubleType))
 	}
 	return cel.NewEnv(options...)
 })
 
-// Compile names the first mistake in a target, with its line and column.
-func Compile(text string) (*rule.Formula, error) {
+// Compile names the first mistake in a target, with its line and column. freeDrivers says whether the cluster counts them.
+func Compile(text string, freeDrivers bool) (*rule.Formula, error) {
 	if len(text) > maxBytes {
 		return nil, fmt.Errorf("it costs too much: it may have %d bytes at most", maxBytes)
 	}
@@ -70,7 +59,7 @@ func Compile(text string) (*rule.Formula, error) {
 		return nil, fmt.Errorf("it gives %v, and must give a double, such as 2.0", checked.OutputType())
 	}
 	f := new(rule.Formula)
-	if f.CountsEvents, err = inspect(checked.NativeRep()); err != nil {
+	if f.Reads, err = inspect(checked.NativeRep(), freeDrivers); err != nil {
 		return nil, err
 	}
 	program, err := env.Program(checked)
@@ -93,29 +82,30 @@ func Compile(text string) (*rule.Formula, error) {
 
 var errNotFinite = errors.New("the result is not a finite number")
 
-// inspect holds an expression to the bounds on its cost.
-func inspect(tree *ast.AST) (countsEvents bool, _ error) {
+// inspect holds an expression to the bounds on its cost, and finds what it reads.
+func inspect(tree *ast.AST, freeDrivers bool) (reads rule.Set, _ error) {
 	parts := ast.MatchDescendants(ast.NavigateAST(tree), ast.AllMatcher())
 	if len(parts) > maxParts {
-		return false, fmt.Errorf("it costs too much: it has %d numbers, names and operations, and may have %d", len(parts), maxParts)
+		return 0, fmt.Errorf("it costs too much: it has %d numbers, names and operations, and may have %d", len(parts), maxParts)
 	}
 	for _, part := range parts {
 		at := tree.SourceInfo().GetStartLocation(part.ID())
 		switch part.Type().Kind() {
 		case types.DoubleKind, types.IntKind, types.UintKind, types.BoolKind, types.ListKind:
 		default:
-			return false, mistake(at, fmt.Sprintf("this is of type %v, and a target may use only numbers, booleans and lists of them", part.Type()))
+			return 0, mistake(at, fmt.Sprintf("this is of type %v, and a target may use only numbers, booleans and lists of them", part.Type()))
 		}
 		if part.Kind() != ast.IdentKind {
 			continue
 		}
-		name := strings.TrimPrefix(part.AsIdent(), ".")
-		if name == unavailable {
-			return false, mistake(at, unavailable+" is not available; drivers_60 is the nearest to it")
+		v, known := variables[strings.TrimPrefix(part.AsIdent(), ".")]
+		if v == rule.FreeDrivers && !freeDrivers {
+			return 0, mistake(at, "free_drivers is not available, since the cluster was made without --ping-life")
+		} else if known {
+			reads = reads.With(v)
 		}
-		countsEvents = countsEvents || variables[name].countsEvents
 	}
-	return countsEvents, nil
+	return reads, nil
 }
 
 func mistake(at common.Location, what string) error {
@@ -126,7 +116,7 @@ type activation rule.Inputs
 
 func (a *activation) ResolveName(name string) (any, bool) {
 	if v, ok := variables[name]; ok {
-		return types.Double(v.read((*rule.Inputs)(a))), true
+		return types.Double((*rule.Inputs)(a).Read(v)), true
 	}
 	return nil, false
 }

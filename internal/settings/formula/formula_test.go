@@ -15,7 +15,7 @@ func termsOf(t testing.TB, text string) rule.Terms {
 	t.Helper()
 	r := rule.Default()
 	var err error
-	if r.Formula, err = Compile(text); err != nil {
+	if r.Formula, err = Compile(text, true); err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}
 	return rule.Terms{Rule: &r, Ceiling: r.Max}
@@ -28,17 +28,17 @@ func TestTheDefaultPriceCanBeWrittenOut(t *testing.T) {
 		for w := range in.Riders {
 			in.Riders[w], in.Drivers[w] = random.Uint32N(60), random.Uint32N(20)
 		}
-		want, _ := terms.Target(terms.Weigh(&in.Riders), terms.Weigh(&in.Drivers))
-		if got, _ := terms.Evaluate(in); got != want {
+		want := terms.Ratio(terms.Weigh(&in.Riders), terms.Weigh(&in.Drivers))
+		if got := terms.Own(&in); got != want {
 			t.Fatalf("%+v: got %v, want %v", in, got, want)
 		}
 	}
 }
 
 func TestTargets(t *testing.T) {
-	in := rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{14, 15, 16}, Requests: [3]uint64{17, 18, 19}, Trips: [3]uint64{20, 21, 22}}
+	in := rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{14, 15, 16}, Requests: [3]uint64{17, 18, 19}, Trips: [3]uint64{20, 21, 22}, FreeDrivers: 23}
 	cases := map[string]rule.Tenths{
-		"4.1": 41, "2.39": 23, "-7.0": 10, "1e300": 50, "trips_60 > 3 ? math.least(2.0, 3.0, riders_60) : 1.0": 20, "math.sqrt(drivers_900)": 40,
+		"free_drivers / 10.0": 23, "4.1": 41, "2.39": 23, "-7.0": 10, "1e300": 50, "trips_60 > 3 ? math.least(2.0, 3.0, riders_60) : 1.0": 20, "math.sqrt(drivers_900)": 40,
 		"1.0 / (trips_60 - 20.0)": rule.Failed, "math.sqrt(-1.0)": rule.Failed, "double(1 / (int(trips_60) - 20))": rule.Failed, "[1.5][int(trips_60)]": rule.Failed,
 	}
 	for i, name := range []string{"riders", "drivers", "requests", "trips"} {
@@ -48,14 +48,14 @@ func TestTargets(t *testing.T) {
 	}
 	for text, want := range cases {
 		terms := termsOf(t, text)
-		if got, _ := terms.Evaluate(in); got != want {
+		if got := terms.Own(&in); got != want {
 			t.Errorf("%s: got %v, want %v", text, got, want)
 		}
-		if got, _ := terms.Evaluate(rule.Inputs{}); got != rule.Par {
+		if got := terms.Own(&rule.Inputs{}); got != rule.Par {
 			t.Errorf("%s: a silent cell has the target %v", text, got)
 		}
-		if counts := strings.Contains(text, "trips") || strings.Contains(text, "requests"); terms.Formula.CountsEvents != counts {
-			t.Errorf("%s: CountsEvents is %v", text, !counts)
+		if counts := strings.Contains(text, "trips") || strings.Contains(text, "requests"); (terms.Formula.Reads&rule.Rides != 0) != counts {
+			t.Errorf("%s: it reads %b", text, terms.Formula.Reads)
 		}
 	}
 }
@@ -73,7 +73,7 @@ func TestMistakesAreRefusedWithTheirPlace(t *testing.T) {
 		strings.Repeat("1.0+", 100) + "1.0": "costs too much",
 		strings.Repeat(" ", 1000) + "1.0":   "costs too much",
 	} {
-		if _, err := Compile(text); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Compile(text, false); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q: got %v, want %q", text, err, want)
 		}
 	}
@@ -82,7 +82,7 @@ func TestMistakesAreRefusedWithTheirPlace(t *testing.T) {
 func BenchmarkEvaluate(b *testing.B) {
 	terms := termsOf(b, defaultPrice)
 	for b.Loop() {
-		terms.Evaluate(rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{4, 5, 6}})
+		terms.Own(&rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{4, 5, 6}})
 	}
 }
 

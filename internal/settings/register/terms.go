@@ -72,7 +72,7 @@ func parseRules(in []*apiv1.Rule, cluster *settings.Cluster) (clauses []rule.Cla
 	for i, r := range in {
 		c, err := parseRule(r, cluster)
 		if err == nil && r.Target != nil {
-			c.Formula, err = compiled.formula(*r.Target)
+			c.Formula, err = compiled.formula(*r.Target, cluster)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("rules[%d].%w", i, err)
@@ -85,13 +85,13 @@ func parseRules(in []*apiv1.Rule, cluster *settings.Cluster) (clauses []rule.Cla
 // targets holds one policy's formulas, by their text.
 type targets map[string]*rule.Formula
 
-func (t targets) formula(text string) (_ *rule.Formula, err error) {
+func (t targets) formula(text string, cluster *settings.Cluster) (_ *rule.Formula, err error) {
 	if t[text] != nil {
 		return t[text], nil
 	} else if len(t) == maxTargets {
 		return nil, fmt.Errorf("target: it costs too much: a policy may have %d different ones, which any number of rules may share", maxTargets)
 	}
-	if t[text], err = formula.Compile(text); err != nil {
+	if t[text], err = formula.Compile(text, cluster.PingLife != 0); err != nil {
 		return nil, fmt.Errorf("target: %w", err)
 	}
 	return t[text], nil
@@ -112,6 +112,7 @@ func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err er
 	if c.Deadband, err = rule.TenthsOf(in.GetDeadband()); err != nil {
 		return c, fmt.Errorf("deadband: %w", err)
 	}
+	c.Smoothing = in.GetSmoothing()
 	if in.Cushion != nil {
 		c.Cushion = uint64(*in.Cushion)
 	}

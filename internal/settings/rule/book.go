@@ -35,8 +35,8 @@ type Cap struct {
 // ahead, so the time doesn't depend on how many rules and caps there are. It is never changed.
 type Book struct {
 	Version uint64 // of the policy
-	// CountsEvents says that some rule's Formula does.
-	CountsEvents bool
+	Reads   Set    // by any rule's Formula
+	Smooths bool   // some rule has Smoothing
 
 	rules []Rule   // the policy's, and then the default
 	caps  []uint64 // their IDs, after a zero for none
@@ -82,7 +82,9 @@ func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 	}
 	for i, c := range policy.Clauses {
 		b.rules = append(b.rules, c.Rule)
-		b.CountsEvents = b.CountsEvents || c.Formula != nil && c.Formula.CountsEvents
+		if b.Smooths = b.Smooths || c.Smoothing != 0; c.Formula != nil {
+			b.Reads |= c.Formula.Reads
+		}
 		add(c.Scope, match{rule: int32(i), ceiling: none.ceiling})
 	}
 	b.rules = append(b.rules, fallback)

@@ -42,8 +42,9 @@ type Rule struct {
 	Step    Tenths // the most that a price moves in a second
 
 	// Only a policy sets these.
-	Formula  *Formula // gives the target in place of Weights and Cushion, unless it is nil
-	Deadband Tenths   // how far a target must be from the price to move it
+	Formula   *Formula // gives the target in place of Weights and Cushion, unless it is nil
+	Deadband  Tenths   // how far a target must be from the price to move it
+	Smoothing float64  // the weight of the neighbours' own targets, from 0 to 1
 }
 
 // Default is the rule that the README describes.
@@ -58,6 +59,8 @@ func (r *Rule) Validate() error {
 		return fmt.Errorf("cushion is %d: it must be from 1 to %d", r.Cushion, maxFactor)
 	case r.Max < Par:
 		return fmt.Errorf("max is %v: it must be at least %v, the price of a quiet cell", r.Max, Par)
+	case !(r.Smoothing >= 0 && r.Smoothing <= 1):
+		return fmt.Errorf("smoothing is %v: it must be from 0 to 1", r.Smoothing)
 	case r.Step == 0:
 		return fmt.Errorf("step is %v: it must be at least 0.1, or no price could move", r.Step)
 	}
@@ -79,13 +82,4 @@ type Terms struct {
 	Ceiling Tenths
 	// Cap is the cap that sets Ceiling, or zero if Max does.
 	Cap uint64
-}
-
-// Target returns the price to move toward, and the cap that holds it down, or zero.
-func (t Terms) Target(demand, supply uint64) (target Tenths, heldBy uint64) {
-	ratio := uint64(Par) * (demand + t.Cushion) / (supply + t.Cushion)
-	if ratio > uint64(t.Ceiling) {
-		return t.Ceiling, t.Cap
-	}
-	return max(Tenths(ratio), Par), 0
 }

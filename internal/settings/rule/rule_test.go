@@ -77,7 +77,7 @@ func TestTargetNamesOnlyACapThatHoldsItDown(t *testing.T) {
 		target         Tenths
 		heldBy         uint64
 	}{{0, 0, Par, 0}, {0, 900, Par, 0}, {54, 30, 14, 0}, {30, 0, 20, 0}, {33, 0, 20, 7}, {1 << 50, 0, 20, 7}} {
-		if target, heldBy := terms.Target(c.demand, c.supply); target != c.target || heldBy != c.heldBy {
+		if target, heldBy := terms.Target(terms.Ratio(c.demand, c.supply), 0); target != c.target || heldBy != c.heldBy {
 			t.Errorf("%+v: got %v, held by %d", c, target, heldBy)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -13,6 +14,7 @@ import (
 // it and checkpoints it with the windows, and knows nothing else about it.
 type Prices interface {
 	Apply(*leasepb.Step)
+	Hear(feed.Notices)
 	// Cut is called under the range's lock, and must be quick.
 	Cut(watermark event.Millis) PricesCut
 	MemoryBytes() int64

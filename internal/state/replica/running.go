@@ -93,6 +93,7 @@ func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Par
 	for _, step := range part.Steps {
 		r.prices.Apply(step)
 	}
+	r.prices.Hear(part.Notices)
 	r.at[shard], r.applied = through, r.applied+uint64(part.Len())
 	if len(r.waiters) > 0 {
 		r.wake(r.leastMark())

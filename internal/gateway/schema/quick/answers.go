@@ -1,6 +1,7 @@
 package quick
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,7 +54,20 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	b = strconv.AppendUint(append(b, `,"policy_version":"`...), m.PolicyVersion, 10)
 	b = append(append(b, `","cap":"`...), m.Cap...)
 	b = append(append(b, `","product":"`...), m.Product...)
-	return append(b, `"}`...)
+	return append(appendInputsJSON(append(b, `","inputs":`...), m.Inputs), '}')
+}
+
+// appendInputsJSON takes names that need no escapes, and finite numbers.
+func appendInputsJSON(b []byte, inputs map[string]float64) []byte {
+	if len(inputs) == 0 {
+		return append(b, "{}"...)
+	}
+	before := `{"`
+	for _, name := range slices.Sorted(maps.Keys(inputs)) {
+		b = append(append(append(b, before...), name...), `":`...)
+		b, before = strconv.AppendFloat(b, inputs[name], 'f', -1, 64), `,"`
+	}
+	return append(b, '}')
 }
 
 // cellJSONBytes is about the size of a cell's JSON.

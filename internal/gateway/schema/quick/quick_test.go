@@ -119,6 +119,10 @@ func fill(m protoreflect.Message, n *int) {
 		*n++
 		switch field := m.Descriptor().Fields().Get(i); {
 		case field.HasOptionalKeyword() && field.Kind() == protoreflect.MessageKind:
+		case field.IsMap():
+			for _, key := range []string{"b", "a"} {
+				m.Mutable(field).Map().Set(protoreflect.ValueOf(key).MapKey(), protoreflect.ValueOf(float64(*n)/3))
+			}
 		case field.IsList():
 			fill(m.Mutable(field).List().AppendMutable().Message(), n)
 			fill(m.Mutable(field).List().AppendMutable().Message(), n)

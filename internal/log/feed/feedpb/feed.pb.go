@@ -228,6 +228,8 @@ type Stretch struct {
 	Late []uint64 `protobuf:"fixed64,10,rep,packed,name=late,proto3" json:"late,omitempty"`
 	// The prices published for those ranges, range after range.
 	Steps []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The notices for each of the ranges; left out if there are none.
+	Notices [][]byte `protobuf:"bytes,17,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Brings that copy up to `head`, and so to `through` at least.
 	Register *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// The share of the replica's cores that is in use; left out unless the log is behind its twin.
@@ -340,6 +342,13 @@ func (x *Stretch) GetLate() []uint64 {
 func (x *Stretch) GetSteps() []*leasepb.Step {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *Stretch) GetNotices() [][]byte {
+	if x != nil {
+		return x.Notices
 	}
 	return nil
 }
@@ -760,7 +769,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x12\x18\n" +
 	"\acombine\x18\x03 \x01(\bR\acombine\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xc0\x03\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xda\x03\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -773,7 +782,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x06leader\x18\t \x01(\tR\x06leader\x12\x12\n" +
 	"\x04late\x18\n" +
 	" \x03(\x06R\x04late\x12+\n" +
-	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x126\n" +
+	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x18\n" +
+	"\anotices\x18\x11 \x03(\fR\anotices\x126\n" +
 	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\x12\x12\n" +
 	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\"K\n" +

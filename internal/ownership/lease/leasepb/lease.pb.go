@@ -822,7 +822,9 @@ type Step struct {
 	CommitMs int64  `protobuf:"varint,6,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
 	// Set by the twin's leader, if its region may have taken zones over before the step's had heard:
 	// the zone terms that it had then. What the step says of those zones under lower terms was never in force.
-	Overruled     *Zones `protobuf:"bytes,7,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	Overruled *Zones `protobuf:"bytes,7,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	// Words about its cells, for their neighbours in its own region: see feed.Notice.
+	Notices       []byte `protobuf:"bytes,8,opt,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +904,13 @@ func (x *Step) GetCommitMs() int64 {
 func (x *Step) GetOverruled() *Zones {
 	if x != nil {
 		return x.Overruled
+	}
+	return nil
+}
+
+func (x *Step) GetNotices() []byte {
+	if x != nil {
+		return x.Notices
 	}
 	return nil
 }
@@ -1090,7 +1099,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06stance\x18\a \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x128\n" +
 	"\vtwin_stance\x18\b \x01(\v2\x17.twinsurge.lease.StanceR\n" +
 	"twinStance\x12\x1a\n" +
-	"\bborrowed\x18\t \x01(\bR\bborrowedJ\x04\b\x06\x10\a\"\xc1\x01\n" +
+	"\bborrowed\x18\t \x01(\bR\bborrowedJ\x04\b\x06\x10\a\"\xdb\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -1098,7 +1107,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x124\n" +
-	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\"\xa3\x01\n" +
+	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\x12\x18\n" +
+	"\anotices\x18\b \x01(\fR\anotices\"\xa3\x01\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"zones_seen\x18\x01 \x01(\x04R\tzonesSeen\x12+\n" +

@@ -130,8 +130,10 @@ type Quotes struct {
 	FirstCell        uint64 `protobuf:"fixed64,4,opt,name=first_cell,json=firstCell,proto3" json:"first_cell,omitempty"`
 	FirstPublishedMs int64  `protobuf:"varint,5,opt,name=first_published_ms,json=firstPublishedMs,proto3" json:"first_published_ms,omitempty"`
 	// How many low bits all the cells share.
-	Shift         uint32 `protobuf:"varint,6,opt,name=shift,proto3" json:"shift,omitempty"`
-	Rows          []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	Shift uint32 `protobuf:"varint,6,opt,name=shift,proto3" json:"shift,omitempty"`
+	Rows  []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Each row ends with a receipt.
+	Receipts      bool `protobuf:"varint,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Quotes) GetRows() []byte {
 	return nil
 }
 
+func (x *Quotes) GetReceipts() bool {
+	if x != nil {
+		return x.Receipts
+	}
+	return false
+}
+
 // Board is a range's prices in a checkpoint.
 type Board struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -223,6 +232,7 @@ type Board struct {
 	Last          []*Board_Last `protobuf:"bytes,2,rep,name=last,proto3" json:"last,omitempty"`
 	VersionFloor  uint64        `protobuf:"varint,4,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
 	Quotes        []*Quotes     `protobuf:"bytes,5,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	Rings         *Rings        `protobuf:"bytes,6,opt,name=rings,proto3" json:"rings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +295,66 @@ func (x *Board) GetQuotes() []*Quotes {
 	return nil
 }
 
+func (x *Board) GetRings() *Rings {
+	if x != nil {
+		return x.Rings
+	}
+	return nil
+}
+
+// The own targets that a region has announced for a range's cells, and for their neighbours.
+type Rings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rings) Reset() {
+	*x = Rings{}
+	mi := &file_twinsurge_board_board_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rings) ProtoMessage() {}
+
+func (x *Rings) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_board_board_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rings.ProtoReflect.Descriptor instead.
+func (*Rings) Descriptor() ([]byte, []int) {
+	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Rings) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *Rings) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type Board_Last struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitMs      int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
@@ -295,7 +365,7 @@ type Board_Last struct {
 
 func (x *Board_Last) Reset() {
 	*x = Board_Last{}
-	mi := &file_twinsurge_board_board_proto_msgTypes[3]
+	mi := &file_twinsurge_board_board_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +377,7 @@ func (x *Board_Last) String() string {
 func (*Board_Last) ProtoMessage() {}
 
 func (x *Board_Last) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_board_board_proto_msgTypes[3]
+	mi := &file_twinsurge_board_board_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +419,7 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05claim\x123\n" +
 	"\brestated\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\brestated\x12\x16\n" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x121\n" +
-	"\acarried\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\acarried\"\xd5\x01\n" +
+	"\acarried\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\acarried\"\xf1\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
@@ -358,15 +428,20 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"first_cell\x18\x04 \x01(\x06R\tfirstCell\x12,\n" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
-	"\x04rows\x18\a \x01(\fR\x04rows\"\xf5\x01\n" +
+	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\"\xa3\x02\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
 	"\rversion_floor\x18\x04 \x01(\x04R\fversionFloor\x12/\n" +
-	"\x06quotes\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\x06quotes\x1a7\n" +
+	"\x06quotes\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\x06quotes\x12,\n" +
+	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x1a7\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04termB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
+	"\x04term\x18\x02 \x01(\x04R\x04term\"3\n" +
+	"\x05Rings\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rowsB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
 
 var (
 	file_twinsurge_board_board_proto_rawDescOnce sync.Once
@@ -380,27 +455,29 @@ func file_twinsurge_board_board_proto_rawDescGZIP() []byte {
 	return file_twinsurge_board_board_proto_rawDescData
 }
 
-var file_twinsurge_board_board_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_twinsurge_board_board_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_twinsurge_board_board_proto_goTypes = []any{
 	(*Step)(nil),          // 0: twinsurge.board.Step
 	(*Quotes)(nil),        // 1: twinsurge.board.Quotes
 	(*Board)(nil),         // 2: twinsurge.board.Board
-	(*Board_Last)(nil),    // 3: twinsurge.board.Board.Last
-	(*leasepb.Zones)(nil), // 4: twinsurge.lease.Zones
+	(*Rings)(nil),         // 3: twinsurge.board.Rings
+	(*Board_Last)(nil),    // 4: twinsurge.board.Board.Last
+	(*leasepb.Zones)(nil), // 5: twinsurge.lease.Zones
 }
 var file_twinsurge_board_board_proto_depIdxs = []int32{
 	1, // 0: twinsurge.board.Step.published:type_name -> twinsurge.board.Quotes
-	4, // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
+	5, // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
 	1, // 2: twinsurge.board.Step.restated:type_name -> twinsurge.board.Quotes
 	1, // 3: twinsurge.board.Step.carried:type_name -> twinsurge.board.Quotes
-	4, // 4: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
-	3, // 5: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
+	5, // 4: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
+	4, // 5: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
 	1, // 6: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 7: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_board_board_proto_init() }
@@ -414,7 +491,7 @@ func file_twinsurge_board_board_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_board_board_proto_rawDesc), len(file_twinsurge_board_board_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,158 @@
+//go:build !race
+
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/uber/h3-go/v4"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+var smoothingSeeds = flag.Uint64("smoothing-seeds", 4, "how many storms TestSmoothedPricesComeRightAfterAStorm plays")
+
+// smooth puts a policy by which half of every target is the neighbours'.
+func (g *region) smooth() {
+	put := &apiv1.PutPolicyRequest{RequestId: 1, Rules: []*apiv1.Rule{{Smoothing: new(0.5)}}}
+	done := false
+	g.insist(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}}}, func() { done = true })
+	for !done {
+		g.run.pass(time.Second)
+	}
+}
+
+// border returns a cell that the east prices, and a neighbour that the west does.
+func (r *run) border() (east, west event.Cell) {
+	for _, from := range h3.LatLngToCell(h3.NewLatLng(40.7, -74), 3).GridDisk(3) {
+		for _, to := range from.GridDisk(1) {
+			path := from.CenterChild(9).GridPath(to.CenterChild(9))
+			for i := 1; i < len(path); i++ {
+				if east, west = event.Cell(path[i-1]), event.Cell(path[i]); r.shape.cluster.Home(east.Zone()) < r.shape.cluster.Home(west.Zone()) {
+					return east, west
+				}
+			}
+		}
+	}
+	panic("the zones around New York are all one region's")
+}
+
+func around(cell event.Cell, steps int) (cells []event.Cell) {
+	for _, c := range h3.Cell(cell).GridDisk(steps) {
+		cells = append(cells, event.Cell(c))
+	}
+	return cells
+}
+
+// ownTarget works a cell's out from the region's windows.
+func (g *region) ownTarget(cell event.Cell) uint64 {
+	var read replica.Reading
+	for _, n := range g.nodes {
+		if n.Running() && n.State.Read(cell, g.run.Now().Second()+1, &read) == nil {
+			break
+		}
+	}
+	price := &g.run.shape.cluster.Price
+	demand, supply := price.Cushion, price.Cushion
+	for w, weight := range price.Weights {
+		demand, supply = demand+weight*uint64(read.Windows[w].Riders), supply+weight*uint64(read.Windows[w].Drivers)
+	}
+	return min(max(10*demand/supply, 10), uint64(price.Max))
+}
+
+// unsmoothed names a cell that isn't priced as its region's windows say.
+func (r *run) unsmoothed(cells []event.Cell) error {
+cells:
+	for _, cell := range cells {
+		for _, n := range r.nodes() {
+			if !n.Running() {
+				continue
+			} else if got, err := n.Prices.Multiplier(cell); err == nil {
+				twelfths := 5 * r.regions[n.Region].ownTarget(cell)
+				for _, c := range around(cell, 1) {
+					twelfths += r.regions[n.Region].ownTarget(c)
+				}
+				if want := rule.Tenths(twelfths / 12); got.Value != want {
+					return fmt.Errorf("%s gives %v for %v, from %v, and not %v", n.Name, got.Value, cell, got.Receipt.Values(), want)
+				}
+				continue cells
+			}
+		}
+		return fmt.Errorf("nobody prices %v", cell)
+	}
+	return nil
+}
+
+func TestSmoothingAtTheEdgeOfARegion(t *testing.T) {
+	scenario(t, 1, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, west *region) {
+		ours, theirs := r.border()
+		smoothed := func() error { return r.unsmoothed(around(ours, 3)) }
+		east.smooth()
+		r.crowd(east, ours, event.RideRequest)
+		r.pass(15 * time.Second)
+		east.expectPrice(ours, 30)
+		west.expectPrice(theirs, 13)
+
+		// In a cut each region goes by the events that it has, in its own cells and in their neighbours.
+		heal := cutRegions(east, 0)
+		r.crowd(east, ours, event.DriverAvailable)
+		r.pass(15 * time.Second)
+		east.expectPrice(ours, 10)
+		west.expectPrice(theirs, 13)
+		r.fail(smoothed())
+		heal()
+		r.expect(15*time.Second, func() error { r.pass(5 * time.Second); return smoothed() })
+		west.expectPrice(theirs, 10)
+
+		// Announcements are repeated before they lapse.
+		r.crowdOf(1000, west, theirs, event.RideRequest, r.Now())
+		r.pass(15 * time.Second)
+		version := east.awaitPrice(ours).Version
+		r.pass(4 * time.Minute)
+		if got := east.awaitPrice(ours); got.Value != 13 || got.Version != version {
+			r.fail(fmt.Errorf("%+v is not version %d", got, version))
+		}
+	})
+}
+
+// tameClocks leaves out the fault after which a range's present need not be the reader's.
+func tameClocks(s *shape) {
+	s.wildClocks, s.faults = false, slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == "many clocks jump" })
+}
+
+func TestSmoothedPricesComeRightAfterAStorm(t *testing.T) {
+	for seed := range *smoothingSeeds {
+		cryptotest.SetGlobalRandom(t, seed)
+		result := play(seed, transcript(), tameClocks, func(r *run) {
+			r.await(r.unhealthy)
+			centre, _ := r.border()
+			r.regions[event.East].smooth()
+			calm := false
+			r.every(time.Second, func() {
+				if !calm {
+					kind := world.Pick(r.World, event.RideRequest, event.RideRequest, event.DriverAvailable)
+					r.crowdOf(world.Pick[uint64](r.World, 3, 10, 30), world.Pick(r.World, r.regions[:]...), world.Pick(r.World, around(centre, 2)...), kind, r.Now())
+				}
+			})
+			r.rage()
+			r.mend()
+			calm = true
+			r.settle()
+			r.expect(30*time.Second, func() error { return r.unsmoothed(around(centre, 3)) })
+		})
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package publisher
+
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+// A cell's neighbours lie in other ranges. So a step also announces the own targets that have changed, as
+// notices, and the feed brings them to those ranges' board.Rings. Each region announces every cell for itself,
+// whoever owns its zone. So smoothing needs nothing from the link but events, and a zone that changes
+// hands finds its rings ready. journal/smoothing.md has the other ways.
+
+// Hear implements replica.Prices.
+func (r *priced) Hear(notices feed.Notices) {
+	for n := range notices.All {
+		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))
+		if r.premises.book == nil { // it isn't the holder, or has yet to look at every cell
+			continue
+		}
+		// If the cell's own target is not the one announced, it is unsettled already.
+		terms := r.premises.book.For(n.Cell)
+		own, _ := is.Own()
+		before, _ := terms.Target(own, was.Neighbours(n.Cell))
+		if after, _ := terms.Target(own, is.Neighbours(n.Cell)); after != before {
+			r.stirred = append(r.stirred, n.Cell)
+		}
+	}
+}
+
+// ageRings has the holder repeat its announcements, and look at the cells that have lost one.
+func (r *priced) ageRings() {
+	if stirred := r.Rings.Age(); r.premises.book != nil {
+		r.stirred = append(r.stirred, stirred...)
+	}
+}
+
+// announcing reports whether any own target may have to be announced, or withdrawn.
+func (r *priced) announcing() bool { return r.premises.book.Smooths || r.Rings.Len() > 0 }
+
+// announce adds a cell's own target to the step, and reports whether it had to. One that has failed stays as it was.
+func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring) bool {
+	said, due := ring.Own()
+	target := a.own
+	if target == rule.Failed {
+		target = said
+	}
+	if target != rule.Par && !concernsSmoothing(r.premises.book, a) {
+		target = rule.Par
+	}
+	if target == said && !due {
+		return false
+	}
+	p.notices = feed.Notice{Cell: a.Cell, Word: uint16(target)}.Append(p.notices)
+	return true
+}
+
+func concernsSmoothing(book *rule.Book, a *aim) bool {
+	return a.terms.Smoothing != 0 || book.Smooths && besideSmoothing(book, a.Cell)
+}
+
+func besideSmoothing(book *rule.Book, cell event.Cell) bool {
+	for neighbour := range grid.Neighbours(cell) {
+		if book.For(neighbour).Smoothing != 0 {
+			return true
+		}
+	}
+	return false
+}
