@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/check"
@@ -39,6 +40,7 @@ const (
 	remoteClockSlack = 250 * time.Millisecond
 	localClockSlack  = 5 * time.Millisecond
 	defaultMaxAge    = time.Hour
+	shortPingLife    = 10 * time.Second
 	shortMaxAge      = 40 * time.Second
 )
 
@@ -84,6 +86,8 @@ type run struct {
 	recorder *record.Recorder
 	load     *load.Load
 	report   Report
+	products bool
+	pingLife time.Duration
 	// broken are the violations that the harness found itself.
 	broken []check.Violation
 }
@@ -150,11 +154,16 @@ func (r *run) attack(ctx context.Context) error {
 			r.MaxAge = shortMaxAge
 		}
 	}
+	flags := []string{"--max-age", r.MaxAge.String()}
+	if r.Seed%2 == 1 { // the other half of all runs keep to the default
+		r.products, r.pingLife = true, shortPingLife
+		flags = append(flags, "--products", strings.Join(record.Products, ","), "--ping-life", r.pingLife.String())
+	}
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	cluster, err := local.Up(starting, local.Config{
 		Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Faults: true, Witness: r.Witness,
-		NodeFlags: []string{"--max-age", r.MaxAge.String()},
+		NodeFlags: flags,
 	})
 	if err != nil {
 		return err
@@ -170,9 +179,9 @@ func (r *run) attack(ctx context.Context) error {
 }
 
 func (r *run) prepare(clockSlack time.Duration, nodes func() []load.Node) {
-	r.recorder.Add(record.Entry{Setup: &record.Setup{Seed: r.Seed, MaxAge: r.MaxAge, ClockSlack: clockSlack}})
+	r.recorder.Add(record.Entry{Setup: &record.Setup{Seed: r.Seed, MaxAge: r.MaxAge, PingLife: r.pingLife, ClockSlack: clockSlack}})
 	r.load = load.New(load.Config{Seed: r.Seed, EventsPerSecond: r.EventsPerSecond, MaxAge: r.MaxAge, Nodes: nodes, Recorder: r.recorder,
-		Steer: len(r.Remote[0]) == 0})
+		Steer: len(r.Remote[0]) == 0, Products: r.products, FreeDrivers: r.pingLife > 0})
 }
 
 // underLoad runs meanwhile beside the load, settles every send and takes the

@@ -150,10 +150,11 @@ func (n *nemesis) handOver(from, zone string) (finish func() error) {
 }
 
 // ownerOf asks a region which one prices a cell.
-func (n *nemesis) ownerOf(region, cell string) (string, error) {
+func (n *nemesis) ownerOf(region, name string) (string, error) {
+	cell, product := record.Split(name)
 	var got record.Multiplier
 	err := eventually(confirmWithin, func(ctx context.Context) error {
-		return n.load.Ask(ctx, n.cluster.URLs(region)[0]+"/v1/cells/"+cell+"/multiplier", nil, &got)
+		return n.load.Ask(ctx, n.cluster.URLs(region)[0]+"/v1/cells/"+cell+"/multiplier?product="+product, nil, &got)
 	})
 	return got.OwnerRegion, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
@@ -52,7 +53,7 @@ func (n *nemesis) awaitTwin() error {
 	now := record.Now().MS()
 	return eventually(confirmWithin, func(ctx context.Context) error {
 		var got struct{ Cells []record.Cell }
-		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", map[string]any{"cells": n.cells()}, &got)
+		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", load.ManyCells(n.cells()), &got)
 		if slices.ContainsFunc(got.Cells, func(c record.Cell) bool { return c.WatermarkMS <= now }) {
 			err = errors.New("the twin is behind")
 		}

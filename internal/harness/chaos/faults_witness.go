@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
@@ -108,10 +109,10 @@ func (n *nemesis) owners(ctx context.Context, region string) (map[string]string,
 	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
 	defer cancel()
 	var got struct{ Multipliers []record.Multiplier }
-	err := n.load.Ask(ctx, n.cluster.URLs(region)[0]+"/v1/multipliers:read", map[string]any{"cells": n.cells()}, &got)
+	err := n.load.Ask(ctx, n.cluster.URLs(region)[0]+"/v1/multipliers:read", load.ManyCells(n.cells()), &got)
 	owners := map[string]string{}
 	for _, m := range got.Multipliers {
-		owners[m.Cell] = m.OwnerRegion
+		owners[record.Join(m.Cell, m.Product)] = m.OwnerRegion
 	}
 	return owners, err
 }

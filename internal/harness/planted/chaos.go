@@ -57,6 +57,17 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a merge undoes a lifting", "settings/register/register.go",
 		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
 
+	{Bug{"a cap for one product holds all", "settings/register/terms.go",
+		"s.Product = &product", "_ = product", "price_stale"}, "kill"},
+	{Bug{"a stream mixes the products", "gateway/hub.go",
+		"s.product == product", "s.product <= product", "form"}, "kill"},
+	{Bug{"of two pings at one time, available wins", "state/window/free.go",
+		"d.add(f.mark(p.Moment))", "if m := f.mark(p.Moment); m^1 == d.upTo[0] { d.upTo[0] &^= 1 } else { d.add(m) }", "invented"}, "kill"},
+	{Bug{"a restart forgets the pings", "state/window/load.go",
+		"i < len(record.Pings) &&", "i < 0 &&", "lost"}, "kill"},
+	{Bug{"a price misses a change of free drivers", "state/window/range.go",
+		"f != nil && f.watched {", "f != nil && f.watched && false {", "price_inputs"}, "kill"},
+
 	{Bug{"a checkpoint drops the steps that came while it was written", "pricing/history/cut.go",
 		"slices.Clone(v.unsaved[len(c.unsaved):])", "nil", "history_lacks"}, "slow_disk"},
 	{Bug{"a restart forgets the history", "pricing/publisher/priced.go",

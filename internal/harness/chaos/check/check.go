@@ -72,11 +72,13 @@ type Verdict struct {
 	ReadsChecked int64 `json:"reads_checked"`
 	CellReads    int64 `json:"cell_reads"`
 	// ExactReads are the cell reads for which the record allowed one answer only.
-	ExactReads   int64 `json:"exact_reads"`
-	PartialReads int64 `json:"partial_reads"`
-	StreamLines  int64 `json:"stream_lines"`
-	Publications int64 `json:"publications"`
-	EpochChanges int64 `json:"epoch_changes"`
+	ExactReads int64 `json:"exact_reads"`
+	// ExactFreeReads is the same for those with free drivers.
+	ExactFreeReads int64 `json:"exact_free_reads"`
+	PartialReads   int64 `json:"partial_reads"`
+	StreamLines    int64 `json:"stream_lines"`
+	Publications   int64 `json:"publications"`
+	EpochChanges   int64 `json:"epoch_changes"`
 	// ReadsLinearized are the reads of multipliers that Porcupine was given.
 	ReadsLinearized int64 `json:"reads_linearized"`
 	ReusesCaught    int64 `json:"reuses_refused"`

@@ -23,7 +23,7 @@ func vantageOf(by record.Time, watermarkMS int64) vantage {
 }
 
 // findings bounds what a target is made from.
-type findings struct{ demand, supply, rides bounds[int64] }
+type findings struct{ demand, supply, rides, free bounds[int64] }
 
 // inputs bounds what an owner could have found at some
 // moment from from to to.
@@ -31,13 +31,18 @@ func (c *Checker) inputs(got record.Multiplier, v vantage, from, to record.Time)
 	from, to, v.by = from.Add(-c.setup.ClockSlack), to.Add(c.setup.ClockSlack), v.by.Add(c.setup.ClockSlack)
 	if !c.timeline.throughout(from, to, whole(got.OwnerRegion)) {
 		unknown := bounds[int64]{0, math.MaxInt32}
-		return findings{unknown, unknown, unknown}
+		return findings{unknown, unknown, unknown, unknown}
 	}
 	// The windows end at one edge or the other of the second that was open.
-	w := c.ledger.cell(got.Cell).windows(v, from.MS()/1000*1000, to.MS()/1000*1000+1000)
+	cell, firstEnd, lastEnd := c.ledger.cell(got.Cell), from.MS()/1000*1000, to.MS()/1000*1000+1000
+	var free bounds[int64]
+	if c.steering.steered[got.Cell] {
+		free = cell.freeDrivers(v, firstEnd, lastEnd, c.setup.PingLife)
+	}
+	w := cell.windows(v, firstEnd, lastEnd)
 	least, most := w.least[0].counts, w.most[0].counts
 	return findings{bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)},
-		bounds[int64]{least[riderKind] + least[tripKind], most[riderKind] + most[tripKind]}}
+		bounds[int64]{least[riderKind] + least[tripKind], most[riderKind] + most[tripKind]}, free}
 }
 
 // checkPublished holds a publication to the time that it names. Once a clock has been

@@ -144,6 +144,13 @@ func (c *Checker) checkCounts(call *record.Call, got *record.Cell) {
 		within(windowNames[i], "drivers", w.Drivers, least.distinct[driverKind], most.distinct[driverKind])
 		within(windowNames[i], "riders", w.Riders, least.distinct[riderKind], most.distinct[riderKind])
 	}
+	if c.setup.PingLife > 0 {
+		free := cell.freeDrivers(v, got.WindowEndMS, got.WindowEndMS, c.setup.PingLife)
+		within("the cell", "free_drivers", got.FreeDrivers, free.least, free.most)
+		if free.least == free.most && free.least > 0 {
+			c.verdict.ExactFreeReads++
+		}
+	}
 }
 
 // A finalRead is the first final answer for a cell, and who has agreed with it.
@@ -164,7 +171,7 @@ func (c *Checker) checkFinal(call *record.Call, got *record.Cell) {
 	first.regions[call.Region] = true
 	if last := c.ledger.lastAckMS; got.Watermarks.East < last[0] || got.Watermarks.West < last[1] {
 		c.blame(call, Diverged, "%s ended with watermarks %+v, short of the last acks %v", got.Cell, got.Watermarks, last)
-	} else if allTimeOf(got) != allTimeOf(first.answer) || !slices.Equal(got.Windows, first.answer.Windows) {
+	} else if allTimeOf(got) != allTimeOf(first.answer) || !slices.Equal(got.Windows, first.answer.Windows) || got.FreeDrivers != first.answer.FreeDrivers {
 		c.blame(call, Diverged, "ended with %+v, and %s with %+v", *got, first.node, *first.answer)
 	}
 }

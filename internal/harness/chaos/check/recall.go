@@ -31,7 +31,9 @@ func (c *Checker) checkHistory(call *record.Call) {
 	}
 	kept := map[publication]bool{}
 	for _, m := range listed.Publications {
-		kept[identify(m)] = true
+		if kept[identify(m)] = true; m.Cell != listed.Cell {
+			c.blame(call, Form, "the history of %s has %+v", listed.Cell, m)
+		}
 		c.checkStep(call, m)
 	}
 	c.verdict.HistoryChecked += int64(len(listed.Publications))

@@ -18,6 +18,7 @@ type tally [5]int64
 
 const (
 	driverKind = 0
+	busyKind   = 1
 	riderKind  = 2
 	tripKind   = 3
 	fareField  = 4

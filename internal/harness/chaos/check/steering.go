@@ -21,13 +21,15 @@ type terms struct {
 
 var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: smoothing}
 
-func (t terms) target(demand, supply, rides int64) int64 {
+func (t terms) target(demand, supply, rides, free int64) int64 {
 	target := 10 * (demand + t.cushion) / (supply + t.cushion)
 	switch t.formula {
 	case record.GapTarget:
 		target = floorPrice + (demand-supply)/4
 	case record.RidesTarget:
 		target = floorPrice + rides/4
+	case record.FreeTarget:
+		target = floorPrice + free
 	}
 	return min(max(target, floorPrice), t.max)
 }
@@ -119,7 +121,9 @@ func (s *steering) noteCap(steer *record.Steer) *capState {
 		k.Cap = *steer.Cap
 		for _, area := range k.Areas {
 			for _, cell := range steer.Holds[area] {
-				s.capsOver[cell], s.steered[cell] = append(s.capsOver[cell], k), true
+				if record.Covers(k.Product, cell) {
+					s.capsOver[cell], s.steered[cell] = append(s.capsOver[cell], k), true
+				}
 			}
 		}
 	}
@@ -134,6 +138,9 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 	for _, r := range slices.Backward(steer.Policy.Rules) {
 		for _, area := range r.Areas {
 			for _, cell := range steer.Holds[area] {
+				if !record.Covers(r.Product, cell) {
+					continue
+				}
 				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, smoothing), tenths(r.Deadband), r.Target}
 				s.steered[cell] = true
 			}
@@ -228,8 +235,8 @@ func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 			}
 			t.max = min(t.max, value)
 		}
-		goal := t.target(got.Demand, got.Supply, math.MaxInt32)
-		if t.formula == record.RidesTarget && value < previous { // a publication doesn't say how many there were; checkStillRight counts them
+		goal := t.target(got.Demand, got.Supply, math.MaxInt32, math.MaxInt32)
+		if (t.formula == record.RidesTarget || t.formula == record.FreeTarget) && value < previous { // a publication doesn't say how many there were; checkStillRight counts them
 			goal = floorPrice
 		}
 		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step && distance(goal, previous) > t.slack(goal)
@@ -242,7 +249,7 @@ func (c *Checker) targets(call *record.Call, got record.Multiplier, f findings) 
 	ceiling, _ := c.ceilings(call, got)
 	least = ceiling
 	for _, t := range c.termsAllowed(call, got) {
-		low, high := min(ceiling, t.target(f.demand.least, f.supply.most, f.rides.least)), t.target(f.demand.most, f.supply.least, f.rides.most)
+		low, high := min(ceiling, t.target(f.demand.least, f.supply.most, f.rides.least, f.free.least)), t.target(f.demand.most, f.supply.least, f.rides.most, f.free.most)
 		least, most = min(least, low-t.slack(low)), max(most, high+t.slack(high))
 	}
 	return least, most

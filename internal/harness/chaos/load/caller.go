@@ -42,13 +42,13 @@ func newCaller(recorder *record.Recorder) caller {
 
 func (c caller) send(ctx context.Context, node Node, since record.Time, send *record.Send) *record.Call {
 	call := &record.Call{Since: since, Send: send}
-	c.call(ctx, node, call, "/v1/events", map[string]any{"batches": send.Batches}, &send.Ack)
+	c.call(ctx, node, call, "/v1/events", map[string]any{"batches": splitEvents(send.Batches)}, &send.Ack)
 	return call
 }
 
 func (c caller) read(ctx context.Context, node Node, since record.Time, read *record.Read) *record.Call {
 	call := &record.Call{Since: since, Read: read}
-	query, body := url.Values{}, map[string]any{"cells": read.Cells}
+	query, body := url.Values{}, ManyCells(read.Cells)
 	for name, value := range map[string]int64{"window_end_ms": read.WindowEndMS, "min_watermark_ms": read.MinWatermarkMS} {
 		if value != 0 {
 			query.Set(name, strconv.FormatInt(value, 10))
@@ -56,7 +56,7 @@ func (c caller) read(ctx context.Context, node Node, since record.Time, read *re
 		}
 	}
 	if len(read.Cells) == 1 {
-		c.call(ctx, node, call, "/v1/cells/"+read.Cells[0]+"?"+query.Encode(), nil, &single[record.Cell]{&read.Answers})
+		c.call(ctx, node, call, pathOf(read.Cells[0], "", query), nil, &single[record.Cell]{&read.Answers})
 	} else {
 		c.call(ctx, node, call, "/v1/cells:read", body, &struct{ Cells *[]record.Cell }{&read.Answers})
 	}
@@ -67,9 +67,9 @@ func (c caller) price(ctx context.Context, node Node, since record.Time, cells [
 	price := &record.Price{Cells: cells}
 	call := &record.Call{Since: since, Price: price}
 	if len(cells) == 1 {
-		c.call(ctx, node, call, "/v1/cells/"+cells[0]+"/multiplier", nil, &single[record.Multiplier]{&price.Answers})
+		c.call(ctx, node, call, pathOf(cells[0], "/multiplier", url.Values{}), nil, &single[record.Multiplier]{&price.Answers})
 	} else {
-		c.call(ctx, node, call, "/v1/multipliers:read", map[string]any{"cells": cells}, &struct {
+		c.call(ctx, node, call, "/v1/multipliers:read", ManyCells(cells), &struct {
 			Multipliers *[]record.Multiplier
 			Refused     *[]record.Refused
 		}{&price.Answers, &price.Refused})
@@ -89,6 +89,7 @@ func (c caller) call(ctx context.Context, node Node, call *record.Call, path str
 	call.Node, call.Region = node.Name, node.Region
 	c.recorder.Begin(call)
 	defer c.recorder.End(call)
+	defer joinProducts(call)
 	call.Since = cmp.Or(call.Since, call.Start)
 	response, data, err := c.roundTrip(ctx, node.URL+path, body)
 	if err != nil {
@@ -163,12 +164,14 @@ func (c caller) Ask(ctx context.Context, address string, body, answer any) error
 
 // stream records the lines of one watch, of every zone if watched is empty. It
 // passes over cells that are not ours, which another run may be feeding.
-func (c caller) stream(ctx context.Context, node Node, watched Zone, ours []string) {
-	address := node.URL + "/v1/multipliers:watch"
-	if watched.Name != "" {
-		address += "?zone=" + watched.Name
+func (c caller) stream(ctx context.Context, node Node, watched Zone, product string, ours []string) {
+	query := url.Values{}
+	for name, value := range map[string]string{"zone": watched.Name, "product": product} {
+		if value != "" {
+			query.Set(name, value)
+		}
 	}
-	response, err := c.open(ctx, address, nil)
+	response, err := c.open(ctx, node.URL+"/v1/multipliers:watch?"+query.Encode(), nil)
 	if err != nil {
 		return
 	}
@@ -183,7 +186,9 @@ func (c caller) stream(ctx context.Context, node Node, watched Zone, ours []stri
 		call := &record.Call{Node: node.Name, Region: node.Region, Status: http.StatusOK, Price: price}
 		if err := json.Unmarshal(line, &price.Answers[0]); err != nil {
 			call.Malformed = fmt.Sprintf("%v in %.300q", err, line)
-		} else if !slices.Contains(ours, price.Answers[0].Cell) {
+		} else if price.Answers[0].Product != product {
+			call.Malformed = fmt.Sprintf("a watch of product %q has %.300q", product, line)
+		} else if joinProducts(call); !slices.Contains(ours, price.Answers[0].Cell) {
 			continue
 		}
 		c.recorder.Begin(call)

@@ -40,13 +40,17 @@ type city struct {
 	all    []string // also has cells that never get an event
 }
 
-func newCity(random *rand.Rand) (c city) {
+func newCity(random *rand.Rand, products bool) (c city) {
 	for i := range zoneCount {
 		somewhere := h3.NewLatLng(random.Float64()*100-50, float64(i*60-180)+random.Float64()*40)
 		parent := h3.LatLngToCell(somewhere, 3)
 		z := Zone{Name: parent.String()}
 		for _, cell := range parent.CenterChild(9).GridDisk(4)[:cellsPerZone] {
 			z.Cells = append(z.Cells, cell.String())
+		}
+		if products {
+			shareCells(z.Cells)
+			z.Cells = append(z.Cells, record.Join(z.Cells[cellsPerZone-2], record.Products[0])) // for a reuse on the fringe
 		}
 		c.zones, c.all = append(c.zones, z), append(c.all, z.Cells...)
 		for _, cell := range z.Cells[:cellsPerZone-2] {

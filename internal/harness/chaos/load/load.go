@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ type Config struct {
 	MaxAge          time.Duration
 	// Steer sets caps and changes the policy, which would harm a cluster that others use.
 	Steer bool
+	// Products and FreeDrivers say that the cluster has record.Products, and a life for pings.
+	Products, FreeDrivers bool
 	// Nodes lists the nodes, dead or alive, with at least one in each region.
 	Nodes    func() []Node
 	Recorder *record.Recorder
@@ -65,7 +68,7 @@ func New(config Config) *Load {
 	random := rand.New(rand.NewPCG(config.Seed, 1))
 	return &Load{
 		Config: config, caller: newCaller(config.Recorder),
-		city: newCity(random), sources: newSources(random),
+		city: newCity(random, config.Products), sources: newSources(random),
 		sends: make(slots, maxSends), reads: make(slots, maxReads), rereads: make(slots, maxRereads),
 	}
 }
@@ -78,7 +81,10 @@ func (l *Load) Zones() []Zone { return l.city.zones }
 func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	streaming, endStreams := context.WithCancel(ctx)
 	for i := range uint64(streamCount) {
-		l.work.Go(func() { l.watch(streaming, rand.New(rand.NewPCG(l.Seed, 100+i))) })
+		l.work.Go(func() { l.watch(streaming, "", rand.New(rand.NewPCG(l.Seed, 100+i))) })
+	}
+	for i := 0; l.Products && i < len(record.Products); i++ {
+		l.work.Go(func() { l.watch(streaming, record.Products[i], rand.New(rand.NewPCG(l.Seed, 150+uint64(i)))) })
 	}
 	for region := 0; l.Steer && region < len(record.Regions); region++ {
 		l.work.Go(func() { l.steer(ctx, streaming, region, rand.New(rand.NewPCG(l.Seed, 200+uint64(region)))) })
@@ -215,7 +221,7 @@ func (l *Load) readHistories(ctx context.Context, end int64) {
 				for range attempts {
 					h := &record.History{Cell: cell, FromMS: end - span.Milliseconds(), ToMS: end}
 					call := &record.Call{History: h}
-					l.call(ctx, l.pickNode(random, region), call, fmt.Sprintf("/v1/cells/%s/multipliers?from_ms=%d&to_ms=%d", cell, h.FromMS, end), nil, h)
+					l.call(ctx, l.pickNode(random, region), call, pathOf(cell, "/multipliers", url.Values{"from_ms": {fmt.Sprint(h.FromMS)}, "to_ms": {fmt.Sprint(end)}}), nil, h)
 					if call.OK() && !h.Partial || !Sleep(ctx, retryPause) {
 						break
 					}
@@ -249,7 +255,7 @@ func (l *Load) CheckUnused(ctx context.Context) error {
 	var answer struct{ Cells []record.Cell }
 	var err error
 	for _, node := range l.Nodes() {
-		if err = l.Ask(ctx, node.URL+"/v1/cells:read", map[string]any{"cells": l.city.all}, &answer); err == nil {
+		if err = l.Ask(ctx, node.URL+"/v1/cells:read", ManyCells(l.city.all), &answer); err == nil {
 			break
 		}
 	}

@@ -68,14 +68,14 @@ func (l *Load) ask(ctx context.Context, random *rand.Rand, q question) {
 }
 
 // watch keeps one stream open, to a new node and zone every so often.
-func (l *Load) watch(ctx context.Context, random *rand.Rand) {
+func (l *Load) watch(ctx context.Context, product string, random *rand.Rand) {
 	for Sleep(ctx, retryPause) {
 		var watched Zone
 		if random.IntN(2) == 0 {
 			watched = pick(random, l.city.zones)
 		}
 		streaming, cancel := context.WithTimeout(ctx, 5*time.Second+upTo(random, time.Minute))
-		l.stream(streaming, l.pickNode(random, anyRegion), watched, l.city.all)
+		l.stream(streaming, l.pickNode(random, anyRegion), watched, product, l.city.all)
 		cancel()
 	}
 }

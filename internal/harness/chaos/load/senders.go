@@ -214,7 +214,11 @@ func (l *Load) alter(random *rand.Rand, items []item) []item {
 	case 1:
 		one.FareCents++
 	case 2:
-		one.Cell = l.city.otherFringe(one.Cell)
+		if l.Products && one.TimeMS%2 == 0 {
+			one.Cell = record.Join(one.Cell, record.Products[0])
+		} else {
+			one.Cell = l.city.otherFringe(one.Cell)
+		}
 	default:
 		items = items[1:]
 		for i := range items {

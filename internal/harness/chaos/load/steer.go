@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/uber/h3-go/v4"
@@ -46,7 +47,8 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 }
 
 func (l *Load) drawCap(random *rand.Rand, holds map[string][]string) *record.Cap {
-	c := &record.Cap{ID: fmt.Sprintf("%016x", random.Uint64()|1), Max: pick(random, []float64{1, 1, 1.2, 1.5, 2.3}), Areas: l.drawAreas(random, holds)}
+	id := random.Uint64() | 1
+	c := &record.Cap{ID: fmt.Sprintf("%016x", id), Product: l.drawProduct(id), Max: pick(random, []float64{1, 1, 1.2, 1.5, 2.3}), Areas: l.drawAreas(random, holds)}
 	if random.IntN(3) == 0 {
 		c.UntilMS = record.Now().Add(2*time.Second + upTo(random, 20*time.Second)).MS()
 	}
@@ -68,11 +70,18 @@ func (l *Load) addRicherRules(policy *record.Policy, holds map[string][]string) 
 		policy.Rules = append(policy.Rules, record.Rule{Areas: l.drawAreas(random, holds),
 			Target: pick(random, []string{"", record.GapTarget, record.RidesTarget}), Deadband: pick(random, []float64{0, 0.2, 0.4})})
 	}
+	if l.FreeDrivers && random.IntN(2) == 0 {
+		policy.Rules = slices.Insert(policy.Rules, 0, record.Rule{Areas: l.drawAreas(random, holds), Target: record.FreeTarget})
+	}
+	for i := range policy.Rules {
+		policy.Rules[i].Product = l.drawProduct(policy.RequestID + uint64(i))
+	}
 }
 
 // drawAreas returns a few, from a whole zone down to one cell, and notes which cells they hold.
 func (l *Load) drawAreas(random *rand.Rand, holds map[string][]string) (areas []string) {
-	parent := func(cell string, resolution int) string {
+	parent := func(name string, resolution int) string {
+		cell, _ := record.Split(name)
 		return h3.Cell(h3.IndexFromString(cell)).Parent(resolution).String()
 	}
 	for range 1 + random.IntN(3) {

@@ -21,6 +21,7 @@ type Event struct {
 	Kind      string `json:"kind"`
 	Actor     uint64 `json:"actor"`
 	FareCents uint32 `json:"fare_cents,omitempty"`
+	Product   string `json:"product,omitempty"`
 }
 
 // A Batch gives its i-th event the identity (Source, FirstSeq+i).
@@ -77,6 +78,8 @@ type Cell struct {
 	Windows     []Window   `json:"windows"`
 	Totals      Counts     `json:"totals"`
 	Shards      Shards     `json:"shards"`
+	FreeDrivers int64      `json:"free_drivers,string,omitempty"`
+	Product     string     `json:"product,omitempty"`
 }
 
 // A Multiplier answers a read of a price, or is a line of a stream.
@@ -96,10 +99,12 @@ type Multiplier struct {
 
 	PolicyVersion uint64 `json:"policy_version,string"`
 	Cap           string `json:"cap"`
+	Product       string `json:"product,omitempty"`
 }
 
 // Refused names a cell that a read of many multipliers left out.
 type Refused struct {
-	Cell   string `json:"cell"`
-	Reason string `json:"reason"`
+	Cell    string `json:"cell"`
+	Reason  string `json:"reason"`
+	Product string `json:"product,omitempty"`
 }

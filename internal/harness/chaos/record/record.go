@@ -58,6 +58,8 @@ type Alarm struct {
 type Setup struct {
 	Seed   uint64        `json:"seed"`
 	MaxAge time.Duration `json:"max_age_ns"`
+	// PingLife is zero if free drivers aren't counted, or it is unknown.
+	PingLife time.Duration `json:"ping_life_ns,omitempty"`
 	// ClockSlack is how far a healthy node's clock may be from the observer's.
 	ClockSlack time.Duration `json:"clock_slack_ns"`
 }

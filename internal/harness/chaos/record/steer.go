@@ -21,6 +21,7 @@ type Cap struct {
 	ID       string   `json:"id"`
 	Max      float64  `json:"max"`
 	Areas    []string `json:"areas"`
+	Product  string   `json:"product,omitempty"`
 	UntilMS  int64    `json:"until_ms,string"`
 	CommitMS int64    `json:"commit_ms,string,omitempty"`
 	LiftedMS int64    `json:"lifted_ms,string,omitempty"`
@@ -37,6 +38,7 @@ type Policy struct {
 // A Rule leaves out what is zero.
 type Rule struct {
 	Areas   []string `json:"areas"`
+	Product string   `json:"product,omitempty"`
 	Max     float64  `json:"max,omitempty"`
 	Step    float64  `json:"step,omitempty"`
 	Cushion int64    `json:"cushion,omitempty"`
@@ -51,6 +53,8 @@ const (
 	GapTarget = "1.0 + (3.0*(riders_60 - drivers_60) + 2.0*(riders_300 - drivers_300) + riders_900 - drivers_900) / 40.0"
 	// RidesTarget moves with events that change no distinct count.
 	RidesTarget = "1.0 + (requests_60 + trips_60) / 40.0"
+	// FreeTarget also moves when a driver turns busy, or a ping expires.
+	FreeTarget = "1.0 + free_drivers / 10.0"
 )
 
 // A Listing has the caps or the policies that a region keeps, with the policy in force first.
