@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
@@ -151,6 +152,17 @@ func TestAReplayRestsOnlyIfItCanWaitAndEitherEndIsBusy(t *testing.T) {
 	}
 	if here, there := takes(true, 0.9, 0), takes(true, 0, 0.9); min(here, there) < 3*fastest || max(here, there) > 20*fastest {
 		t.Errorf("a replay of %v took %v on a busy node, and %v from a busy one", fastest, here, there)
+	}
+}
+
+func TestANewLeaseDoesNotWaitForTheNextRound(t *testing.T) {
+	s := newStage(1)
+	s.Run(time.Second)
+	s.follower.pace, s.follower.beats = 1000, 1
+	granted := s.Now() + 2*entryEvery
+	s.follower.Receive(actor.Addr{}, lease.Awaited{Closed: granted})
+	if s.Run(10 * timing.Poll); s.at[0].Closed < granted || s.at[0].Closed > granted+timing.Lagging {
+		t.Errorf("the range stopped %d ms after the grant", s.at[0].Closed-granted)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
@@ -49,7 +50,8 @@ type source struct {
 	replicas []string // the preferred first
 	choice   int
 	chosen   time.Duration
-	lanes    [2]lane // for the ranges that are level, and for those behind
+	awaited  event.Millis // unless zero, pulls don't wait for their round until they are this far
+	lanes    [2]lane      // for the ranges that are level, and for those behind
 }
 
 // lane has at most one pull open.
@@ -94,6 +96,9 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 	if view, ok := msg.(*plan.View); ok {
 		f.setPlan(view.Local)
 	}
+	if awaited, ok := msg.(lease.Awaited); ok {
+		f.shards[awaited.Shard].awaited = awaited.Closed
+	}
 	if from.Service != actor.Feed || from.Region != f.env.Self().Region || int(from.Shard) >= len(f.shards) {
 		return
 	}
@@ -132,7 +137,7 @@ func (f *Follower) onBeat() {
 		}
 		for i := range src.lanes {
 			switch l := &src.lanes[i]; {
-			case l.pull == nil && !l.resting && f.beats%f.pace == 0:
+			case l.pull == nil && !l.resting && (f.beats%f.pace == 0 || i == 0 && src.awaited != 0):
 				f.startPull(shard, i)
 			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter()*time.Duration(min(l.tries, 4)):
 				f.passOver(src)
@@ -250,6 +255,9 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 	}
 	if moved && answer.through.Closed < answer.head-event.Millis(timing.Poll.Milliseconds()) {
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))
+	}
+	if laneIndex == 0 && answer.through.Closed >= src.awaited {
+		src.awaited = 0
 	}
 	if moved && laneIndex == 0 {
 		last := &f.last[s]

@@ -222,17 +222,27 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	}
 	next.Leader, next.Stamp, next.StampedAt = from.Node, stamp, h.env.Uptime()
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
+	news := next.Digest != last.Digest
 	for _, given := range g.Holdings {
 		r := event.Range(given.Range)
 		if g.Muted || !t.stillBids(r, given.Load, g.Seq) {
 			continue
 		}
 		if next.holdings[r] = last.holdings[r]; last.holdings[r].term != given.Term {
-			next.holdings[r] = holding{given.Load, given.Term, stamp}
+			next.holdings[r], news = holding{given.Load, given.Term, stamp}, true
 		}
 	}
 	t.leader, t.answered, t.yield = from.Node, g.Seq, g.Yield
 	t.granted.Store(&next)
+	if news {
+		h.env.Send(h.env.Self().Sibling(actor.State, 0), Awaited{from.Shard, stamp})
+	}
+}
+
+// Awaited tells the node's ranges that prices wait until they have read a shard's log this far, for a new term or zone.
+type Awaited struct {
+	Shard  event.Shard
+	Closed event.Millis
 }
 
 // stillBids reports whether every renewal from seq on has bid for that load of r.
