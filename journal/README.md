@@ -25,6 +25,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [versions](versions.md) | How a node tells an unknown format from damage, and when a new one may be written |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
+| [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [moves](moves.md) | Why a move has no fixed pace, where a restart's time goes, and why a standby counts every event |
 | [fan-out](fan-out.md) | How hundreds of nodes read every shard, and what limits one shard |

@@ -87,7 +87,7 @@ from when its median machine is 40% busy until that is under 25%. Then:
 The last two rows [have since gone](moves.md). The busiest node went from 1,091 messages a second at 14M events to 522. It costs about 0.2 s of freshness, which is why it isn't the rule: the same machines at 2M a second had a fresh p99 of 0.46 s, and 0.64 s when thrifty.
 There they were about 30% busy, so a region that a rescale had made thrifty stayed so.
 
-Not built: combining a hot cell's events before the fan-out. Its range was not what gave out, once it had a node with no log.
+Combining a hot cell's events before the fan-out [came later](hot-cell.md), with the advice of fewer shards. On these 100 machines its range was not what gave out, once it had a node with no log.
 
 ## Limits
 
