@@ -89,7 +89,7 @@ var Bugs = []Bug{
 	{"the witness fences an exempt region", "ownership/witness/witness.go",
 		"ask.WantsFence && bound(twin.stance) &&", "ask.WantsFence &&", "(went back|not priced):"},
 	{"a region takes over an exempt twin", "ownership/witness/support.go",
-		" && bound(s.twinStance) &&", " &&", "went back:"},
+		" && bound(s.twinStance) &&", " &&", "(went back|not priced):"},
 	{"a region never asks to be exempt", "ownership/witness/support.go",
 		"s.lacks(s.twin, now) || s.lacks(s.witness, now)", "false", "not priced:"},
 	{"a rebuild leaves the survivor without support", "log/shard/pairing.go",
