@@ -146,6 +146,21 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 	})
 }
 
+// Every message comes again up to a second later, so the log hears from a holder that has just let go.
+func TestAFormerHoldersStepsAreFencedOff(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
+		r.Network.Weather = world.Weather{Straggle: 1, StraggleFor: time.Second}
+		for range 8 {
+			for range 30 {
+				if r.pass(100 * ms); r.Chance(0.3) {
+					r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
+				}
+			}
+			g.swapReplicas(id)
+		}
+	})
+}
+
 // Each time that it died with the lease, the range would go unpublished until that had run out.
 func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 	scenario(t, 2, func(s *shape) {
