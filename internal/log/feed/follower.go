@@ -209,7 +209,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 		}
 		return nil
 	}
-	frame := Frame{Shard: s, Through: answer.through, Head: answer.head}
+	frame := Frame{Shard: s, Through: answer.through, Head: answer.head, Parts: answer.parts[:0]}
 	var ahead []Frame // see Server.deal
 	for _, part := range answer.parts {
 		r := waiting(part.Range)

@@ -19,6 +19,7 @@ const (
 	// entry that was split already, only the events that are asked for count.
 	maxStretchEvents  = 128 << 10
 	maxStretchEntries = 1024
+	usualEntries      = 5
 	// So many events are passed over for the cost of splitting one.
 	siftGain = 4
 	// Recent entries are kept split by range, for other nodes to share.
@@ -106,6 +107,7 @@ type Server struct {
 	cachedEvents int
 	cacheParts   int
 	scratch      []reader
+	shares       [][]event.Event // room for the readers' Events, kept while there are none
 }
 
 // NewServer serves log.
@@ -161,10 +163,11 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 		return answer
 	}
 	defer clear(readers)
-	const usualEntries = 5
-	shares := make([][]event.Event, usualEntries*len(readers))
+	if len(s.shares) < usualEntries*len(readers) {
+		s.shares = make([][]event.Event, usualEntries*len(readers))
+	}
 	for i := range readers {
-		readers[i].Events = shares[usualEntries*i:][:0:usualEntries]
+		readers[i].Events = s.shares[usualEntries*i:][:0:usualEntries]
 	}
 	wanted := s.wanted(readers)
 	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
@@ -196,8 +199,16 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 		s.deal(entry, readers)
 		answer.through, events = next, events+len(entry.events)+entry.skipped/siftGain
 	}
+	if answer.through.Closed == 0 {
+		return answer
+	}
 	answer.parts = make([]Part, 0, len(readers))
 	for _, r := range readers {
+		if len(r.Events) > 0 {
+			s.shares = nil // they leave with the answer
+		} else {
+			r.Events = nil
+		}
 		if r.at.Closed < answer.through.Closed {
 			answer.parts = append(answer.parts, r.Part)
 		}
