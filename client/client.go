@@ -131,10 +131,10 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
-	hedges  hedgeBudget
-	detours [64]detour // by shard
-	setback atomic.Pointer[setback]
-	stuck   atomic.Int64 // requests that are resting after a long failure
+	hedges    hedgeBudget
+	fallbacks [64]fallback // by shard
+	setback   atomic.Pointer[setback]
+	stuck     atomic.Int64 // requests that are resting after a long failure
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 

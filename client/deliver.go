@@ -50,12 +50,12 @@ func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 	for i, p := range pieces {
 		req.Batches[i], weight = p.packed, weight+p.weight()
 	}
-	detour := &c.detours[pieces[0].shard%len(c.detours)]
-	detoured := failing < twinAfter && detour.taken()
-	if detoured {
+	fallback := &c.fallbacks[pieces[0].shard%len(c.fallbacks)]
+	fellBack := failing < twinAfter && fallback.taken()
+	if fellBack {
 		failing = twinAfter
-		if detour.scoutDue() {
-			go c.scout(pieces[0], detour)
+		if fallback.probeDue() {
+			go c.probeHome(pieces[0], fallback)
 		}
 	}
 	resp, from, err := c.write(c.plan(shardRoute(pieces[0].shard), failing), req)
@@ -64,9 +64,9 @@ func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 		return nil, err
 	}
 	if from.region == c.Region() {
-		detour.end()
-	} else if !detoured { // or the writes still under way would undo what a scout has found
-		detour.begin()
+		fallback.end()
+	} else if !fellBack { // or the writes still under way would undo what a probe has found
+		fallback.begin()
 	}
 	acks, duplicates := make([]Ack, len(pieces)), resp.Msg.GetByBatch().GetDuplicates()
 	if len(pieces) == 1 {

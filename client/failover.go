@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/route"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -17,12 +18,12 @@ const (
 	maxBackoff   = 250 * time.Millisecond
 	// slowHedge is how long a node that is alive may sit on one request before
 	// another is asked too: it may be cut off from the rest of its region.
-	slowHedge = time.Second
+	slowHedge = timing.Silence
 	// raceLimit ends a race in which nobody answers, so that it starts again on fresh routes.
-	raceLimit = 10 * time.Second
+	raceLimit = timing.SlowCall
 	// twinAfter is how long the own region may answer "unavailable" before the
 	// other is asked first. Elections are over well before that.
-	twinAfter = 2 * time.Second
+	twinAfter = timing.Fresh
 	// Requests that have failed for longer than that share one round in each stuckGap.
 	// In an outage reads pile up, and their retries would take the CPU that writes need.
 	stuckGap = time.Millisecond

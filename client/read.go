@@ -9,14 +9,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	maxRequestCells = 1000
 	// watermarkWait is how long a node may hold a read for its MinWatermark.
-	watermarkWait = 2 * time.Second
+	watermarkWait = timing.Fresh
 	// recountWait is how long it may take over a past window of a huge crowd.
-	recountWait = 10 * time.Second
+	recountWait = timing.SlowCall
 	// maxParallelReads bounds the requests that one call has out at once.
 	maxParallelReads = 128
 )

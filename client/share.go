@@ -20,10 +20,10 @@ const (
 	// enough for it to find out that it is cut off.
 	ownPatienceMs, foreignPatienceMs = 100, 1000
 
-	maxStragglers = 16
+	maxAlone = 16
 	// One that is refused keeps its place for this long. A region that is loading
 	// refuses at once, and would otherwise spend its cores on that.
-	stragglerRest = 250 * time.Millisecond
+	aloneRest = 250 * time.Millisecond
 )
 
 // sharedReads turns single reads that overlap, and go to the same node, into
@@ -33,7 +33,7 @@ type sharedReads struct {
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
 	ownPrices, foreignPrices gather.Queue[Cell, portion[apiv1.Multiplier]]
-	stragglers               chan struct{}
+	alone                    chan struct{}
 }
 
 // portion is one cell's part of a shared answer. If it is empty, the cell must be asked for alone.
@@ -44,7 +44,7 @@ type portion[T any] struct {
 
 func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
-	s.stragglers = make(chan struct{}, maxStragglers)
+	s.alone = make(chan struct{}, maxAlone)
 	gap := c.cfg.GatherReads
 	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
 	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
@@ -107,7 +107,7 @@ func share[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]
 	case err != nil:
 		return nil, err
 	case p.value == nil && p.err == nil:
-		return straggle(ctx, n, alone)
+		return askAlone(ctx, n, alone)
 	}
 	return p.value, p.err
 }
@@ -133,17 +133,17 @@ func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portio
 	}
 }
 
-// straggle asks for a cell that a shared request failed to bring. Only a few do
+// askAlone asks for a cell that a shared request failed to bring. Only a few do
 // so at a time, or one slow answer would turn into thousands of calls; the rest
 // give up, to be tried again in company.
-func straggle[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T, error) {
+func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T, error) {
 	select {
-	case n.shared.stragglers <- struct{}{}:
+	case n.shared.alone <- struct{}{}:
 		value, err := alone()
 		if err != nil && ctx.Err() == nil && errorFrom(n, err).Reason == Unavailable {
-			time.AfterFunc(stragglerRest, func() { <-n.shared.stragglers })
+			time.AfterFunc(aloneRest, func() { <-n.shared.alone })
 		} else {
-			<-n.shared.stragglers
+			<-n.shared.alone
 		}
 		return value, err
 	case <-time.After(ownPatienceMs * time.Millisecond):

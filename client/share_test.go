@@ -36,7 +36,7 @@ func TestOverlappingSingleReadsShareRequests(t *testing.T) {
 }
 
 func TestReadsThatAreRefusedAtOnceDoNotAllAskAlone(t *testing.T) {
-	const nodes, stragglers, rest, gap = 6, 16, 250 * time.Millisecond, 50 * time.Millisecond
+	const nodes, alone, rest, gap = 6, 16, 250 * time.Millisecond, 50 * time.Millisecond
 	ctx, f, c := dial(t, client.Config{GatherReads: gap, Patience: 5 * time.Second})
 	f.loading.Store(true)
 	var readers sync.WaitGroup
@@ -52,7 +52,7 @@ func TestReadsThatAreRefusedAtOnceDoNotAllAskAlone(t *testing.T) {
 	f.loading.Store(false)
 	elapsed := time.Since(start)
 	readers.Wait()
-	if got, most := f.refusedAlone.Load(), int64(nodes*(stragglers*(1+elapsed/rest)+1+elapsed/gap)); got > most {
+	if got, most := f.refusedAlone.Load(), int64(nodes*(alone*(1+elapsed/rest)+1+elapsed/gap)); got > most {
 		t.Errorf("%d cells were asked for alone in %v; want at most %d", got, elapsed, most)
 	}
 }

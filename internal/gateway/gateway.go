@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Config is what a gateway needs from the rest of its node.
@@ -65,13 +66,6 @@ const (
 	maxReadBytes = 1 << 20 // of any other request; far more than maxCells need
 )
 
-const (
-	// partialAge is the age from which a watermark makes an answer partial.
-	partialAge = 2 * time.Second
-	// clockSkew is how far a client's clock may be from ours.
-	clockSkew = 250 * time.Millisecond
-)
-
 // Gateway serves one node's share of the API. It keeps no answer from one
 // request to the next, only hints about which node to ask.
 type Gateway struct {
@@ -115,7 +109,7 @@ func New(c Config) *Gateway {
 func (g *Gateway) Close() { g.close() }
 
 // partial reports whether an answer given now with that watermark is partial.
-func partial(watermark, now event.Millis) bool { return now-watermark >= millis(partialAge) }
+func partial(watermark, now event.Millis) bool { return now-watermark >= millis(timing.Fresh) }
 
 func millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()) }
 

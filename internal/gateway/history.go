@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const maxListed, maxScanned = 20_000, 10_000 // publications in one answer
@@ -114,9 +115,9 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ err
 		return q, refused
 	case q.To < q.From:
 		return q, invalid("to_ms", "it is before from_ms")
-	case q.From != 0 && q.From < q.start-millis(clockSkew) && req.GetScan() == nil:
+	case q.From != 0 && q.From < q.start-millis(timing.Skew) && req.GetScan() == nil:
 		return q, tooOld(q.field, q.start)
-	case q.To < q.start-millis(clockSkew):
+	case q.To < q.start-millis(timing.Skew):
 		return q, tooOld("to_ms", q.start)
 	}
 	return q, nil

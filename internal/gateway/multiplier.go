@@ -11,12 +11,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// ownerPatience is how long a read waits while a lease or a zone changes hands.
-	ownerPatience = 3 * time.Second
-	handoverPause = 50 * time.Millisecond
+	ownerPatience = timing.Failover
+	handoverPause = timing.Beat
 
 	wanHedge = 250 * time.Millisecond
 	// twinSilence without a word from any of a range's replicas means a cut. It
@@ -153,7 +154,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	seen := make([]progress, len(open))
 	var s search[event.Cell, quote]
 	s = search[event.Cell, quote]{Questions: cells, Hedge: readHedge, Patience: ownerPatience, Ask: g.askQuotes,
-		Nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).chiefFirst()) },
+		Nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).leaderFirst()) },
 		Settle: func(at int, from *peer, q *quote) bool {
 			there := g.placement(region)
 			there.learn(there.rangeOf(cells[at]), from, q.refused)
@@ -202,7 +203,7 @@ func (g *Gateway) knownCut(ctx context.Context, cells []event.Cell) bool {
 	defer cancel()
 	now := g.Clock.Now()
 	readings, err := g.read(ctx, cells[:1], now.Second()+1, 0)
-	return err == nil && partial(readings[0].Watermarks[g.Region.Twin()], now-millis(clockSkew))
+	return err == nil && partial(readings[0].Watermarks[g.Region.Twin()], now-millis(timing.Skew))
 }
 
 func (g *Gateway) askQuotes(to *peer, cells []event.Cell, done func([]quote, error)) {

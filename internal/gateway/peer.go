@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/route"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -26,11 +27,11 @@ const (
 	// Each call takes a connection, so a client that waited for one would wait behind a flooder.
 	maxCalls, maxSharedCalls = 512, 256
 
-	quickCallLimit = time.Second      // for what a peer answers from memory
-	slowCallLimit  = 10 * time.Second // for what may wait on its disk
+	quickCallLimit = timing.Silence   // for what a peer answers from memory
+	slowCallLimit  = timing.SlowCall  // for what may wait on its disk
 	idleLimit      = 30 * time.Second // after which a connection closes
 
-	probeOverdue = 50 * time.Millisecond
+	probeOverdue = timing.Beat
 	probeLimit   = 600 * time.Millisecond
 )
 
@@ -54,8 +55,8 @@ type peer struct {
 	reads     gather.Queue[query, reading]
 	quotes    gather.Queue[event.Cell, quote]
 
-	calls   *admission.Budget // those that one client has to itself
-	rebuffs rebuffs
+	calls    *admission.Budget // those that one client has to itself
+	refusals refusalCache
 }
 
 func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {

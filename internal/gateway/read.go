@@ -13,15 +13,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	readHedge    = 150 * time.Millisecond
-	readPatience = 5 * time.Second
+	readPatience = timing.Stuck
 
 	// A past window is recounted, which takes about a second for each 10M people in
 	// a cell. A second try would only compete with the first for the cores.
-	recountRestraint, recountPatience = 5 * time.Second, 20 * time.Second
+	recountRestraint, recountPatience = timing.Stuck, 2 * timing.SlowCall
 
 	// staleAge is how old a replica's watermark for its own region may be before
 	// the other replica is asked too. The twin's watermark says nothing about
@@ -30,7 +31,7 @@ const (
 
 	// A read waits up to watermarkWait for min_watermark_ms, in slices of
 	// watermarkSlice at each replica, so that a stuck one can't use it all up.
-	watermarkWait, watermarkSlice = 2 * time.Second, 100 * time.Millisecond
+	watermarkWait, watermarkSlice = timing.Fresh, timing.Poll
 
 	fewCells = 32 // about the most that a client gathers from single reads
 
@@ -103,8 +104,8 @@ func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
 		return now.Second() + 1, nil
 	}
 	// The second in which the limit falls is allowed too, as "15 minutes ago" is seldom whole.
-	earliest := (now - millis(g.Cluster.History+clockSkew)).Second().Millis()
-	latest := ((now + millis(clockSkew)).Second() + 1).Millis()
+	earliest := (now - millis(g.Cluster.History+timing.Skew)).Second().Millis()
+	latest := ((now + millis(timing.Skew)).Second() + 1).Millis()
 	if end%1000 != 0 || end < earliest || end > latest {
 		return 0, invalid("window_end_ms", "%d must be a whole second from %d to %d (%v ago until the end of the second now open)",
 			end, earliest, latest, g.Cluster.History)

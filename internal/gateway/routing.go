@@ -27,9 +27,9 @@ type placement struct {
 // choice is the nodes that may answer for one shard or range.
 type choice struct {
 	planned []*peer
-	// chief was last known to lead the shard, or to hold the range's lease.
+	// leader was last known to lead the shard, or to hold the range's lease.
 	// During a move it may be a node that the plan no longer names here.
-	chief atomic.Pointer[peer]
+	leader atomic.Pointer[peer]
 
 	// cold says that every planned node of a range is down or still loading. Searching it
 	// again and again would take the cores that loading needs, so one lap is all it gets.
@@ -96,8 +96,8 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 			}
 		}
 		if old != nil {
-			if chief := old[i].chief.Load(); chief != nil && next.peers[chief.name] == chief && !down[chief] {
-				choices[i].chief.Store(chief)
+			if leader := old[i].leader.Load(); leader != nil && next.peers[leader.name] == leader && !down[leader] {
+				choices[i].leader.Store(leader)
 			}
 		}
 	}
@@ -129,19 +129,19 @@ func (g *Gateway) placed() error {
 // rangeOf returns the choice of nodes for a cell.
 func (p *placement) rangeOf(cell event.Cell) *choice { return &p.ranges[cell.Range(len(p.ranges))] }
 
-// learn updates a choice's chief from what a node answered.
+// learn updates a choice's leader from what a node answered.
 func (p *placement) learn(c *choice, from *peer, refused *refusal.Error) {
-	chief := from
+	leader := from
 	if refused != nil {
-		chief = p.peers[refused.TryNode]
+		leader = p.peers[refused.TryNode]
 	}
-	if chief != nil && c.chief.Load() != chief {
-		c.chief.Store(chief)
+	if leader != nil && c.leader.Load() != leader {
+		c.leader.Store(leader)
 	}
 }
 
-// chiefFirst returns the planned nodes behind the chief.
-func (c *choice) chiefFirst() []*peer { return withFirst(c.planned, c.chief.Load()) }
+// leaderFirst returns the planned nodes behind the leader.
+func (c *choice) leaderFirst() []*peer { return withFirst(c.planned, c.leader.Load()) }
 
 // selfFirst moves this node to the front, if it is among them: asking it costs nothing.
 func (g *Gateway) selfFirst(nodes []*peer) []*peer {
@@ -197,7 +197,7 @@ func (p *placement) describe(region event.Region) *apiv1.Routes_Region {
 		return c
 	}
 	for s := range p.shards {
-		out.Shards = append(out.Shards, indexes(p.shards[s].chiefFirst()))
+		out.Shards = append(out.Shards, indexes(p.shards[s].leaderFirst()))
 	}
 	for r := range p.ranges {
 		out.Ranges = append(out.Ranges, indexes(p.ranges[r].planned))

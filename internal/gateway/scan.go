@@ -4,18 +4,18 @@ import (
 	"cmp"
 	"context"
 	"strconv"
-	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	defaultScanRows, maxScanRows = 1000, 20_000
 	bytesPerRow                  = 1 << 10
-	scanHedge                    = time.Second
+	scanHedge                    = timing.Silence
 )
 
 // scanRange has a page read by one of the range's replicas.

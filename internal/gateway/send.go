@@ -5,21 +5,21 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// A hedged append reaches a follower, which does nothing. So it changes the
 	// count of duplicates only if a leader committed and was lost before it could say so.
-	appendHedge     = 200 * time.Millisecond
-	appendRestraint = 500 * time.Millisecond
-	appendPatience  = 5 * time.Second
+	appendHedge     = timing.Heartbeat
+	appendRestraint = timing.Silence / 2
+	appendPatience  = timing.Stuck
 
 	// What a request is charged beyond its body, which may be packed very small.
 	bytesPerEvent, bytesPerBatch = 16, 512
@@ -90,7 +90,7 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 	full := fullDisks{}
 	s := search[part, receipt]{Questions: parts, Hedge: appendHedge, Patience: appendPatience, Restraint: appendRestraint,
 		Ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
-		Nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].chiefFirst() },
+		Nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].leaderFirst() },
 		Settle: func(i int, from *peer, r *receipt) bool {
 			here := g.placement(g.Region)
 			replicas := &here.shards[parts[i].shard]

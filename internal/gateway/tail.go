@@ -12,11 +12,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// A node's tails together ask tailsPerSecond times a second, and none more often than tailEvery.
-	tailEvery      = 100 * time.Millisecond
+	tailEvery      = timing.Poll
 	tailsPerSecond = 100
 
 	maxTailBytes = 1 << 20

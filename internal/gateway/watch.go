@@ -9,10 +9,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	heartbeat = time.Second
+	heartbeat = timing.Report
 
 	// maxUnsentBytes is how much of a stream may wait in the kernel. Left alone, Linux takes
 	// 4 MiB, which go stale there, and lets the writer on only once a third has been read.

@@ -28,10 +28,10 @@ type Health struct {
 	// A ping is overdue after Overdue, and has failed after Limit.
 	Overdue, Limit time.Duration
 
-	standing atomic.Int32
-	probing  atomic.Bool
-	wanted   atomic.Bool   // by a request, since the prober last looked
-	heard    atomic.Uint64 // counts the calls of Heard
+	state   atomic.Int32
+	probing atomic.Bool
+	wanted  atomic.Bool   // by a request, since the prober last looked
+	heard   atomic.Uint64 // counts the calls of Heard
 }
 
 // Doubt has the node probed. Unless it answers promptly, it goes to the back of every queue until it does.
@@ -44,12 +44,12 @@ func (h *Health) Doubt() {
 // Heard takes an answer of any kind for one to a probe, which may wait behind many calls.
 func (h *Health) Heard() {
 	h.heard.Add(1)
-	h.standing.Store(trusted)
+	h.state.Store(trusted)
 }
 
 // Suspect reports whether the node is less than trusted, and keeps that opinion up to date.
 func (h *Health) Suspect() bool {
-	if h.standing.Load() == trusted {
+	if h.state.Load() == trusted {
 		return false
 	}
 	h.wanted.Store(true)
@@ -57,16 +57,16 @@ func (h *Health) Suspect() bool {
 }
 
 // Reachable reports whether the node may yet answer.
-func (h *Health) Reachable() bool { return !h.Suspect() || h.standing.Load() != unreachable }
+func (h *Health) Reachable() bool { return !h.Suspect() || h.state.Load() != unreachable }
 
 func (h *Health) probe() {
 	defer func() {
-		h.standing.Store(trusted)
+		h.state.Store(trusted)
 		h.rest()
 		h.probing.Store(false)
 	}()
 	for lastWanted := time.Now(); time.Since(lastWanted) < probeInterest && !h.answers(); {
-		h.standing.Store(unreachable)
+		h.state.Store(unreachable)
 		if !h.rest() {
 			return
 		}
@@ -89,7 +89,7 @@ func (h *Health) answers() bool {
 		case <-overdue:
 			now := h.heard.Load()
 			if heard, silent = now, now == heard; silent {
-				h.standing.CompareAndSwap(trusted, doubted)
+				h.state.CompareAndSwap(trusted, doubted)
 			}
 		}
 	}
@@ -112,8 +112,8 @@ type Node interface {
 	Reachable() bool
 }
 
-// byStanding moves suspects to the back. It doesn't change nodes.
-func byStanding[N Node](nodes []N) []N {
+// byHealth moves suspects to the back. It doesn't change nodes.
+func byHealth[N Node](nodes []N) []N {
 	if !slices.ContainsFunc(nodes, N.Suspect) {
 		return nodes
 	}

@@ -42,26 +42,26 @@ type Search[N Node, Q, A any] struct {
 	// Idle, if set, is called before each wait.
 	Idle func(context.Context)
 
-	quests   []quest[N]
+	progress []progress[N]
 	open     int
-	busy     []*errand[N, Q, A] // calls that haven't returned
+	busy     []*attempt[N, Q, A] // calls that haven't returned
 	listened time.Duration
 
 	mu       sync.Mutex
-	returned []*errand[N, Q, A]
+	returned []*attempt[N, Q, A]
 	wake     chan struct{}
 	timer    *time.Timer
 }
 
-// quest is how far one question has come.
-type quest[N Node] struct {
+// progress is how far one question has come.
+type progress[N Node] struct {
 	route   []N // what is left of this lap
 	failed  []N // under Once, those that have come back without settling it
 	settled bool
 }
 
-// errand is one call to one node.
-type errand[N Node, Q, A any] struct {
+// attempt is one call to one node.
+type attempt[N Node, Q, A any] struct {
 	to        N
 	left      time.Time
 	indexes   []int
@@ -73,7 +73,7 @@ type errand[N Node, Q, A any] struct {
 
 // Run returns when every question is settled, Patience has run out, or ctx has ended.
 func (s *Search[N, Q, A]) Run(ctx context.Context) {
-	s.quests, s.open = make([]quest[N], len(s.Questions)), len(s.Questions)
+	s.progress, s.open = make([]progress[N], len(s.Questions)), len(s.Questions)
 	s.wake, s.timer = make(chan struct{}, 1), time.NewTimer(s.Patience)
 	defer s.timer.Stop()
 	start := time.Now()
@@ -103,33 +103,33 @@ func (s *Search[N, Q, A]) Listened() time.Duration { return s.listened }
 
 // Expecting reports whether a call is still out to a node that may yet answer it.
 func (s *Search[N, Q, A]) Expecting() bool {
-	return slices.ContainsFunc(s.busy, func(e *errand[N, Q, A]) bool { return e.to.Reachable() })
+	return slices.ContainsFunc(s.busy, func(e *attempt[N, Q, A]) bool { return e.to.Reachable() })
 }
 
 // planLap leaves out of the first lap the nodes known to be unreachable, unless there is no other.
 func (s *Search[N, Q, A]) planLap(first bool) {
-	for i := range s.quests {
-		if s.quests[i].settled {
+	for i := range s.progress {
+		if s.progress[i].settled {
 			continue
 		}
-		nodes := byStanding(s.untried(i))
+		nodes := byHealth(s.untried(i))
 		for first && len(nodes) > 1 && !nodes[len(nodes)-1].Reachable() {
 			nodes = nodes[:len(nodes)-1]
 		}
-		s.quests[i].route = nodes
+		s.progress[i].route = nodes
 	}
 }
 
 func (s *Search[N, Q, A]) untried(i int) []N {
-	nodes, failed := s.Nodes(s.Questions[i]), s.quests[i].failed
+	nodes, failed := s.Nodes(s.Questions[i]), s.progress[i].failed
 	if len(failed) == 0 {
 		return nodes
 	}
 	return slices.DeleteFunc(slices.Clone(nodes), func(n N) bool { return slices.Contains(failed, n) })
 }
 
-func (s *Search[N, Q, A]) errandTo(n N) int {
-	return slices.IndexFunc(s.busy, func(e *errand[N, Q, A]) bool { return e.to == n })
+func (s *Search[N, Q, A]) attemptAt(n N) int {
+	return slices.IndexFunc(s.busy, func(e *attempt[N, Q, A]) bool { return e.to == n })
 }
 
 // launch starts a wave, and reports false if the lap is over.
@@ -138,20 +138,20 @@ func (s *Search[N, Q, A]) launch(restrained bool) bool {
 		e.to.Doubt() // it has outlived its wave
 		if (restrained || time.Since(e.left) < s.Restraint) && !e.to.Suspect() {
 			for _, i := range e.indexes {
-				s.quests[i].route = nil
+				s.progress[i].route = nil
 			}
 		}
 	}
 	earlier := len(s.busy)
-	for i := range s.quests {
-		q := &s.quests[i]
+	for i := range s.progress {
+		q := &s.progress[i]
 		for asked := q.settled; !asked && len(q.route) > 0; q.route = q.route[1:] {
 			if slices.Contains(q.failed, q.route[0]) {
 				continue
 			}
-			at := s.errandTo(q.route[0])
+			at := s.attemptAt(q.route[0])
 			if at < 0 {
-				at, s.busy = len(s.busy), append(s.busy, &errand[N, Q, A]{to: q.route[0], left: time.Now()})
+				at, s.busy = len(s.busy), append(s.busy, &attempt[N, Q, A]{to: q.route[0], left: time.Now()})
 			}
 			if e := s.busy[at]; at >= earlier {
 				e.indexes, e.questions, asked = append(e.indexes, i), append(e.questions, s.Questions[i]), true
@@ -174,7 +174,7 @@ func (s *Search[N, Q, A]) launch(restrained bool) bool {
 }
 
 func (s *Search[N, Q, A]) awaitWave(ctx context.Context) {
-	current := func(e *errand[N, Q, A]) bool { return !e.overdue }
+	current := func(e *attempt[N, Q, A]) bool { return !e.overdue }
 	s.await(ctx, s.Hedge, func() bool { return !slices.ContainsFunc(s.busy, current) })
 	for _, e := range s.busy {
 		e.overdue = true
@@ -206,9 +206,9 @@ func (s *Search[N, Q, A]) collect() {
 	s.returned = nil
 	s.mu.Unlock()
 	for _, e := range returned {
-		s.busy = slices.DeleteFunc(s.busy, func(b *errand[N, Q, A]) bool { return b == e })
+		s.busy = slices.DeleteFunc(s.busy, func(b *attempt[N, Q, A]) bool { return b == e })
 		for at, i := range e.indexes {
-			switch q := &s.quests[i]; {
+			switch q := &s.progress[i]; {
 			case q.settled:
 			case e.err == nil && s.Settle(i, e.to, &e.answers[at]):
 				s.close(i)
@@ -220,8 +220,8 @@ func (s *Search[N, Q, A]) collect() {
 }
 
 func (s *Search[N, Q, A]) dropEnough() {
-	for i := range s.quests {
-		if !s.quests[i].settled && (s.Enough != nil && s.Enough(i) || s.exhausted(i)) {
+	for i := range s.progress {
+		if !s.progress[i].settled && (s.Enough != nil && s.Enough(i) || s.exhausted(i)) {
 			s.close(i)
 		}
 	}
@@ -229,11 +229,11 @@ func (s *Search[N, Q, A]) dropEnough() {
 
 // exhausted reports whether, under Once, every node has failed the question or can't be expected to answer it.
 func (s *Search[N, Q, A]) exhausted(i int) bool {
-	return len(s.quests[i].failed) > 0 && !s.Expecting() &&
-		!slices.ContainsFunc(s.untried(i), func(n N) bool { return s.errandTo(n) < 0 })
+	return len(s.progress[i].failed) > 0 && !s.Expecting() &&
+		!slices.ContainsFunc(s.untried(i), func(n N) bool { return s.attemptAt(n) < 0 })
 }
 
 func (s *Search[N, Q, A]) close(i int) {
-	s.quests[i].settled = true
+	s.progress[i].settled = true
 	s.open--
 }

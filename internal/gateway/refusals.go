@@ -9,23 +9,24 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// rebuffSpan is how long one refusal answers for other requests.
-const rebuffSpan = 50 * time.Millisecond
+// refusalTTL is how long one refusal answers for other requests.
+const refusalTTL = timing.Beat
 
-// rebuffs remembers which shards a node has just turned events away from.
+// refusalCache remembers which shards a node has just turned events away from.
 //
 // Without it, every waiting request would carry its events to every replica ten
 // times a second while a log has no leader. That is enough work to keep one
 // from being elected, so the outage would feed itself. With it, a node that
-// can't take a shard's events is sent one request's in each rebuffSpan.
-type rebuffs struct {
+// can't take a shard's events is sent one request's in each refusalTTL.
+type refusalCache struct {
 	mu      sync.Mutex
-	byShard map[event.Shard]rebuff
+	byShard map[event.Shard]cachedRefusal
 }
 
-type rebuff struct {
+type cachedRefusal struct {
 	refused *refusal.Error
 	until   time.Time
 	client  admission.Client // the only one that it stands for, if it is from the throttle
@@ -34,7 +35,7 @@ type rebuff struct {
 var errNotAnswering = refusal.New(refusal.Elsewhere, "the node is not answering")
 
 // recall returns the refusal that stands, or nil if the node should be asked.
-func (r *rebuffs) recall(p *part, now time.Time) *refusal.Error {
+func (r *refusalCache) recall(p *part, now time.Time) *refusal.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last, ok := r.byShard[p.shard]
@@ -42,24 +43,24 @@ func (r *rebuffs) recall(p *part, now time.Time) *refusal.Error {
 	case !ok || throttled && last.client != p.client:
 	case now.Before(last.until):
 		return last.refused
-	case !throttled: // this request is the scout; a leader's queue must be refilled by more than one
-		last.until = now.Add(rebuffSpan)
+	case !throttled: // this request is the probe; a leader's queue must be refilled by more than one
+		last.until = now.Add(refusalTTL)
 		r.byShard[p.shard] = last
 	}
 	return nil
 }
 
 // note takes the node's answer to a part.
-func (r *rebuffs) note(p *part, refused *refusal.Error, now time.Time) {
+func (r *refusalCache) note(p *part, refused *refusal.Error, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if refused != nil && (refused.Reason == refusal.Elsewhere || refused.Reason == refusal.Unavailable || refused.Resource == shard.Intake) {
 		if r.byShard == nil {
-			r.byShard = map[event.Shard]rebuff{}
+			r.byShard = map[event.Shard]cachedRefusal{}
 		}
 		repeated := *refused
 		repeated.TryNode = "" // which would be stale by then
-		r.byShard[p.shard] = rebuff{&repeated, now.Add(rebuffSpan), p.client}
+		r.byShard[p.shard] = cachedRefusal{&repeated, now.Add(refusalTTL), p.client}
 	} else if last, ok := r.byShard[p.shard]; ok && last.refused.Resource != shard.Intake { // acks of earlier requests don't disprove that
 		delete(r.byShard, p.shard)
 	}
@@ -70,7 +71,7 @@ func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error))
 	receipts, now := make([]receipt, len(parts)), time.Now()
 	var asked []part
 	for i := range parts {
-		if receipts[i].refused = to.rebuffs.recall(&parts[i], now); receipts[i].refused == nil {
+		if receipts[i].refused = to.refusals.recall(&parts[i], now); receipts[i].refused == nil {
 			asked = append(asked, parts[i])
 		}
 	}
@@ -81,7 +82,7 @@ func (g *Gateway) askAppend(to *peer, parts []part, done func([]receipt, error))
 		for i, now := 0, time.Now(); len(answers) > 0; i++ {
 			if receipts[i].refused == nil {
 				receipts[i], answers = answers[0], answers[1:]
-				to.rebuffs.note(&parts[i], receipts[i].refused, now)
+				to.refusals.note(&parts[i], receipts[i].refused, now)
 			}
 		}
 		done(receipts, err)
