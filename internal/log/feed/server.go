@@ -202,7 +202,9 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	if answer.through.Closed == 0 {
 		return answer
 	}
-	answer.parts = make([]Part, 0, len(readers))
+	answer.room = spareParts.take()
+	*answer.room = slices.Grow(*answer.room, len(readers))
+	answer.parts = *answer.room
 	for _, r := range readers {
 		if len(r.Events) > 0 {
 			s.shares = nil // they leave with the answer

@@ -23,15 +23,22 @@ type stretch struct {
 	busy        float32
 	register    *registerpb.Update
 	borrowed    []*split // what the parts point into, if nobody else has them
+	room        *[]Part  // what holds the parts, if that is from spareParts
 }
 
-// release ends the use of the parts' events.
+var spareParts spares[[]Part]
+
+// release ends the use of the parts.
 func (s *stretch) release() {
 	for _, entry := range s.borrowed {
 		entry.batches, entry.steps, entry.notices = nil, nil, nil
 		spareSplits.give(entry)
 	}
-	s.borrowed = nil
+	if s.room != nil {
+		clear(s.parts)
+		spareParts.give(s.room)
+	}
+	s.parts, s.borrowed, s.room = nil, nil, nil
 }
 
 func (s *stretch) marshal(combine bool) *feedpb.Stretch {
