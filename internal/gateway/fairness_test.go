@@ -132,3 +132,10 @@ func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
 		})
 	}
 }
+
+func TestAScanIsChargedForItsRowsAndNotItsLimit(t *testing.T) {
+	n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 1 << 20 }).nodes[0][0]
+	if res, body := n.curl(t, fmt.Sprint("/v1/ranges/3/cells?limit=", maxScanRows), ""); res.StatusCode != http.StatusOK {
+		t.Errorf("got %s %s", res.Status, body)
+	}
+}

@@ -20,11 +20,8 @@ const (
 
 // scanRange has a page read by one of the range's replicas.
 func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
-	_, limit, err := g.checkScan(req)
+	_, _, err := g.checkScan(req)
 	if err = cmp.Or(err, g.placed()); err != nil {
-		return nil, err
-	}
-	if err := visitOf(ctx).hold(limit * bytesPerRow); err != nil {
 		return nil, err
 	}
 	client := visitOf(ctx).client
@@ -47,7 +44,8 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	if run(ctx, &s); found == nil {
 		return nil, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", req.Range)
 	}
-	return found, nil
+	// Most pages are far short of their limit, and the replica's few slots bound those still being made.
+	return found, visitOf(ctx).hold(len(found.Rows) * bytesPerRow)
 }
 
 func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limit int, err error) {
