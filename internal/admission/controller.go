@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -24,14 +25,14 @@ const (
 	modestFactor, arrivalMemory = 16, 1000
 
 	// Requests that end in a refusal may use about one part in refusalShare of the CPU.
-	refusalShare = 10
+	refusalShare = 20
 	// handshakeCost is about twice what the server of a TLS handshake computes.
 	handshakeCost = time.Millisecond
 	// What a body costs to read, roughly, by the byte.
 	costPerByte = 2 * time.Nanosecond
-	// longestHold is how long after its arrival a refusal leaves at the latest:
-	// short of Retry-After, and of when the client library would ask another node.
-	longestHold = 800 * time.Millisecond
+	// longestHold is how long after its arrival a refusal leaves at the latest. Only a flow with
+	// hundreds of refusals at once gets near it, and each of its connections then asks no more often than that.
+	longestHold = timing.Fresh
 	// longestBan is how long a flow that holding hasn't slowed is refused unheard.
 	longestBan = 50 * time.Millisecond
 )

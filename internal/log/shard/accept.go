@@ -96,8 +96,8 @@ func (l *leader) commitWait() time.Duration {
 
 // regulate sets the pace of intake for a beat, and refuses requests if that leaves too many waiting.
 func (l *leader) regulate() {
-	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked)*time.Millisecond
-	l.throttle.ceiling = l.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.twinMerges(), twinBehind)
+	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked+l.twinLag)*time.Millisecond
+	l.throttle.ceiling = l.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.throttle.strict > 0, l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		twinBehindHere := l.tip.closed - l.tip.twinClosed

@@ -27,6 +27,7 @@ type outbox struct {
 	target       string // the twin's leader; empty while probing
 	sent, acked  event.Millis
 	twinHas      event.Millis  // the most that any receipt has shown
+	twinLag      event.Millis  // how far its ranges are behind acked
 	ackedAt      time.Duration // when acked last moved
 	reading      bool
 	twinStranded bool // it has lost events that it once confirmed, and we have trimmed them
@@ -100,7 +101,11 @@ func (l *leader) sendReceipt(to actor.Addr, restart bool) {
 		return
 	}
 	l.repliedAt, l.replied = l.env.Uptime(), l.ledger.twinClosed
-	l.env.Send(to, &shardpb.Receipt{Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received),
+	lag := l.lag
+	if l.readers.Strained(l.tip.pairing.GetIncarnation()) { // they are about to stop for their checkpoints
+		lag = max(lag, timing.Overloaded)
+	}
+	l.env.Send(to, &shardpb.Receipt{Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received), Lag: int64(lag),
 		Restart: restart, Seeded: int64(l.ledger.seeded), LastEvents: int64(max(l.lastEvents, l.ledger.twinLastEvents))})
 }
 
@@ -127,6 +132,7 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 	if merged := event.Millis(r.Merged); merged != l.acked {
 		l.acked, l.ackedAt = merged, now
 	}
+	l.twinLag = event.Millis(r.Lag)
 	l.receiptAt, l.twinStranded = now, false // that may have been a stale receipt's doing
 	l.shipBacklog()
 }

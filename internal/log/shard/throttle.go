@@ -20,7 +20,10 @@ const (
 	// The usual rate is that of the last usualSpan, but at least leastUsualRate bytes a second.
 	usualSpan      = 4 * time.Second
 	leastUsualRate = 1 << 20
-	burstSpan      = 100 * time.Millisecond // how much of the rate may be saved up
+	// A small region takes seconds to digest a step to that. So beside other clients
+	// the least is firstStep more than twice the usual rate, and gets there in about two seconds.
+	firstStep = leastUsualRate / 16
+	burstSpan = 100 * time.Millisecond // how much of the rate may be saved up
 	// Modest clients may overdraw the bucket by overdraftSpan at the usual rate. Who is modest goes by about shareSpan of intake.
 	overdraftSpan, shareSpan = time.Second, 2 * time.Second
 	peakMemory               = 30 * time.Second
@@ -103,8 +106,12 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 			gain = min(gain, strainedGain)
 		}
 	}
+	least := float64(leastUsualRate)
+	if p.shared {
+		least = min(least, firstStep+2*usual)
+	}
 	t.usual = max(usual, leastUsualRate)
-	t.rate, t.peak = gain*t.usual, max(t.load(), t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
+	t.rate, t.peak = gain*max(usual, least), max(t.load(), t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}

@@ -127,6 +127,9 @@ type twinPlant struct {
 	twinLimit
 	capacity float64 // bytes a second that the twin merges
 	cut      bool
+	flood    bool
+	usual    float64 // the mean of rate over memory
+	memory   time.Duration
 	backlog  []float64 // what is unmerged of each beat
 	rate     float64
 }
@@ -134,7 +137,8 @@ type twinPlant struct {
 // run offers so many bytes a second, and reports whether any were held back.
 func (p *twinPlant) run(d time.Duration, offered float64) (held bool) {
 	for range d / timing.Beat {
-		ceiling := p.beat(timing.Beat, p.rate, !p.cut, p.behind())
+		p.usual += (p.rate - p.usual) * timing.Beat.Seconds() / max(p.memory, timing.Beat).Seconds()
+		ceiling := p.beat(timing.Beat, p.usual, p.flood, !p.cut, p.behind())
 		if p.rate = offered; ceiling > 0 && ceiling < offered {
 			p.rate, held = ceiling, true
 		}
@@ -169,6 +173,21 @@ func TestOnlyAFloodThatOutrunsTheTwinIsHeldForIt(t *testing.T) {
 	}
 	if p.cut = false; p.run(time.Minute, 3*usual) {
 		t.Error("held back in a drain")
+	}
+	if p.capacity = 0; p.run(time.Hour, 2*usual) {
+		t.Error("held back ordinary traffic for a twin that has stalled")
+	}
+}
+
+func TestAFloodThatIsHeldHereLeavesTheTwinFresh(t *testing.T) {
+	const usual = 4 << 20
+	p := &twinPlant{capacity: 8 * usual, memory: usualSpan / 2}
+	p.run(time.Minute, usual)
+	p.flood = true
+	for range 60 {
+		if p.run(time.Second, 80*usual); p.behind() > timing.Fresh/2 {
+			t.Fatalf("the twin is %v behind", p.behind())
+		}
 	}
 	if p.capacity = 0; p.run(time.Hour, 2*usual) {
 		t.Error("held back ordinary traffic for a twin that has stalled")

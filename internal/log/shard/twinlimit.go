@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// The twin is falling behind once it is this much further back than it has been.
+	// The twin is falling behind once its windows are this much further back than they have been. A flood gets half of that.
 	twinSlack = timing.Fresh
 	// Intake is then held to twinLimitGain times its average over twinLimitMemory.
 	twinLimitGain   = 2
@@ -27,16 +27,25 @@ type twinLimit struct {
 }
 
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
-func (l *twinLimit) beat(period time.Duration, usual float64, merging bool, behind time.Duration) (ceiling float64) {
+//
+// Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours.
+func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging bool, behind time.Duration) (ceiling float64) {
 	if l.age == 0 {
 		l.excused = behind
 	} else if !merging {
 		l.excused += period
 	}
 	l.age, l.excused = min(l.age+period, twinLimitMemory), min(l.excused, behind)
-	l.average += (usual - l.average) * period.Seconds() / l.age.Seconds()
-	if !merging || behind-l.excused < twinSlack {
-		return 0
+	ordinary, counted := max(twinLimitGain*l.average, leastUsualRate), usual
+	if flood { // which would otherwise soon pass for ordinary
+		counted = min(usual, ordinary)
 	}
-	return max(twinLimitGain*l.average, leastUsualRate)
+	l.average += (counted - l.average) * period.Seconds() / l.age.Seconds()
+	switch slack := 1 - float64(behind-l.excused)/float64(twinSlack); {
+	case merging && flood:
+		return max(ordinary, usual*waryGain*(2*slack-1))
+	case merging && slack <= 0:
+		return ordinary
+	}
+	return 0
 }

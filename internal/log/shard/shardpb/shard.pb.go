@@ -996,7 +996,9 @@ type Receipt struct {
 	Restart bool  `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
 	Seeded  int64 `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	// The commit time of the last entry with events, up to `received`.
-	LastEvents    int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
+	LastEvents int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
+	// How many milliseconds the region's ranges are behind its log.
+	Lag           int64 `protobuf:"varint,7,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1071,13 @@ func (x *Receipt) GetSeeded() int64 {
 func (x *Receipt) GetLastEvents() int64 {
 	if x != nil {
 		return x.LastEvents
+	}
+	return 0
+}
+
+func (x *Receipt) GetLag() int64 {
+	if x != nil {
+		return x.Lag
 	}
 	return 0
 }
@@ -1728,7 +1737,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xc7\x01\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xd9\x01\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -1736,7 +1745,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
 	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x1f\n" +
 	"\vlast_events\x18\x06 \x01(\x03R\n" +
-	"lastEvents\"x\n" +
+	"lastEvents\x12\x10\n" +
+	"\x03lag\x18\a \x01(\x03R\x03lag\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
