@@ -62,6 +62,7 @@ spec:
             - --etcd-listen=:7602
             - --join=east-0.east.twinsurge.svc.cluster.local:7601,east-1.east.twinsurge.svc.cluster.local:7601,east-2.east.twinsurge.svc.cluster.local:7601
             - --twin=west-0.west.twinsurge.svc.cluster.local:7601,west-1.west.twinsurge.svc.cluster.local:7601,west-2.west.twinsurge.svc.cluster.local:7601
+            - --witness=witness.twinsurge.svc.cluster.local:7601 # leave it out if there is none
             - --data-dir=/var/lib/twinsurge
             - --certs=/etc/twinsurge
             - --log-format=json
