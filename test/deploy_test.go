@@ -77,23 +77,32 @@ func TestAUsersOwnEtcd(t *testing.T) {
 	c.verify(l)
 }
 
-// The files can't be run here as they are, but a node can be given their flags.
-func TestTheDeploymentFilesHaveFlagsThatANodeTakes(t *testing.T) {
-	manifest, err := os.ReadFile("../deploy/kubernetes/east.yaml")
-	must(t, err)
-	flags := regexp.MustCompile(`--[\w-]+=\S+`).FindAllString(strings.ReplaceAll(string(manifest), "$(POD)", "east-0"), -1)
-	missing := filepath.Join(t.TempDir(), "no-certificates") // which a node looks for once all else is in order
-	for _, args := range [][]string{flags, {"--config", "../deploy/systemd/node.yaml"}} {
-		fails(t, missing, append(append([]string{"node"}, args...), "--certs", missing)...)
+// scripts/try-systemd runs the units, and tools/manifests checks the manifests' fields.
+func TestTheDeploymentFilesHaveFlagsThatTheProgramTakes(t *testing.T) {
+	flagsIn := func(path, pattern string) []string {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		return strings.Fields(strings.Join(regexp.MustCompile(pattern).FindAllString(strings.ReplaceAll(string(text), "$(POD)", "east-0"), -1), " "))
+	}
+	missing := filepath.Join(t.TempDir(), "no-certificates") // which it looks for once all else is in order
+	for _, args := range [][]string{
+		{"node", "--config", "../deploy/systemd/node.yaml"},
+		append([]string{"node"}, flagsIn("../deploy/kubernetes/east.yaml", `--[\w-]+=\S+`)...),
+		append([]string{"witness"}, flagsIn("../deploy/kubernetes/witness.yaml", `--[\w-]+=\S+`)...),
+		flagsIn("../deploy/systemd/twinsurge-witness.service", `witness --.*`),
+	} {
+		fails(t, missing, append(args, "--certs", missing)...)
 	}
 }
 
-func TestSystemdTakesTheUnit(t *testing.T) {
-	unit, err := os.ReadFile("../deploy/systemd/twinsurge.service")
-	must(t, err)
-	path := filepath.Join(t.TempDir(), "twinsurge.service")
-	must(t, os.WriteFile(path, []byte(strings.Replace(string(unit), "/usr/local/bin/twinsurge", binary, 1)), 0o644))
-	if out, err := exec.Command(tool(t, "systemd-analyze"), "verify", path).CombinedOutput(); err != nil || strings.Contains(string(out), "twinsurge.service") {
-		t.Fatalf("%v\n%s", err, out)
+func TestSystemdTakesTheUnits(t *testing.T) {
+	for _, name := range []string{"twinsurge.service", "twinsurge-witness.service"} {
+		unit, err := os.ReadFile("../deploy/systemd/" + name)
+		must(t, err)
+		path := filepath.Join(t.TempDir(), name)
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(unit), "/usr/local/bin/twinsurge", binary, 1)), 0o644))
+		if out, err := exec.Command(tool(t, "systemd-analyze"), "verify", path).CombinedOutput(); err != nil || strings.Contains(string(out), name) {
+			t.Fatalf("%v\n%s", err, out)
+		}
 	}
 }
