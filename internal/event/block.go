@@ -31,7 +31,6 @@ const (
 var (
 	columnPool = sync.Pool{New: func() any { return new([]uint64) }}
 	bytePool   = sync.Pool{New: func() any { return new([]byte) }}
-	eventPool  = sync.Pool{New: func() any { return new([]Event) }}
 )
 
 // borrowColumns returns room for five columns of n values.
@@ -132,44 +131,79 @@ func ScatterBlock(dst []Event, places []uint32, block []byte, origin Origin) ([]
 	if r.bad {
 		return places, ErrBadBlock
 	}
-	fares, withFare := r.next(tags.countOf(tagHasFare, n)), 0
+	picks := pickPool.Get().(*picks)
+	defer pickPool.Put(picks)
+	wanted, withFare := picks.find(places[:n], len(dst), &tags)
+	fares := r.next(len(withFare))
 	if r.bad {
 		return places, ErrBadBlock
 	}
-	for i, place := range places[:n] {
-		tag := tags.at(i)
-		if withFare += int(tag / tagHasFare & 1); int(place) >= len(dst) {
-			continue
-		}
-		e := &dst[place]
-		e.Time, e.Cell, e.Actor = Millis(times.at(i)), Cell(cells.at(i)), actors.at(i)
+	for _, i := range wanted {
+		e, tag := &dst[places[i]], tags.at(int(i))
+		e.Time, e.Cell, e.Actor = Millis(times.at(int(i))), Cell(cells.at(int(i))), actors.at(int(i))
 		e.FareCents, e.Kind, e.Origin = 0, Kind(tag&tagKind), Origin(tag>>tagOriginShift)|origin
-		if tag&tagHasFare != 0 {
-			e.FareCents = uint32(fares.at(withFare - 1))
+	}
+	for fare, i := range withFare {
+		if place := places[i]; int(place) < len(dst) {
+			dst[place].FareCents = uint32(fares.at(fare))
 		}
 	}
 	return places[n:], nil
 }
 
-// openBlock returns a block's length and its columns. It reads them from a copy
-// in buf, with room after it that lets every value be read as a whole word.
+// picks is room for lists of a block's events.
+type picks struct{ wanted, withFare [MaxBlockEvents]uint16 }
+
+var pickPool = sync.Pool{New: func() any { return new(picks) }}
+
+// find lists the events whose places are below end, and those that have a fare.
+// It has no branch, which the processor would guess wrong for every third event.
+func (p *picks) find(places []uint32, end int, tags *column) (wanted, withFare []uint16) {
+	var w, f uint64
+	for i, place := range places {
+		p.wanted[uint16(w)], p.withFare[uint16(f)] = uint16(i), uint16(i)
+		w, f = w+(uint64(place)-uint64(end))>>63, f+tags.at(i)/tagHasFare&1
+	}
+	return p.wanted[:w], p.withFare[:f]
+}
+
+// openBlock returns a block's length and its columns. Every value is read as a whole
+// word, so unless there is room after the block, it reads them from a copy in buf.
 func openBlock(block []byte, buf *[]byte) (int, columnReader) {
 	n, err := BlockLen(block)
 	if err != nil {
 		return 0, columnReader{bad: true}
 	}
-	*buf = append(append(slices.Grow((*buf)[:0], len(block)+overread), block...), make([]byte, overread)...)
+	if cap(block)-len(block) < overread {
+		*buf = append(slices.Grow((*buf)[:0], len(block)+overread), block...)
+		block = *buf
+	}
 	_, size := binary.Uvarint(block)
-	return n, columnReader{rest: (*buf)[size:len(block)]}
+	return n, columnReader{rest: block[size:]}
 }
 
 // CheckBlock returns the error that DecodeBlock would.
 func CheckBlock(block []byte) error {
-	scratch := eventPool.Get().(*[]Event)
-	defer eventPool.Put(scratch)
-	var err error
-	*scratch, err = DecodeBlock((*scratch)[:0], block)
-	return err
+	loan := bytePool.Get().(*[]byte)
+	defer bytePool.Put(loan)
+	n, r := openBlock(block, loan)
+	_, _, tags, _ := r.next(n), r.next(n), r.next(n), r.next(n)
+	if r.bad {
+		return ErrBadBlock
+	}
+	var withFare, allTags, allFares uint64
+	for i := range n {
+		tag := tags.at(i)
+		withFare, allTags = withFare+tag/tagHasFare&1, allTags|tag
+	}
+	fares := r.next(int(withFare))
+	for i := 0; i < int(withFare) && !r.bad; i++ {
+		allFares |= fares.at(i)
+	}
+	if r.bad || len(r.rest) > 0 || allTags >= tagLimit || allFares > math.MaxUint32 {
+		return ErrBadBlock
+	}
+	return nil
 }
 
 // appendColumn writes base, shift and width, then (v-base)>>shift for each value.
@@ -219,15 +253,6 @@ func (c *column) at(i int) uint64 {
 		v |= uint64(bytes[8]) << (64 - bit%8)
 	}
 	return c.base + v&c.mask*c.scale
-}
-
-// countOf returns how many of the first n values have a bit set.
-func (c *column) countOf(bit uint64, n int) int {
-	var sum uint64
-	for i := range n {
-		sum += c.at(i) & bit
-	}
-	return int(sum / bit)
 }
 
 // columnReader reads bytes that have overread more in their capacity.

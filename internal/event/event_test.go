@@ -106,6 +106,9 @@ func FuzzDecodeBlock(f *testing.F) {
 	f.Add(AppendBlock(nil, []Event{{1, 2, 3, 4, TripCompleted, 0}, {5, 6, 1 << 63, 0, DriverBusy, 0}}))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		events, err := DecodeBlock(nil, block)
+		if checked := CheckBlock(block); checked != err {
+			t.Fatalf("CheckBlock says %v, and DecodeBlock %v", checked, err)
+		}
 		if err != nil {
 			_, _ = AppendRanges(nil, block, 1)
 			_, _ = ScatterBlock(make([]Event, 1), make([]uint32, MaxBlockEvents), block, 0)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -34,7 +35,7 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 
 func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	m := new(raftpb.Message)
-	if proto.Unmarshal(data, m) != nil || m.GetTo() != g.id || !g.plausible(m) {
+	if wire.Unmarshal(data, m) != nil || m.GetTo() != g.id || !g.plausible(m) {
 		return
 	}
 	now := g.env.Uptime()

@@ -6,13 +6,12 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/wire"
 )
 
 // History finds a replica's committed entries by commit time. It implements
@@ -170,7 +169,7 @@ func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
 	}
 	stored, err := log.Entry(line.index)
 	if err == nil {
-		err = proto.Unmarshal(stored.Data, e)
+		err = wire.Unmarshal(stored.Data, e)
 	}
 	if err == nil && event.Millis(e.Closed) != closed {
 		return nil, wal.ErrTrimmed // the log was started again meanwhile

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
@@ -82,7 +83,7 @@ func newLedger(region event.Region, cluster *settings.Cluster, history *History)
 // Apply implements quorum.State.
 func (l *ledger) Apply(c quorum.Committed) error {
 	e := new(shardpb.Entry)
-	if err := proto.Unmarshal(c.Data, e); err != nil {
+	if err := wire.Unmarshal(c.Data, e); err != nil {
 		return err
 	}
 	stamp := event.Millis(e.Closed)

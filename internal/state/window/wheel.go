@@ -81,8 +81,9 @@ func (l *live) extend(at event.Second) {
 	case excess >= 0 && at <= l.settled && !s.stirred:
 		s.stirred, l.stirred = true, append(l.stirred, stirring{at, l.present + lateSettle})
 	}
+	l.sheetBytes -= s.bytes()
 	s.loose.Extend()
-	l.sheetBytes += arena.BlockBytes
+	l.sheetBytes += s.bytes()
 }
 
 // resettle combines a few of the stirred sheets that are due. Reads never call it.

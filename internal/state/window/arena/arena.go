@@ -3,7 +3,7 @@
 // The windows are gigabytes of pointer-free tables. On the Go heap they would
 // take twice their size between collections, and each random access would miss
 // the TLB as well as the cache. Here they lie in huge pages that all ranges
-// share, cut into just two sizes. What is soon freed lies apart from what lasts,
+// share, cut into just three sizes. What is soon freed lies apart from what lasts,
 // so that a rush leaves no half-empty huge pages behind.
 //
 // Memory must be freed exactly once, and never used after that.
@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// BlockBytes is what a List or a Shelf grows by, and the unit of a ref.
+	// BlockBytes is what a Shelf or a short List grows by, and the unit of a ref.
 	BlockBytes  = 256
+	stripeShift = 4
+	stripeBytes = BlockBytes << stripeShift // what a long List grows by
 	pageShift   = 6
 	pageBytes   = BlockBytes << pageShift // what an Array grows by
 	slabBytes   = 2 << 20                 // a huge page: it holds one size, and returns to the system whole
@@ -56,8 +58,8 @@ type pool struct {
 }
 
 var (
-	blocks, briefBlocks pool
-	pages, padPages     = pool{shift: pageShift}, pool{shift: pageShift}
+	blocks, stripes = pool{}, pool{shift: stripeShift}
+	pages, padPages = pool{shift: pageShift}, pool{shift: pageShift}
 )
 
 // take returns memory with any contents.

@@ -87,15 +87,8 @@ func (p *Pad[T]) Free() {
 	p.pages = nil
 }
 
-// BlockWords is the number of words by which a List grows.
-const BlockWords = BlockBytes / 8
-
-const (
-	// readAhead is how many blocks are asked for before they are needed.
-	readAhead = 16
-	// lastingBlocks is how long a List can be and still be expected to last.
-	lastingBlocks = 16
-)
+// readAhead is how many blocks are asked for before they are needed.
+const readAhead = 16
 
 // Block is bytes with any contents.
 type Block [BlockBytes]byte
@@ -141,18 +134,24 @@ func (s *Shelf) Free() {
 	s.blocks = nil
 }
 
-// List is a sequence of words that grows in small steps. The zero List is empty.
+// List is a sequence of words. It grows by blocks until it is as long as a stripe. A longer
+// one is not expected to last, and grows by stripes. The zero List is empty.
 type List[T ~uint64] struct {
-	tail   unsafe.Pointer // to the last block; a typed pointer's nil check would be a cache miss
-	n      uint
-	blocks []ref
+	next  unsafe.Pointer // where Put writes; a typed pointer's nil check would be a cache miss
+	room  int            // words from there to the end of the last part
+	parts []ref
 }
 
+const (
+	wordBytes    = 8
+	stripeBlocks = stripeBytes / BlockBytes
+)
+
 // Len returns the number of words.
-func (l *List[T]) Len() int { return int(l.n) }
+func (l *List[T]) Len() int { return int(l.Bytes()/wordBytes) - l.room }
 
 // Full reports whether the next Append will take more memory.
-func (l *List[T]) Full() bool { return l.n%BlockWords == 0 }
+func (l *List[T]) Full() bool { return l.room == 0 }
 
 // Append adds a word at the end.
 func (l *List[T]) Append(word T) {
@@ -162,46 +161,71 @@ func (l *List[T]) Append(word T) {
 	l.Put(word)
 }
 
-// Extend makes room in a List that is Full. A Put must follow.
+// Extend makes room in a List that is Full.
 func (l *List[T]) Extend() {
 	from := &blocks
-	if len(l.blocks) >= lastingBlocks {
-		from = &briefBlocks
+	if len(l.parts) >= stripeBlocks {
+		from = &stripes
 	}
-	block := from.take()
-	block.prefetch()
-	l.blocks, l.tail = append(l.blocks, block), block.pointer()
+	l.parts = append(l.parts, from.take())
+	part := l.part(len(l.parts) - 1)
+	PrefetchAll(part)
+	l.next, l.room = unsafe.Pointer(unsafe.SliceData(part)), len(part)
+}
+
+func (l *List[T]) part(i int) []T {
+	bytes := BlockBytes
+	if i >= stripeBlocks {
+		bytes = stripeBytes
+	}
+	return unsafe.Slice((*T)(l.parts[i].pointer()), bytes/wordBytes)
 }
 
 // Put is Append for a List that has room.
 func (l *List[T]) Put(word T) {
-	*(*T)(l.Next()) = word
-	l.n++
+	*(*T)(l.next) = word
+	l.next, l.room = unsafe.Add(l.next, wordBytes), l.room-1
 }
 
-// All yields the words, a stretch of at most BlockWords at a time.
+// Next returns the address that Put will write, for Prefetch.
+func (l *List[T]) Next() unsafe.Pointer { return l.next }
+
+// All yields the words, a few at a time.
 func (l *List[T]) All(yield func([]T) bool) {
-	for i, block := range l.blocks {
-		lookAhead(l.blocks, i)
-		if !yield((*[BlockWords]T)(block.pointer())[:min(BlockWords, l.Len()-i*BlockWords)]) {
-			return
+	const blockWords = BlockBytes / wordBytes
+	for _, block := range l.parts[:min(stripeBlocks, len(l.parts))] {
+		block.prefetch()
+	}
+	for i := range l.parts {
+		words, following := l.part(i), []T(nil)
+		if i == len(l.parts)-1 {
+			words = words[:len(words)-l.room]
+		} else if i+1 >= stripeBlocks {
+			following = l.part(i + 1)
+		}
+		for at := 0; at < len(words); at += blockWords {
+			if following != nil {
+				PrefetchAll(following[at:][:blockWords])
+			}
+			if !yield(words[at:min(at+blockWords, len(words))]) {
+				return
+			}
 		}
 	}
 }
 
 // Bytes returns the memory held.
-func (l *List[T]) Bytes() int64 { return int64(len(l.blocks)) * BlockBytes }
+func (l *List[T]) Bytes() int64 {
+	return int64(min(len(l.parts), stripeBlocks))*BlockBytes + int64(max(len(l.parts)-stripeBlocks, 0))*stripeBytes
+}
 
 // Free empties the List.
 func (l *List[T]) Free() {
-	free(l.blocks)
+	free(l.parts)
 	*l = List[T]{}
 }
 
 func (r ref) prefetch() { prefetchBytes(r.pointer(), BlockBytes) }
-
-// Next returns the address that Put will write, for Prefetch.
-func (l *List[T]) Next() unsafe.Pointer { return unsafe.Add(l.tail, l.n%BlockWords*8) }
 
 // PrefetchAll starts loading a slice that is too short for the processor to
 // see it coming.
