@@ -18,12 +18,27 @@ func NewCellSet(cells int, salt uint64) CellSet {
 	return CellSet{salt, make([]uint32, 1+cells*CellSetBytes/4)}
 }
 
-// find returns the slot that has a cell's fingerprint, or else the empty one where it belongs.
-func (s CellSet) find(c event.Cell) (slot *uint32, fingerprint uint32) {
+// locate returns where the search for a cell starts, and what it looks for.
+func (s *CellSet) locate(c event.Cell) (home uint64, fingerprint uint32) {
 	hash := (uint64(c) ^ s.Salt) * 0x9e3779b97f4a7c15
 	hash = (hash ^ hash>>32) * 0xd6e8feb86659fd93
-	fingerprint = uint32(hash^hash>>32) | 1
-	for i := hash >> 32 * uint64(len(s.Slots)) >> 32; ; i++ {
+	return hash >> 32 * uint64(len(s.Slots)) >> 32, uint32(hash^hash>>32) | 1
+}
+
+// Glimpse returns zero for most cells that were added, and for no more of the others than Has takes for its own.
+// Nothing in it waits for memory, so the cache misses of many calls overlap.
+func (s *CellSet) Glimpse(c event.Cell) uint32 {
+	if len(s.Slots) == 0 {
+		return 1
+	}
+	home, fingerprint := s.locate(c)
+	return s.Slots[home] ^ fingerprint
+}
+
+// find returns the slot that has a cell's fingerprint, or else the empty one where it belongs.
+func (s CellSet) find(c event.Cell) (slot *uint32, fingerprint uint32) {
+	i, fingerprint := s.locate(c)
+	for ; ; i++ {
 		if i == uint64(len(s.Slots)) {
 			i = 0
 		}

@@ -70,7 +70,7 @@ var ChaosBugs = []ChaosBug{
 
 	{Bug{"a checkpoint drops the steps that came while it was written", "pricing/history/cut.go",
 		"slices.Clone(v.unsaved[len(c.unsaved):])", "nil", "history_lacks"}, "slow_disk"},
-	{Bug{"a restart forgets the history", "pricing/publisher/priced.go",
+	{Bug{"a restart forgets the history", "pricing/publisher/checkpoint.go",
 		"history.Load(segments,", "history.Load(segments[:0],", "history_lacks"}, "region_power_loss"},
 	{Bug{"each region keeps only its own publications", "pricing/publisher/priced.go",
 		"r.history.Add(step, parsed)", "if parsed.Region == r.region { r.history.Add(step, parsed) }", "history_diverged"}, "cut"},

@@ -26,7 +26,9 @@ type knownCells struct {
 	ranges   []rangeCells
 	next     int // the range to look at first, so that all get their turn
 	neededAt time.Duration
-	events   []event.Event // scratch
+	// These are scratch.
+	events   []event.Event
+	glimpses []uint32
 }
 
 type rangeCells struct {
@@ -105,6 +107,11 @@ func (k *knownCells) admit(t *tab, cell event.Cell) bool {
 // sift passes store a span, or if some of its events are for cells that its client has no room for, each run of the others.
 func (k *knownCells) sift(t *tab, s *event.Span, store func(*event.Span)) {
 	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
+	k.glimpses = k.glimpses[:0]
+	for i := range k.events {
+		cell := k.events[i].Cell
+		k.glimpses = append(k.glimpses, k.ranges[cell.Range(len(k.ranges))].Glimpse(cell))
+	}
 	from := 0
 	storeUpTo := func(to int) {
 		if to > from {
@@ -113,7 +120,7 @@ func (k *knownCells) sift(t *tab, s *event.Span, store func(*event.Span)) {
 		}
 	}
 	for i := range k.events {
-		if cell := k.events[i].Cell; !k.admit(t, cell) {
+		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, cell) {
 			if t.refused == nil {
 				t.refused = refusal.Exhausted("cells", "this client has used up its share of the memory for cells, so events for new ones are refused, "+
 					"such as seq %d of source %q for %v; its other events are still taken", s.FirstSeq+uint64(i), s.Source, cell)

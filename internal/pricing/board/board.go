@@ -31,6 +31,8 @@ type Board struct {
 	claims int
 	last   [2]last // by region
 	floor  uint64  // above the version of every quote that was forgotten
+
+	edition int
 }
 
 type entry struct {
@@ -94,6 +96,9 @@ func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <=
 // Apply takes a committed step that the Board doesn't have. Each region's must come in their own order.
 func (b *Board) Apply(s *Step) {
 	b.last[s.Region] = last{s.Commit, s.Term}
+	if s.Claims() || len(s.Carried) > 0 {
+		b.edition++
+	}
 	if s.Claims() {
 		b.forget(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
 		b.zones, b.claims = b.zones.Merge(s.Claim), b.claims+1
@@ -138,7 +143,7 @@ func (b *Board) Forget(before event.Millis) {
 	b.forget(func(e *entry) bool {
 		rested := e.Value == rule.Par && e.Published < before
 		if rested {
-			b.floor = max(b.floor, e.Version+1)
+			b.floor, b.edition = max(b.floor, e.Version+1), b.edition+1
 		}
 		return rested
 	})

@@ -126,7 +126,7 @@ func TestBoardsAgreeHoweverTheRegionsStepsInterleave(t *testing.T) {
 				logs[r] = logs[r][1:]
 			}
 			var err error
-			if b, err = Restore(cluster, b.Snapshot()()); err != nil {
+			if b, err = reloaded(b); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -157,7 +157,7 @@ func FuzzStep(f *testing.F) {
 			return
 		}
 		b.Apply(s)
-		if again, err := Restore(cluster, b.Snapshot()()); err != nil || again.Len() != b.Len() {
+		if again, err := reloaded(b); err != nil || again.Len() != b.Len() {
 			t.Fatalf("%d quotes were saved: %v", b.Len(), err)
 		}
 	})
@@ -174,7 +174,7 @@ func TestReceiptsAndRingsSurviveAnyUseAndACheckpoint(t *testing.T) {
 		if i%100 == 0 {
 			b.Forget(noon)
 			b.Rings.Age()
-			saved, err := Restore(cluster, b.Snapshot()())
+			saved, err := reloaded(b)
 			if err != nil || !maps.Equal(saved.Rings.rings, b.Rings.rings) {
 				t.Fatalf("%v: %v became %v", err, b.Rings, saved.Rings)
 			}
@@ -201,4 +201,9 @@ func TestAnAnnouncementThatIsNotRepeatedLapses(t *testing.T) {
 	if rings.Set(stadium, 2, rule.Par); rings.Len() != 0 {
 		t.Fatal("a ring at par takes memory")
 	}
+}
+
+func reloaded(b *Board) (*Board, error) {
+	again := New(b.cluster)
+	return again, again.Restore(b.Snapshot()())
 }

@@ -131,8 +131,8 @@ func (t *Rings) pack() *boardpb.Rings {
 
 func (t *Rings) unpack(pb *boardpb.Rings) error {
 	t.region = event.Region(pb.GetRegion())
-	in, cell := reader{rest: pb.GetRows()}, event.Cell(0)
-	for len(in.rest) > 0 {
+	in, cell := reader{bytes: pb.GetRows()}, event.Cell(0)
+	for in.left() > 0 {
 		var r Ring
 		cell += event.Cell(in.unsigned())
 		for side := range r {

@@ -83,7 +83,7 @@ func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
 		if g.Receipts {
 			rows = rule.Receipt(g.Rows)
 		}
-		for in := (reader{rest: g.Rows}); len(in.rest) > 0; {
+		for in := (reader{bytes: g.Rows}); in.left() > 0; {
 			q.Cell += event.Cell(in.signed() << (g.Shift % 64))
 			ticks := in.signed()
 			q.Published = event.Millis(g.FirstPublishedMs) + event.Millis(ticks>>1)*Tick
@@ -107,29 +107,35 @@ func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
 }
 
 type reader struct {
-	rest  []byte
+	bytes []byte
+	at    int
 	short bool
 }
 
-func (r *reader) unsigned() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.short = true
-		return 0
+func (r *reader) left() int { return len(r.bytes) - r.at }
+
+// unsigned reads a varint. Unlike binary.Uvarint it is inlined, which halves the cost of a row.
+func (r *reader) unsigned() (v uint64) {
+	for shift := 0; r.at < len(r.bytes); shift += 7 {
+		b := r.bytes[r.at]
+		r.at++
+		if v |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+			return v
+		}
 	}
-	r.rest = r.rest[n:]
-	return v
+	r.short = true
+	return 0
 }
 
-// receipt reads one from rows, which is a copy of all that r started with.
+// receipt reads one from rows, which is a copy of r's bytes.
 func (r *reader) receipt(rows rule.Receipt) rule.Receipt {
 	n := r.unsigned()
-	if n > min(uint64(len(r.rest)), maxReceiptBytes) {
+	if n > min(uint64(r.left()), maxReceiptBytes) {
 		r.short = true
 		return ""
 	}
-	rows, r.rest = rows[len(rows)-len(r.rest):], r.rest[n:]
-	return rows[:n]
+	r.at += int(n)
+	return rows[r.at-int(n) : r.at]
 }
 
 func appendReceipt[R rule.Receipt | []byte](row []byte, r R) []byte {

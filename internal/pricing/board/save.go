@@ -3,29 +3,32 @@ package board
 import (
 	"errors"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
-	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
-var spareEntries = sync.Pool{New: func() any { return new([]entry) }}
-
 // Snapshot quickly copies the Board, and returns what encodes that copy without the lock.
-func (b *Board) Snapshot() (encode func() []byte) {
-	loan := spareEntries.Get().(*[]entry)
-	*loan = append((*loan)[:0], b.entries...)
-	entries, bases, receipts, rings := *loan, slices.Clone(b.bases), slices.Clone(b.receipts), b.Rings.clone()
+func (b *Board) Snapshot() (encode func() []byte) { return b.snapshot(b.entries, b.receipts) }
+
+// Heading is a Snapshot without the quotes. They can be had from a Snapshot
+// of the same Edition, and those of the later steps that published or restated any.
+func (b *Board) Heading() (encode func() []byte) { return b.snapshot(nil, nil) }
+
+// Edition changes when quotes do by any other way than those.
+func (b *Board) Edition() int { return b.edition }
+
+func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []byte) {
+	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
+	bases, rings := slices.Clone(b.bases), b.Rings.clone()
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor}
 	for _, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
 	}
-	return sync.OnceValue(func() []byte {
-		defer spareEntries.Put(loan)
+	return func() []byte {
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
 			return &entries[i].numbers, group{Basis: bases[entries[i].basis], receipts: entries[i].receipt != 0}
 		}, func(row []byte, i int) []byte { return appendReceipt(row, receipts.bytesAt(entries[i].receipt)) })
@@ -35,18 +38,18 @@ func (b *Board) Snapshot() (encode func() []byte) {
 			panic(err)
 		}
 		return saved
-	})
+	}
 }
 
-// Restore returns the Board that a Snapshot encoded.
-func Restore(cluster *settings.Cluster, saved []byte) (*Board, error) {
-	b, pb := New(cluster), new(boardpb.Board)
+// Restore takes in an encoded Snapshot or Heading. It replaces all but the quotes, to which it adds.
+func (b *Board) Restore(saved []byte) error {
+	pb := new(boardpb.Board)
 	if proto.Unmarshal(saved, pb) != nil || len(pb.Last) != len(b.last) {
-		return nil, errMalformed
+		return errMalformed
 	}
-	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
+	b.zones, b.floor, b.Rings = lease.DecodeZones(pb.Zones), pb.VersionFloor, Rings{}
 	for r, l := range pb.Last {
 		b.last[r] = last{event.Millis(l.CommitMs), l.Term}
 	}
-	return b, errors.Join(b.Rings.unpack(pb.Rings), unpack(pb.Quotes, b.put))
+	return errors.Join(b.Rings.unpack(pb.Rings), unpack(pb.Quotes, b.put))
 }

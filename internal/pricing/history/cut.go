@@ -27,11 +27,16 @@ type Cut struct {
 	of      *History
 	horizon event.Millis // what was no longer in force by then may go
 	put     func([]byte) (window.PieceID, error)
+	// Rewrites is false if Encode is sure to leave every stored step as it is.
+	Rewrites bool
 }
 
 // Cut is quick. The time that it goes by is the older of the range's watermarks, so that one region's wrong clock wipes nothing.
 func (h *History) Cut(watermark event.Millis) *Cut {
-	return &Cut{View: h.view, of: h, horizon: watermark - h.keep}
+	c := &Cut{View: h.view, of: h, horizon: watermark - h.keep}
+	from, to, _ := c.dueRun()
+	c.Rewrites = from < to || c.expired() > 0
+	return c
 }
 
 // Encode runs without the lock. It passes each new segment to put, and returns all that the checkpoint needs.
@@ -39,8 +44,8 @@ func (c *Cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, 
 	c.put, c.segments = put, slices.Clone(c.segments)
 	// A segment that can't be read is left alone, for the store to mend.
 	// These come first because the new one can't be read until the checkpoint is committed.
-	if expired, _ := c.expire(); !expired {
-		_ = c.compact()
+	if to := c.expired(); c.Rewrites && (to == 0 || c.fold(to) != nil) {
+		_ = c.rewrite(c.dueRun())
 	}
 	if err := c.storeUnsaved(); err != nil {
 		return nil, err
@@ -86,11 +91,11 @@ func (c *Cut) storeUnsaved() error {
 	return c.replace(len(c.segments), len(c.segments), s, data)
 }
 
-// compact rewrites the oldest run of segments of one level that is due.
-func (c *Cut) compact() error {
-	for from, to := 0, 0; from < len(c.segments); from = max(to, from+1) {
-		merged, bytes := segment{level: c.segments[from].level + 1}, int64(0)
-		full, run := false, fanIn
+// dueRun returns the oldest run of segments of one level that is due to be rewritten, and what it would become.
+func (c *Cut) dueRun() (from, to int, merged segment) {
+	for ; from < len(c.segments); from = max(to, from+1) {
+		merged = segment{level: c.segments[from].level + 1}
+		full, run, bytes := false, fanIn, int64(0)
 		if from == 0 && merged.level == 1 && len(c.unsaved) > 0 {
 			run -= int(c.unsaved[0].Range % fanIn) // so that a node's ranges don't all rewrite in the same rounds
 		}
@@ -101,13 +106,16 @@ func (c *Cut) compact() error {
 		}
 		// Steps are always rewritten. Of later levels only a whole run is, or large ones would be again and again.
 		if full && (merged.level == 1 || to-from == fanIn) {
-			return c.rewrite(from, to, merged)
+			return from, to, merged
 		}
 	}
-	return nil
+	return 0, 0, segment{}
 }
 
 func (c *Cut) rewrite(from, to int, merged segment) error {
+	if from == to {
+		return nil
+	}
 	w := newWriter()
 	for i := from; i < to; i++ {
 		if err := c.segments[i].each(c.disk, anyCell, w.add); err != nil {
@@ -117,20 +125,25 @@ func (c *Cut) rewrite(from, to int, merged segment) error {
 	return c.replace(from, to, merged, w.finish())
 }
 
-// expire folds the oldest segments into the base, once they are a part of the history by age or by size.
-func (c *Cut) expire() (bool, error) {
+// expired returns how many of the oldest segments are to be folded into a new base. That is
+// none until they are a part of the history, by age or by size.
+func (c *Cut) expired() int {
 	first, bytes := 0, c.Bytes()
 	if len(c.segments) > 0 && c.segments[0].level == baseLevel {
 		first = 1
 	}
 	crowded := c.of.share.exceeded(bytes)
 	if first == len(c.segments) || !crowded && c.segments[first].to >= c.horizon-c.of.keep/parts {
-		return false, nil
+		return 0
 	}
 	to := first
 	for ; to < len(c.segments) && (c.segments[to].to < c.horizon || crowded && c.of.share.exceeded(bytes+bytes/parts)); to++ {
 		bytes -= c.segments[to].Size
 	}
+	return to
+}
+
+func (c *Cut) fold(to int) error {
 	base, inForce := segment{level: baseLevel}, map[event.Cell]*Record{}
 	for i := range to {
 		base.join(c.segments[i].extent)
@@ -141,7 +154,7 @@ func (c *Cut) expire() (bool, error) {
 				*last = *r
 			}
 		}); err != nil {
-			return false, err
+			return err
 		}
 	}
 	w := newWriter()
@@ -150,5 +163,5 @@ func (c *Cut) expire() (bool, error) {
 			w.add(r)
 		}
 	}
-	return true, c.replace(0, to, base, w.finish())
+	return c.replace(0, to, base, w.finish())
 }

@@ -136,6 +136,23 @@ func (h *History) Add(raw *leasepb.Step, step *board.Step) {
 	h.view.unsaved = append(h.view.unsaved, unsaved{lease.WithoutNotices(raw), e})
 }
 
+// Replay passes fn, in the order in which they were added, the stored steps that have yet to be rewritten.
+func (h *History) Replay(fn func(*leasepb.Step) error) error {
+	for _, s := range h.view.segments {
+		if s.level > 0 {
+			continue
+		}
+		steps, err := s.steps(h.view.disk.Piece(s.ID))
+		for i := 0; i < len(steps) && err == nil; i++ {
+			err = fn(steps[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type unsaved struct {
 	*leasepb.Step
 	extent

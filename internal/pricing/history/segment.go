@@ -121,20 +121,23 @@ func (w *writer) add(r *Record) {
 }
 
 func (w *writer) finish() []byte {
-	slices.SortFunc(w.cells, func(a, b cellRows) int { return cmp.Compare(a.cell, b.cell) })
+	order := make([]event.Cell, len(w.cells))
 	var differing uint64
 	size := 0
 	for i := range w.cells {
+		order[i] = w.cells[i].cell
 		differing, size = differing|uint64(w.cells[i].cell^w.cells[0].cell), size+len(w.cells[i].rows)+8
 	}
 	index := &historypb.Index{Origins: packOrigins(w.origins), Nodes: w.nodes, Shift: uint32(bits.TrailingZeros64(differing)) % 64}
 	blocks, start := make([]byte, 0, size), 0
-	for i, c := range w.cells {
+	slices.Sort(order)
+	for i, cell := range order {
+		c := &w.cells[w.slots[cell]]
 		var gap uint64
 		if len(blocks) == start {
 			index.FirstCells = append(index.FirstCells, uint64(c.cell))
 		} else {
-			gap = uint64(c.cell-w.cells[i-1].cell) >> index.Shift
+			gap = uint64(cell-order[i-1]) >> index.Shift
 		}
 		blocks = append(binary.AppendUvarint(binary.AppendUvarint(blocks, gap), uint64(len(c.rows))), c.rows...)
 		if len(blocks)-start >= blockBytes || i == len(w.cells)-1 {
@@ -190,12 +193,21 @@ func (s *segment) each(disk window.Disk, only event.Cell, fn func(*Record)) erro
 	if s.level > 0 {
 		return s.eachByCell(file, only, fn)
 	}
+	steps, err := s.steps(file)
+	if err != nil {
+		return err
+	}
+	return eachInSteps(steps, only, fn)
+}
+
+// steps reads a segment that has yet to be rewritten.
+func (s *segment) steps(file io.ReaderAt) ([]*leasepb.Step, error) {
 	data, err := s.read(file, 0, s.Size)
 	steps := new(historypb.Steps)
 	if err != nil || proto.Unmarshal(data, steps) != nil {
-		return cmp.Or(err, errMalformed)
+		return nil, cmp.Or(err, errMalformed)
 	}
-	return eachInSteps(steps.Steps, only, fn)
+	return steps.Steps, nil
 }
 
 func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error {

@@ -1,8 +1,6 @@
 package publisher
 
 import (
-	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -11,19 +9,17 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
-	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
 // priced is one load of a range's prices. It implements replica.Prices, and is guarded by the range's lock.
 type priced struct {
 	*board.Board
 	history *history.History
+	stored  *snapshot // nil until there is one
 	region  event.Region
 	logger  *slog.Logger
 
@@ -61,32 +57,6 @@ type premises struct {
 // inFlight reports whether a step that was made from this Board may yet be committed.
 func (h *holding) inFlight() bool { return h.proposed > h.applied }
 
-// Loader returns what a replica.Host needs to keep a range's prices for a Publisher.
-func Loader(cluster *settings.Cluster, region event.Region, share *history.Share, logger *slog.Logger) replica.LoadPrices {
-	return func(pieces []window.Piece, disk window.Disk) (_ replica.Prices, err error) {
-		r := &priced{Board: board.New(cluster), region: region, logger: logger}
-		var segments []window.Piece
-		for _, piece := range pieces {
-			if history.Owns(piece) {
-				segments = append(segments, piece)
-				continue
-			}
-			saved := make([]byte, piece.Size)
-			if _, err = disk.Piece(piece.ID).ReadAt(saved, 0); err == nil {
-				r.Board, err = board.Restore(cluster, saved)
-			}
-		}
-		if err == nil {
-			r.Rings.KeepFor(region)
-			r.history, err = history.Load(segments, disk, priceHistory(cluster), share)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("loading a checkpoint's prices: %w", err)
-		}
-		return r, nil
-	}
-}
-
 // spareSteps keeps the memory of parsed steps, which so stays in the cache from one range to the next.
 var spareSteps = sync.Pool{New: func() any { return new(board.Step) }}
 
@@ -119,26 +89,6 @@ func (r *priced) confirm(step *leasepb.Step) {
 	if step.Term == r.term && step.Seq == r.applied+1 {
 		r.Apply(step)
 	}
-}
-
-// Cut implements replica.Prices.
-func (r *priced) Cut(watermark event.Millis) replica.PricesCut {
-	return cut{r.Snapshot(), r.history.Cut(watermark)}
-}
-
-type cut struct {
-	board func() []byte
-	*history.Cut
-}
-
-func (c cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
-	segments, err := c.Cut.Encode(put)
-	if err != nil {
-		return nil, err
-	}
-	saved := c.board()
-	id, err := put(saved)
-	return append(segments, window.Piece{ID: id, Size: int64(len(saved)), Meta: binary.AppendUvarint(nil, uint64(format.Prices.Newest)), Prices: true}), err
 }
 
 func priceHistory(cluster *settings.Cluster) event.Millis {
