@@ -224,3 +224,19 @@ func TestConsoleOfASecuredCluster(t *testing.T) {
 	p.shows("#west .cluster", `west-1\s+down`)
 	p.shows("#east .title", "partial")
 }
+
+func TestConsoleShowsOneProductAtATime(t *testing.T) {
+	long(t)
+	t.Parallel()
+	p, c := openBrowser(t), startCluster(t, "--products", "pool,xl", "--ping-life", "1m")
+	for _, cell := range cells { // the page finds a place by a sample
+		c.hail(east, cell, "xl", 20)
+	}
+	c.run("cap", "set", "3", "--product", "xl")
+	must(t, chromedp.Do(p.ctx, chromedp.Navigate(c.any(east))))
+	p.shows("#cell", `(?s)^892a100d...ffff\n.*×1\.0\s+×1\.0.*free drivers\s+0`) // found by the traffic of any product
+	do(p, chromedp.Evaluate[chromedp.Void](`Object.assign(document.querySelector("#product"), {value: "xl"}).onchange()`))
+	p.shows("#cell", `(?s)^892a100d...ffff xl.*×3\.0\s+×3\.0`)
+	p.shows("#west .caps", "Capped at ×3.0")
+	p.screenshot("products.png")
+}

@@ -37,7 +37,7 @@ func TestKafka(t *testing.T) {
 	long(t)
 	t.Parallel()
 	p := &pipeline{broker: startBroker(t), ledger: new(ledger), bad: map[string]string{}}
-	p.cluster, p.producer = startCluster(t), p.broker.client(kgo.RecordPartitioner(kgo.RoundRobinPartitioner()))
+	p.cluster, p.producer = startCluster(t, "--products", "xl"), p.broker.client(kgo.RecordPartitioner(kgo.RoundRobinPartitioner()))
 	p.broker.create(4, "rides", "packed", "prices")
 	fails(t, "rides.dead", "kafka", "source", "rides", "--brokers", p.broker.address, "--dir", p.dir)
 	p.broker.create(1, "rides.dead")
@@ -47,6 +47,7 @@ func TestKafka(t *testing.T) {
 	p.aProtobufSourceSkipsAbortedRecords()
 	p.mappedSourcesReadOtherShapes()
 	p.aSinkKeepsOrderAndCatchesUp()
+	p.aProductGoesInAndComesOut()
 }
 
 // connector logs in over TLS, by each mechanism in turn.
@@ -257,4 +258,29 @@ func (p *pipeline) aSinkKeepsOrderAndCatchesUp() {
 	})
 	p.connector("sink", "prices", "--region", west)
 	reaches(1, func() {})
+}
+
+func (p *pipeline) aProductGoesInAndComesOut() {
+	const cell, topic = "892a1072897ffff", "vans"
+	p.broker.create(1, topic, topic+".dead", topic+".prices")
+	file := filepath.Join(p.t.TempDir(), "mapping.yaml")
+	must(p.t, os.WriteFile(file, []byte(`{time: {from: at, format: unix_s}, cell: h3, kind: {always: RIDE_REQUEST}, actor: {from: who},
+  product: {from: car, values: {van: xl, sedan: default}}}`), 0o600))
+	for who, car := range []string{"van", "sedan", "van", "bus"} {
+		value := fmt.Appendf(nil, `{"at": %d, "h3": %q, "who": %d, "car": %q}`, time.Now().Unix(), cell, who, car)
+		must(p.t, p.producer.ProduceSync(p.t.Context(), &kgo.Record{Topic: topic, Value: value}).FirstErr())
+	}
+	p.connector("source", topic, "--mapping", file, "--group", topic)
+	p.connector("sink", topic+".prices")
+	letters, prices := p.broker.follow(topic+".dead"), p.broker.follow(topic+".prices")
+	eventually(p.t, "each product's price is under its own key", func() error {
+		last := map[string]multiplier{}
+		for _, r := range prices() {
+			var m multiplier
+			must(p.t, json.Unmarshal(r.Value, &m))
+			last[string(r.Key)] = m
+		}
+		plain, xl := last[cell], last[cell+"/xl"]
+		return unless(plain.Multiplier == 1.2 && xl.Multiplier == 1.4 && xl.Product == "xl" && len(letters()) == 1, "got %+v and %+v, and %v", plain, xl, letters())
+	})
 }

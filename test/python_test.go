@@ -17,7 +17,8 @@ func runPythonTests(t *testing.T, streams bool) {
 	if streams && exec.Command(python, "-c", "import grpc, google.protobuf").Run() != nil {
 		lacking(t, "Python's grpcio and protobuf")
 	}
-	c := newCluster(t)
+	t.Parallel()
+	c := startCluster(t, "--products", "xl")
 	tests := exec.CommandContext(t.Context(), python, "-B", "-m", "unittest", "-v", "test_cluster")
 	tests.Dir, tests.Env = "../clients/python", append(os.Environ(), "TWINSURGE_BINARY="+binary, "TWINSURGE_DIR="+c.dir, fmt.Sprint("TWINSURGE_STREAMS=", streams))
 	out, err := tests.CombinedOutput()

@@ -1,6 +1,6 @@
 """Tests against a running cluster, which they break. "go test ./test -run Python" starts one for them.
 
-TWINSURGE_BINARY is the program, and TWINSURGE_DIR the cluster's directory. East must own CELL's zone.
+TWINSURGE_BINARY is the program, and TWINSURGE_DIR the cluster's directory. East must own CELL's zone, and xl be a product.
 With TWINSURGE_STREAMS=true the clients use streams.
 """
 
@@ -67,6 +67,22 @@ class ClusterTest(unittest.TestCase):
         client = Client(nodes(region)[0]["url"], **{"timeout": PATIENCE, "streams": STREAMS, **options})
         self.addCleanup(client.close)
         return client
+
+    def test_a_product_has_its_own_windows_and_price(self):
+        cell, west = "892a100d213ffff", self.connect("west")
+        cap = west.set_cap(1.5, areas=[cell], product="xl")
+        self.addCleanup(west.lift_cap, cap["id"])
+        ack = west.send("vans", 0, [{**request(cell, actor), "product": "xl"} for actor in range(6)])
+        riders = [west.cell(cell, product=product, min_watermark_ms=ack)["windows"][2]["riders"] for product in ("xl", "")]
+        self.assertEqual(riders, [6, 0])
+        while (given := west.multiplier(cell, product="xl"))["multiplier"] != 1.5:
+            time.sleep(0.1)
+        self.assertEqual(west.multiplier(cell)["multiplier"], 1)
+        self.assertEqual(west.multiplier_at(cell, given["published_ms"], product="xl")["version"], given["version"])
+        self.assertEqual({p["product"] for p in west.history(cell, product="xl")["publications"]}, {"xl"})
+        for read in (lambda: west.multiplier(cell, product="lux"), lambda: next(west.watch(product="lux"))):
+            with self.assertRaisesRegex(Error, "not declared"):
+                read()
 
     def test_the_history_has_what_the_other_region_published(self):
         cell, east, west = "892a100d20fffff", self.connect("east"), self.connect("west")

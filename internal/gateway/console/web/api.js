@@ -5,6 +5,9 @@ const maxCells = 1000;
 const patienceMs = 2500;
 const urls = { east: [], west: [] }; // the node that last answered comes first
 
+// The page shows one product, which its address names.
+export const product = new URLSearchParams(location.search).get("product") ?? "";
+
 export class Refusal extends Error {
   constructor(status, message) {
     super(message);
@@ -41,26 +44,26 @@ async function firstAnswer(nodes, path, body) {
 
 // Seeds stay on as a last resort for their own region: behind a load balancer
 // or a tunnel, the nodes' own addresses may be out of the browser's reach.
-// Returns the resolution of the cluster's cells.
+// Returns the resolution of the cluster's cells, and its products.
 export async function learnRoutes(seeds) {
   const answers = await Promise.any(seeds.map(async (seed) => [seed, await call(`${seed}/v1/routes`)])).catch(async (all) => {
     const refused = all.errors.find((error) => error.needsToken);
     if (refused) throw refused;
     return [null, await firstAnswer([...urls.east, ...urls.west], "/v1/routes")];
   });
-  const [seed, { regions, resolution }] = answers;
+  const [seed, { regions, resolution, products }] = answers;
   regions.forEach((region, i) => {
     const now = [...(i === 0 && seed ? [seed] : []), ...region.nodes.map((node) => node.url)];
     if (now.length) urls[region.name] = [...new Set([...urls[region.name].filter((url) => now.includes(url)), ...now])];
   });
-  return resolution;
+  return { resolution, products };
 }
 
 export const ask = (region, path, body) => firstAnswer(urls[region], path, body);
 
 function inParts(region, path, cells, options) {
   const parts = [];
-  for (let i = 0; i < cells.length; i += maxCells) parts.push(ask(region, path, { cells: cells.slice(i, i + maxCells), ...options }));
+  for (let i = 0; i < cells.length; i += maxCells) parts.push(ask(region, path, { cells: cells.slice(i, i + maxCells), product, ...options }));
   return Promise.all(parts);
 }
 

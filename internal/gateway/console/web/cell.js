@@ -1,5 +1,5 @@
 // One cell, as each region has it.
-import { eventsIn, regionNames } from "./api.js";
+import { eventsIn, product, regionNames } from "./api.js";
 import { colourOf } from "./map.js";
 import { count, duration, el, row, table } from "./view.js";
 
@@ -11,11 +11,12 @@ export function cellPanel(cell, sights) {
   const section = (title, rows) => [el("h3", title), el("table", el("tbody", rows))];
   const windows = (title, show) => section(title, [1, 5, 15].map((minutes, i) => read(`${minutes} min`, (r) => show(r.windows[i]))));
   return [
-    el("h2", cell),
+    el("h2", cell, product && ` ${product}`),
     table(["", ...regionNames], [
       el("tr.price", el("td"), sights.map(({ price }) => el("td", headline(price)))),
       priced("previous", (p) => `×${p.previous.toFixed(1)}`),
       priced("demand / supply", (p) => `${count(+p.demand)} / ${count(+p.supply)}`),
+      ...(sights.some(({ reading }) => reading?.free_drivers) ? [read("free drivers", (r) => count(+r.free_drivers))] : []),
       priced("owner", (p) => p.owner_node),
       priced("cap", (p) => (p.cap ? el("span.warn", p.cap.slice(0, 8)) : "none")),
       priced("epoch: zone, range", (p) => `${BigInt(p.epoch) >> 32n}, ${BigInt.asUintN(32, BigInt(p.epoch))}`),

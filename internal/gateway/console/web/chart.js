@@ -1,7 +1,7 @@
 // A cell's price, demand and supply over the last minutes, from the history.
 import uPlot from "uplot";
 import style from "uplot/dist/uPlot.min.css";
-import { ask } from "./api.js";
+import { ask, product } from "./api.js";
 import { el } from "./view.js";
 
 const spanMs = 10 * 60_000;
@@ -12,7 +12,8 @@ export async function readSeries(region, status, cell) {
   const now = +status.now_ms;
   const from = Math.min(Math.max(now - spanMs, +status.history_from_ms + 5000), now);
   const [first, { publications }] = await Promise.all([
-    ask(region, `/v1/cells/${cell}/multiplier?at_ms=${from}`), ask(region, `/v1/cells/${cell}/multipliers?from_ms=${from + 1}`)]);
+    ask(region, `/v1/cells/${cell}/multiplier?${new URLSearchParams({ at_ms: from, product })}`),
+    ask(region, `/v1/cells/${cell}/multipliers?${new URLSearchParams({ from_ms: from + 1, product })}`)]);
   // Until there is more to show, it begins a little before the cell's first publication.
   const start = +first.published_ms ? from : Math.max(from, Math.min((publications[0]?.published_ms ?? now) - 5000, now - leastSpanMs));
   const last = publications.at(-1) ?? first;

@@ -1,6 +1,6 @@
 // The console: two regions side by side, looking at the same place.
 import { gridDisk, latLngToCell } from "h3-js";
-import { ask, eventsIn, learnRoutes, readCells, readPrices, regionNames } from "./api.js";
+import { ask, eventsIn, learnRoutes, product, readCells, readPrices, regionNames } from "./api.js";
 import { cellPanel } from "./cell.js";
 import { Chart, readSeries } from "./chart.js";
 import { clusterPanel, linkState, titleBar } from "./cluster.js";
@@ -78,8 +78,8 @@ class Region {
   }
 
   #showCaps(caps) {
-    this.#caps = caps;
-    this.#part(".caps").replaceChildren(...capList(caps));
+    this.#caps = caps.filter((cap) => !cap.product || cap.product === (product || "default"));
+    this.#part(".caps").replaceChildren(...capList(this.#caps));
     this.outline();
   }
 
@@ -162,6 +162,12 @@ async function offerPlaces() {
   if (!place.selected && cells.length) goTo(cells[0]);
 }
 
+function offerProducts(products) {
+  const picker = $("#product");
+  picker.replaceChildren(new Option("default product", ""), ...products.map((name) => new Option(name, name)));
+  Object.assign(picker, { hidden: false, value: product, onchange: () => (location.search = new URLSearchParams({ product: picker.value })) });
+}
+
 // failed returns a handler for a poll that came to nothing.
 function failed(showNothing = () => {}) {
   return (error) => {
@@ -192,7 +198,12 @@ $("#legend").replaceChildren(...legend());
 $("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
 if (config.demo) showDemo();
 
-const learn = async () => (place.resolution = await learnRoutes(seeds));
+async function learn() {
+  const { resolution, products } = await learnRoutes(seeds);
+  place.resolution = resolution;
+  if (products.length && $("#product").hidden) offerProducts(products);
+}
+
 await learn().catch(failed());
 every(3000, learn, failed());
 for (const region of regions) region.start();

@@ -10,7 +10,7 @@ export async function busiestPlaces(region, ranges) {
   const pages = await Promise.all(ranges.slice(0, sampledRanges).map(({ range }) => ask(region, `/v1/ranges/${range}/cells?limit=500`)));
   const zones = new Map();
   for (const { cell: decimal, shards } of pages.flatMap((page) => page.rows)) {
-    const cell = BigInt(decimal).toString(16);
+    const cell = withoutProduct(BigInt(decimal)).toString(16);
     const zone = cellToParent(cell, Math.min(zoneResolution, getResolution(cell)));
     const events = eventsIn(shards.east) + eventsIn(shards.west);
     const known = zones.get(zone) ?? { events: 0, peak: -1 };
@@ -18,6 +18,9 @@ export async function busiestPlaces(region, ranges) {
   }
   return [...zones.values()].sort((a, b) => b.events - a.events).slice(0, 4).map((zone) => zone.cell);
 }
+
+// A row's product is in the digits that its cell leaves unused.
+const withoutProduct = (cell) => cell | ((1n << (3n * (15n - ((cell >> 52n) & 15n)))) - 1n);
 
 export function nameOf(cell) {
   const [lat, lng] = cellToLatLng(cell);
