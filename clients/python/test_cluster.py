@@ -69,7 +69,7 @@ class ClusterTest(unittest.TestCase):
         return client
 
     def test_a_product_has_its_own_windows_and_price(self):
-        cell, west = "892a100d213ffff", self.connect("west")
+        cell, west = "892a100d21bffff", self.connect("west")
         cap = west.set_cap(1.5, areas=[cell], product="xl")
         self.addCleanup(west.lift_cap, cap["id"])
         ack = west.send("vans", 0, [{**request(cell, actor), "product": "xl"} for actor in range(6)])
@@ -85,7 +85,7 @@ class ClusterTest(unittest.TestCase):
                 read()
 
     def test_the_history_has_what_the_other_region_published(self):
-        cell, east, west = "892a100d20fffff", self.connect("east"), self.connect("west")
+        cell, east, west = "892a100d217ffff", self.connect("east"), self.connect("west")
         east.send("historian", 0, [request(cell, actor) for actor in range(3)])
         while (given := east.multiplier(cell))["multiplier"] == 1:
             time.sleep(0.1)

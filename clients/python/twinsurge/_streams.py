@@ -141,7 +141,9 @@ def _plain(message):
     fields = {}
     for field in message.DESCRIPTOR.fields:
         value = getattr(message, field.name)
-        if not field.has_presence:
+        if field.message_type and field.message_type.GetOptions().map_entry:
+            fields[field.name] = dict(value)
+        elif not field.has_presence:
             fields[field.name] = value if isinstance(value, (int, float, str)) else [_plain(v) if field.message_type else v for v in value]
         elif message.HasField(field.name):
             fields[field.name] = _plain(value) if field.message_type else value

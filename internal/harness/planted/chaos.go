@@ -66,7 +66,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a restart forgets the pings", "state/window/load.go",
 		"i < len(record.Pings) &&", "i < 0 &&", "lost"}, "kill"},
 	{Bug{"a price misses a change of free drivers", "state/window/range.go",
-		"f != nil && f.watched {", "f != nil && f.watched && false {", "price_inputs"}, "kill"},
+		"f != nil && f.watched {", "f != nil && f.watched && false {", "price_stale"}, "kill"},
 
 	{Bug{"a checkpoint drops the steps that came while it was written", "pricing/history/cut.go",
 		"slices.Clone(v.unsaved[len(c.unsaved):])", "nil", "history_lacks"}, "slow_disk"},

@@ -52,6 +52,7 @@ const (
 type cellPing struct {
 	piece.Ping
 	slot Slot
+	home uint32 // in the queue: where the search for its driver starts
 }
 
 // mark is a piece.Moment, counted from the fleet's origin.
@@ -165,55 +166,61 @@ func (f *fleet) enqueue(slot Slot, p piece.Ping) {
 		if f.ahead == nil {
 			f.ahead = map[event.Second][]cellPing{}
 		}
-		f.ahead[at] = append(f.ahead[at], cellPing{p, slot})
+		f.ahead[at] = append(f.ahead[at], cellPing{Ping: p, slot: slot})
 	case at > f.expired():
-		if len(f.queue) == batchEvents {
-			f.flush()
+		if len(f.queue) == min(batchEvents, f.room) {
+			f.makeRoom()
 		}
-		if f.queue = append(f.queue, cellPing{p, slot}); f.room > 0 {
-			arena.PrefetchLines(unsafe.Pointer(f.table.At(home(&f.table, slot, p.Actor))), 2)
-		}
+		home := f.home(slot, p.Actor)
+		f.queue = append(f.queue, cellPing{p, slot, home})
+		arena.PrefetchLines(unsafe.Pointer(f.table.At(home)), 2)
 	}
 }
 
 // expired returns the latest second whose pings no read from memory needs.
 func (f *fleet) expired() event.Second { return f.present - near - f.life }
 
-func (f *fleet) flush() {
-	if len(f.queue) > f.room {
-		f.rebuild()
+func (f *fleet) makeRoom() {
+	if f.flush(); f.room < batchEvents {
+		f.rebuild(batchEvents)
 	}
-	for _, p := range f.queue {
-		d := probe(&f.table, p.slot, p.Actor)
-		before := *d
+}
+
+func (f *fleet) flush() {
+	for i := range f.queue {
+		p := &f.queue[i]
+		d := f.probe(p.home, p.slot, p.Actor)
 		d.actor, d.slot, f.room = p.Actor, p.slot, f.room-oneIf[int](d.slot == 0)
+		for i := range f.censuses {
+			f.censuses[i].add(p.slot, -f.censuses[i].counts(d))
+		}
 		d.add(f.mark(p.Moment))
 		for i := range f.censuses {
-			c := &f.censuses[i]
-			c.add(p.slot, c.counts(d)-c.counts(&before))
+			f.censuses[i].add(p.slot, f.censuses[i].counts(d))
 		}
 	}
 	f.queue = f.queue[:0]
 }
 
-func home(table *arena.Array[driver], slot Slot, actor uint64) uint32 {
-	return place(spread(actor+uint64(slot)*0xbf58476d1ce4e5b9), table.Len())
+func (f *fleet) home(slot Slot, actor uint64) uint32 {
+	return place(spread(actor+uint64(slot)*0xbf58476d1ce4e5b9), f.table.Len())
 }
 
 // probe returns a driver's entry, or the empty one where it belongs.
-func probe(table *arena.Array[driver], slot Slot, actor uint64) *driver {
-	for i := home(table, slot, actor); ; i++ {
-		if i == table.Len() {
-			i = 0
+func (f *fleet) probe(i uint32, slot Slot, actor uint64) *driver {
+	for {
+		run := f.table.Run(i)
+		for j := range run {
+			if d := &run[j]; d.actor == actor && d.slot == slot || d.slot == 0 {
+				return d
+			}
 		}
-		if d := table.At(i); d.slot == 0 || d.slot == slot && d.actor == actor {
-			return d
-		}
+		i = (i + uint32(len(run))) % f.table.Len()
 	}
 }
 
-// rebuild leaves out what has expired, moves the origin up, and makes room for the queue.
-func (f *fleet) rebuild() {
+// rebuild leaves out what has expired, moves the origin up, and makes room for at least so many more. The queue must be empty.
+func (f *fleet) rebuild(more int) {
 	old, shift := f.table, mark(min(piece.Start(f.expired()-f.origin), 1<<31))
 	f.table, f.origin, f.censuses = arena.Array[driver]{}, f.expired(), nil
 	defer old.Free()
@@ -224,14 +231,14 @@ func (f *fleet) rebuild() {
 			left += oneIf[uint32](d.upTo[0] > shift)
 		}
 	}
-	f.table.Grow(uint32((int(left) + len(f.queue)) * 100 / fleetRebuiltPercent))
+	f.table.Grow(uint32((int(left) + more) * 100 / fleetRebuiltPercent))
 	f.room = int(f.table.Len())*fleetFullPercent/100 - int(left)
 	for i := range left {
 		d := old.At(i)
 		for j, m := range d.upTo {
 			d.upTo[j] = m - min(m, shift)
 		}
-		*probe(&f.table, d.slot, d.actor) = *d
+		*f.probe(f.home(d.slot, d.actor), d.slot, d.actor) = *d
 	}
 }
 
@@ -239,7 +246,7 @@ func (f *fleet) advance(present event.Second) {
 	f.present = present
 	f.censuses = slices.DeleteFunc(f.censuses, func(c census) bool { return c.last < present })
 	if f.expired()-f.origin > max(f.life, shortest) { // frees memory after a rush, and keeps marks small
-		f.rebuild()
+		f.rebuild(0)
 	}
 	for at, pings := range f.ahead {
 		if at <= present+near {
