@@ -20,6 +20,6 @@ Seven subscribers to all zones at one node, for 70 s, beside `twinsurge bench --
 No cell's version went back. The limit that is left is the reader's own: its kernel offers room in steps of up to about 100 KB, and between them it looks like one that has stopped.
 
 **The wrong guess** was the budget for waiting publications, which these runs never reached. But it was a second fault. Each subscriber held its own copy of every waiting cell, at 256 bytes, so
-a node dropped them at a million cells in all, and the standard load has three million. Now a feed keeps each cell's newest value once, and a [subscriber](../internal/gateway/subscriber.go) only a bit for each that it
+a node dropped them at a million cells in all, and the standard load has three million. Now a feed keeps each cell's newest value once, and a [subscriber](../internal/gateway/watch/subscriber.go) only a bit for each that it
 has yet to send. It takes a few hundred at a time, so what it sends is still the newest. The price is that a feed holds 80 bytes for each cell that it has heard of, and not 24, however fast its subscribers are.
 That has been run at a fifth of the standard load, and not at the whole.

@@ -7,9 +7,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -24,7 +23,7 @@ type Log interface {
 	// valid, and belong to the log from then on.
 	Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error))
 	// History returns what this node's replica of a shard has committed.
-	History(s event.Shard) History
+	History(s event.Shard) watch.History
 }
 
 // State is this node's range replicas. Errors are refusals; Elsewhere means
@@ -36,12 +35,6 @@ type State interface {
 	Await(ctx context.Context, r event.Range, min event.Millis)
 	// Scan returns the totals of up to limit cells of r greater than after.
 	Scan(r event.Range, after event.Cell, limit int) ([]window.Row, replica.Watermarks, error)
-}
-
-// History is the part of a *shard.History that streams read.
-type History interface {
-	Extent() feed.Extent
-	Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step, through event.Millis)
 }
 
 // Prices is this node's publisher.

@@ -66,7 +66,7 @@ func TestAReadersStreamsDoNotStopWrites(t *testing.T) {
 		defer crowd(t, streams, func(ctx context.Context, _ int) {
 			n.from(ctx, greedy, "/v1/multipliers:watch?zone="+testCell.Zone().String(), nil)
 		})()
-		if open := n.watches.subscribers(); open != streams/2 {
+		if open := n.watches.Subscribers(); open != streams/2 {
 			t.Errorf("%d streams are open", open)
 		}
 		n.wantOnlyGreedyRefused(t, "request memory")

@@ -22,6 +22,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -302,7 +303,7 @@ type fakeLog struct {
 	shard event.Shard
 }
 
-func (n *node) History(s event.Shard) History { return fakeLog{n.world, s} }
+func (n *node) History(s event.Shard) watch.History { return fakeLog{n.world, s} }
 
 func (h fakeLog) Extent() (e feed.Extent) {
 	h.set(func() {

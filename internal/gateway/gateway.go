@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -78,7 +79,7 @@ type Gateway struct {
 	routing  atomic.Pointer[routing] // nil until the first view
 	viewing  sync.Mutex              // orders calls to SetView
 	holdings holdings
-	watches  *hub
+	watches  *watch.Hub
 	handler  http.Handler
 }
 
@@ -99,7 +100,7 @@ func New(c Config) *Gateway {
 	g := &Gateway{Config: c, grid: c.Cluster.Grid(), self: &peer{name: c.Node, region: c.Region}}
 	g.life, g.close = context.WithCancel(context.Background())
 	g.holdings = g.newHoldings()
-	g.watches = newHub(g)
+	g.watches = watch.NewHub(c.Cluster, logReplicas{g}, c.MaxBytesInFlight)
 	g.handler = g.newHandler()
 	return g
 }

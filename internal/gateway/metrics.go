@@ -25,7 +25,7 @@ func (g *Gateway) newMeters() meters {
 	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", g.Admission.Memory.Limit)
 	gauge("twinsurge_connections", "Open connections of the client port.", g.holdings.connections.Len)
 	gauge("twinsurge_connections_limit", "How many there may be. Beyond that, the client with the most loses its oldest.", func() int64 { return int64(g.maxConnections()) })
-	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", g.watches.subscribers)
+	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", g.watches.Subscribers)
 	gauge("twinsurge_ready", "1 if /readyz would answer 200.", func() int64 {
 		if g.ready() != nil {
 			return 0

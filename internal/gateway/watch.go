@@ -2,11 +2,16 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -40,35 +45,59 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if conn, ok := connectionOf(ctx); ok {
 		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
 	}
-	s := g.watches.join(zone, product, visitOf(ctx).client)
-	defer g.watches.leave(s)
+	s := g.watches.Join(zone, product, visitOf(ctx).client)
+	defer g.watches.Leave(s)
 	quiet := time.NewTimer(quickCallLimit) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
 	defer quiet.Stop()
 	for {
 		select {
-		case <-s.wake:
+		case <-s.Ready():
 		case <-quiet.C:
 		case <-g.life.Done():
 			return errStopping
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		quotes, err := g.watches.take(s)
+		published, err := g.watches.Take(s)
 		if err != nil {
 			return err
 		}
 		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
 			return err
 		}
-		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(quotes))
-		for i := range quotes {
-			messages[i] = g.message(&quotes[i], now)
+		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(published))
+		for i, p := range published {
+			messages[i] = g.message(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, now)
 		}
 		if err := send(messages); err != nil {
 			return err
 		}
 		quiet.Reset(heartbeat)
 	}
+}
+
+// logReplicas implements watch.Logs.
+type logReplicas struct{ *Gateway }
+
+func (g logReplicas) Tail(attempt int, req *relaypb.TailRequest) *relaypb.TailResponse {
+	replicas := g.placement(g.Region).shards[req.Shard].planned
+	if len(replicas) == 0 {
+		return nil
+	}
+	nearest := slices.Index(replicas, g.self)
+	if nearest < 0 {
+		nearest = int(xxhash.Sum64String(g.Node) >> 48) // so that nodes spread over the replicas
+	}
+	p := replicas[(nearest+attempt)%len(replicas)]
+	if p == g.self {
+		return g.tailHere(req)
+	}
+	res, _ := call(p, quickCallLimit, req, p.relay.Tail)
+	return res
+}
+
+func (g *Gateway) tailHere(req *relaypb.TailRequest) *relaypb.TailResponse {
+	return watch.Answer(g.Log.History(event.Shard(req.Shard)), g.Cluster, req)
 }
 
 func parseZone(hex string) (event.Cell, error) {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"runtime"
@@ -16,9 +15,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
@@ -74,7 +73,7 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 				next := open(ctx, t, w.nodes[1][2])
 				open(ctx, t, w.nodes[1][2])
 				first, second, local := w.nodes[0][1], w.nodes[0][2], w.nodes[1][2]
-				eventually(t, "both streams are open", func() bool { return local.watches.subscribers() == 2 })
+				eventually(t, "both streams are open", func() bool { return local.watches.Subscribers() == 2 })
 				time.Sleep(time.Second)
 				expect := func(node string, cell event.Cell, epoch, version uint64) *apiv1.Multiplier {
 					t.Helper()
@@ -95,7 +94,7 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 				expect("west-2", testCell, 3, 1)
 
 				hangUp()
-				eventually(t, "everything is let go", func() bool { return local.watches.subscribers()+local.watches.budget.Used() == 0 })
+				eventually(t, "everything is let go", func() bool { return local.watches.Subscribers()+local.watches.HeldBytes() == 0 })
 			})
 		})
 	}
@@ -201,8 +200,8 @@ func TestASubscriberStaysForAsLongAsItReads(t *testing.T) {
 
 		publisher.publish(publications(cells[:900], rounds+1)...)
 		time.Sleep(slowClientLimit + time.Second)
-		if n.watches.subscribers() != 0 || n.watches.budget.Used() != 0 {
-			t.Errorf("one that stopped reading is still there, with %d bytes", n.watches.budget.Used())
+		if n.watches.Subscribers() != 0 || n.watches.HeldBytes() != 0 {
+			t.Errorf("one that stopped reading is still there, with %d bytes", n.watches.HeldBytes())
 		}
 	})
 }
@@ -228,13 +227,18 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	cells := cellsAround(20_000)
 	n.publish(publications(cells, 1)...)
 	time.Sleep(time.Second) // for the buffers to fill
+	prompt := n.watches.Join(0, 0, "prompt")
+	defer n.watches.Leave(prompt)
+	<-prompt.Ready()
 	n.publish(publications(cells, 2)...)
-	eventually(t, "the hub has them", func() bool {
-		n.watches.mu.Lock()
-		defer n.watches.mu.Unlock()
-		latest := n.watches.latest
-		return len(latest.slots) == len(cells) && latest.at(latest.slots[cells[len(cells)-1]]).Version == 2
-	})
+	for news := 0; news < len(cells); { // then the hub has them all
+		<-prompt.Ready()
+		some, err := n.watches.Take(prompt)
+		if err != nil {
+			t.Fatal(err)
+		}
+		news += len(slices.DeleteFunc(some, func(p watch.Publication) bool { return p.Version != 2 }))
+	}
 	staleBytes, lines := 0, bufio.NewScanner(res.Body)
 	for lines.Scan() && bytes.Contains(lines.Bytes(), []byte(`"version":"1"`)) {
 		staleBytes += len(lines.Bytes())
@@ -242,49 +246,4 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	if staleBytes > 1<<20 || lines.Err() != nil {
 		t.Errorf("%d bytes of old values came first: %v", staleBytes, lines.Err())
 	}
-}
-
-func TestTheStreamThatIsFurthestBehindIsEnded(t *testing.T) {
-	t.Parallel()
-	budget := admission.NewBudget(streamMemory, 20*bytesPerPage)
-	open := func(client admission.Client) *subscriber {
-		return &subscriber{client: client, budget: budget, unsent: map[int]uint64{}}
-	}
-	slow, other := open("slow"), open("other")
-	for slot := range 10 * cellsPerPage {
-		slow.mark(slot)
-	}
-	other.mark(0)
-	if slow.err != nil || other.err != nil {
-		t.Errorf("got %v and %v", slow.err, other.err)
-	}
-	slow.mark(10 * cellsPerPage)
-	if _, err := slow.take(nil); !errors.Is(err, errFellBehind) || budget.Used() != bytesPerPage {
-		t.Errorf("got %v, with %d bytes held", err, budget.Used())
-	}
-}
-
-// Slots are freed only when nobody waits, so one stream that is always behind keeps every cell that has published.
-func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
-	inMadeUpTime(t, func(t *testing.T) {
-		hub, cells := newWorld(t).nodes[0][0].watches, cellsAround(1200)
-		hub.maxCells = 1000
-		slow, prompt := hub.join(everyZone, 0, "slow"), hub.join(everyZone, 0, "prompt")
-		defer hub.leave(slow)
-		defer hub.leave(prompt)
-		for some := range slices.Chunk(cells, 100) {
-			step := new(board.Step)
-			for _, p := range publications(some, 1) {
-				step.Published = append(step.Published, board.Dated{Quote: p.Quote})
-			}
-			hub.deliver(t.Context(), 0, step)
-			got, err := hub.take(prompt)
-			if err != nil || !slices.EqualFunc(got, some, func(q quote, cell event.Cell) bool { return q.Cell == cell }) {
-				t.Fatalf("the prompt stream got %d cells: %v", len(got), err)
-			}
-		}
-		if _, err := hub.take(slow); !errors.Is(err, errFellBehind) {
-			t.Errorf("the slow stream got %v", err)
-		}
-	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/node/metrics"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
@@ -289,7 +290,7 @@ func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, 
 }
 
 // History implements gateway.Log.
-func (n *node) History(s event.Shard) gateway.History { return n.actors.Shards[s].History() }
+func (n *node) History(s event.Shard) watch.History { return n.actors.Shards[s].History() }
 
 // ready is strict, so that a rolling restart that waits for it never takes a
 // second replica down before the first has its vote back.

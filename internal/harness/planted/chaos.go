@@ -59,7 +59,7 @@ var ChaosBugs = []ChaosBug{
 
 	{Bug{"a cap for one product holds all", "settings/register/terms.go",
 		"s.Product = &product", "_ = product", "price_stale"}, "kill"},
-	{Bug{"a stream mixes the products", "gateway/hub.go",
+	{Bug{"a stream mixes the products", "gateway/watch/hub.go",
 		"s.product == product", "s.product <= product", "form"}, "kill"},
 	{Bug{"of two pings at one time, available wins", "state/window/free.go",
 		"d.add(f.mark(p.Moment))", "if m := f.mark(p.Moment); m^1 == d.upTo[0] { d.upTo[0] &^= 1 } else { d.add(m) }", "invented"}, "kill"},

@@ -1,4 +1,8 @@
-package gateway
+// Package watch streams publications from the logs to a node's subscribers.
+//
+// A tail polls each log shard for the zones that are watched. The Hub keeps each cell's
+// newest publication once, and a Subscriber only which cells it has yet to be sent.
+package watch
 
 import (
 	"context"
@@ -8,8 +12,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // everyZone stands for all zones in a subscription.
@@ -18,15 +24,16 @@ const everyZone event.Cell = 0
 // maxWaitingCells bounds the cells whose publications wait for slow subscribers.
 const maxWaitingCells = 1 << 22
 
-// hub shares the reading of the logs among a node's streams. It has one tail
+// Hub shares the reading of the logs among a node's streams. It has one tail
 // for each shard, which asks for the zones that any of them watches, and none if there are no streams.
-type hub struct {
-	gateway  *Gateway
+type Hub struct {
+	cluster  *settings.Cluster
+	logs     Logs
 	budget   *admission.Budget
 	maxCells int // in latest
 
 	mu     sync.Mutex
-	byZone map[event.Cell][]*subscriber
+	byZone map[event.Cell][]*Subscriber
 	stop   context.CancelFunc // ends the tails
 	latest *latest
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
@@ -34,36 +41,53 @@ type hub struct {
 	epochs map[event.Cell]map[event.Range]lease.Epoch
 }
 
-func newHub(g *Gateway) *hub {
-	return &hub{gateway: g, budget: admission.NewBudget(streamMemory, g.MaxBytesInFlight), maxCells: maxWaitingCells,
-		byZone: map[event.Cell][]*subscriber{}}
+// Logs reaches the replicas of this region's log shards.
+type Logs interface {
+	// Tail has Answer called at one of a shard's replicas, and returns nil if that fails.
+	// Attempt 0 goes to the nearest, and each further one to the next.
+	Tail(attempt int, req *relaypb.TailRequest) *relaypb.TailResponse
 }
 
-func (h *hub) join(zone event.Cell, product event.Product, client admission.Client) *subscriber {
-	s := &subscriber{zone: zone, product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
+// Publication is a multiplier, and who published it.
+type Publication struct {
+	board.Publication
+	Region event.Region
+	Node   string
+}
+
+// NewHub returns a hub whose slow subscribers may hold maxBytes in all.
+func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
+	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells,
+		byZone: map[event.Cell][]*Subscriber{}}
+}
+
+// Join opens a stream of one product in a zone, or in all if zone is zero.
+func (h *Hub) Join(zone event.Cell, product event.Product, client admission.Client) *Subscriber {
+	s := &Subscriber{zone: zone, product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.byZone) == 0 {
 		var life context.Context
-		life, h.stop = context.WithCancel(h.gateway.life)
+		life, h.stop = context.WithCancel(context.Background())
 		h.latest, h.epochs = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}
-		for shard := range event.Shard(h.gateway.Cluster.Shards) {
-			go (&tail{hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
+		for shard := range event.Shard(h.cluster.Shards) {
+			go (&tail{Hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
 		}
 	}
 	s.unheard = map[event.Shard]bool{}
-	for shard := range event.Shard(h.gateway.Cluster.Shards) {
+	for shard := range event.Shard(h.cluster.Shards) {
 		s.unheard[shard] = true
 	}
 	h.byZone[zone] = append(h.byZone[zone], s)
 	return s
 }
 
-func (h *hub) leave(s *subscriber) {
+// Leave ends a stream.
+func (h *Hub) Leave(s *Subscriber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s.close(errStopping)
-	if h.byZone[s.zone] = slices.DeleteFunc(h.byZone[s.zone], func(other *subscriber) bool { return other == s }); len(h.byZone[s.zone]) > 0 {
+	s.close(context.Canceled)
+	if h.byZone[s.zone] = slices.DeleteFunc(h.byZone[s.zone], func(other *Subscriber) bool { return other == s }); len(h.byZone[s.zone]) > 0 {
 		return
 	}
 	delete(h.byZone, s.zone)
@@ -74,11 +98,11 @@ func (h *hub) leave(s *subscriber) {
 	}
 }
 
-func (h *hub) watched(zone event.Cell) bool {
+func (h *Hub) watched(zone event.Cell) bool {
 	return h.byZone[zone] != nil || h.byZone[everyZone] != nil
 }
 
-func (h *hub) all(yield func(*subscriber) bool) {
+func (h *Hub) all(yield func(*Subscriber) bool) {
 	for _, list := range h.byZone {
 		for _, s := range list {
 			if !yield(s) {
@@ -88,7 +112,11 @@ func (h *hub) all(yield func(*subscriber) bool) {
 	}
 }
 
-func (h *hub) subscribers() (n int64) {
+// HeldBytes returns what slow subscribers hold of their budget.
+func (h *Hub) HeldBytes() int64 { return h.budget.Used() }
+
+// Subscribers returns the number of open streams.
+func (h *Hub) Subscribers() (n int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, list := range h.byZone {
@@ -98,7 +126,7 @@ func (h *hub) subscribers() (n int64) {
 }
 
 // wanted returns the zones that a shard's tail is to ask for next, and the subscribers that wait for it to.
-func (h *hub) wanted(shard event.Shard) (zones []uint64, newcomers []*subscriber) {
+func (h *Hub) wanted(shard event.Shard) (zones []uint64, newcomers []*Subscriber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for zone := range h.byZone {
@@ -113,7 +141,7 @@ func (h *hub) wanted(shard event.Shard) (zones []uint64, newcomers []*subscriber
 }
 
 // welcome tells subscribers that from here on a shard's tail misses nothing of theirs.
-func (h *hub) welcome(shard event.Shard, newcomers []*subscriber) {
+func (h *Hub) welcome(shard event.Shard, newcomers []*Subscriber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, s := range newcomers {
@@ -123,7 +151,7 @@ func (h *hub) welcome(shard event.Shard, newcomers []*subscriber) {
 }
 
 // deliver passes a step on to the subscribers, unless the tail that read it has been stopped.
-func (h *hub) deliver(life context.Context, r event.Range, step *board.Step) {
+func (h *Hub) deliver(life context.Context, r event.Range, step *board.Step) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if life.Err() != nil {
@@ -131,7 +159,7 @@ func (h *hub) deliver(life context.Context, r event.Range, step *board.Step) {
 	}
 	for _, list := range [][]board.Dated{step.Restated, step.Published} {
 		for i := range list {
-			q, zone := quote{Publication: step.Publication(&list[i]), region: step.Region, node: step.Node}, list[i].Cell.Zone()
+			q, zone := Publication{Publication: step.Publication(&list[i]), Region: step.Region, Node: step.Node}, list[i].Cell.Zone()
 			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
 				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
 			}
@@ -143,17 +171,17 @@ func (h *hub) deliver(life context.Context, r event.Range, step *board.Step) {
 }
 
 // makeRoom keeps only the cells that are waited for, and ends the streams that are furthest behind if those would fill half the hub.
-func (h *hub) makeRoom() {
-	full, behind := h.latest, map[*subscriber]int{}
+func (h *Hub) makeRoom() {
+	full, behind := h.latest, map[*Subscriber]int{}
 	for s := range h.all {
 		behind[s] = s.behind()
 	}
 	h.latest = newLatest()
-	for _, s := range slices.SortedFunc(h.all, func(a, b *subscriber) int { return behind[a] - behind[b] }) {
+	for _, s := range slices.SortedFunc(h.all, func(a, b *Subscriber) int { return behind[a] - behind[b] }) {
 		if len(h.latest.slots)+behind[s] > h.maxCells/2 {
 			s.close(errFellBehind)
 		}
-		var waiting []quote
+		var waiting []Publication
 		for len(s.queue) > 0 {
 			some, _ := s.take(full)
 			waiting = append(waiting, some...)
@@ -164,7 +192,7 @@ func (h *hub) makeRoom() {
 	}
 }
 
-func (h *hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
+func (h *Hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
 	if h.epochs[zone] == nil {
 		h.epochs[zone] = map[event.Range]lease.Epoch{}
 	}
@@ -172,8 +200,8 @@ func (h *hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
 	return epoch == h.epochs[zone][r]
 }
 
-func (h *hub) mark(zone event.Cell, product event.Product, slot int) {
-	for _, list := range [][]*subscriber{h.byZone[zone], h.byZone[everyZone]} {
+func (h *Hub) mark(zone event.Cell, product event.Product, slot int) {
+	for _, list := range [][]*Subscriber{h.byZone[zone], h.byZone[everyZone]} {
 		for _, s := range list {
 			if s.product == product {
 				s.mark(slot)
@@ -182,8 +210,8 @@ func (h *hub) mark(zone event.Cell, product event.Product, slot int) {
 	}
 }
 
-// take returns a subscriber's next publications. Whenever nobody waits for any, the hub forgets them all.
-func (h *hub) take(s *subscriber) ([]quote, error) {
+// Take returns a subscriber's next publications. Whenever nobody waits for any, the hub forgets them all.
+func (h *Hub) Take(s *Subscriber) ([]Publication, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s.unheard = nil // it has stopped waiting for a shard that is out of reach
@@ -195,7 +223,7 @@ func (h *hub) take(s *subscriber) ([]quote, error) {
 }
 
 // dismiss ends every stream with err, unless the tail that asks has been stopped.
-func (h *hub) dismiss(life context.Context, err error) {
+func (h *Hub) dismiss(life context.Context, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if life.Err() != nil {

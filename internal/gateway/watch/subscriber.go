@@ -1,4 +1,4 @@
-package gateway
+package watch
 
 import (
 	"math/bits"
@@ -51,7 +51,7 @@ func newLatest() *latest {
 }
 
 // keep stores q in place of its cell's last.
-func (l *latest) keep(q *quote) (slot int) {
+func (l *latest) keep(q *Publication) (slot int) {
 	slot, known := l.slots[q.Cell]
 	if !known {
 		if slot = len(l.slots); slot%cellsPerPage == 0 {
@@ -59,7 +59,7 @@ func (l *latest) keep(q *quote) (slot int) {
 		}
 		l.slots[q.Cell] = slot
 	}
-	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Quote, q.Epoch, q.Watermark, l.number(publisher{q.region, q.node})}
+	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Quote, q.Epoch, q.Watermark, l.number(publisher{q.Region, q.Node})}
 	if delete(l.receipts, slot); q.Receipt != "" {
 		l.receipts[slot] = rule.Receipt(strings.Clone(string(q.Receipt))) // or it would keep its whole step
 	}
@@ -75,19 +75,19 @@ func (l *latest) number(p publisher) int {
 	return n
 }
 
-func (l *latest) at(slot int) quote {
+func (l *latest) at(slot int) Publication {
 	word := &l.pages[slot/cellsPerPage][slot%cellsPerPage]
 	from := l.publishers[word.publisher]
-	return quote{Publication: board.Publication{Quote: word.Quote, Epoch: word.epoch, Watermark: word.watermark, Receipt: l.receipts[slot]},
-		region: from.region, node: from.node}
+	return Publication{Publication: board.Publication{Quote: word.Quote, Epoch: word.epoch, Watermark: word.watermark, Receipt: l.receipts[slot]},
+		Region: from.region, Node: from.node}
 }
 
-// subscriber is one stream's place in a hub, and is guarded by the hub's lock.
+// Subscriber is one stream's place in a hub, and is guarded by the hub's lock.
 //
 // It holds no values, only a bit for each cell that has changed since it was last
 // sent. So however slowly it reads, it costs about a byte a cell, and is given what
 // is newest when a cell is due. Pages alternate, so that no cell starves.
-type subscriber struct {
+type Subscriber struct {
 	zone    event.Cell // zero for every zone
 	product event.Product
 	client  admission.Client
@@ -102,8 +102,11 @@ type subscriber struct {
 	unheard map[event.Shard]bool
 }
 
+// Ready receives when Take has something to return.
+func (s *Subscriber) Ready() <-chan struct{} { return s.wake }
+
 // mark notes that a slot has changed.
-func (s *subscriber) mark(slot int) {
+func (s *Subscriber) mark(slot int) {
 	if s.err != nil {
 		return
 	}
@@ -120,21 +123,21 @@ func (s *subscriber) mark(slot int) {
 }
 
 // behind counts the cells that it has yet to be sent.
-func (s *subscriber) behind() (cells int) {
+func (s *Subscriber) behind() (cells int) {
 	for _, page := range s.unsent {
 		cells += bits.OnesCount64(page)
 	}
 	return cells
 }
 
-func (s *subscriber) rouse() {
+func (s *Subscriber) rouse() {
 	if len(s.unheard) == 0 {
 		signal(s.wake)
 	}
 }
 
 // take returns the next few cells' values, and wakes again if more are waiting.
-func (s *subscriber) take(from *latest) (quotes []quote, err error) {
+func (s *Subscriber) take(from *latest) (quotes []Publication, err error) {
 	for ; len(s.queue) > 0 && len(quotes) < quotesPerTake; s.queue = s.queue[1:] {
 		page := s.queue[0]
 		for rest := s.unsent[page]; rest != 0; rest &= rest - 1 {
@@ -152,7 +155,7 @@ func (s *subscriber) take(from *latest) (quotes []quote, err error) {
 }
 
 // close frees the subscriber's share of the budget, and makes take return err.
-func (s *subscriber) close(err error) {
+func (s *Subscriber) close(err error) {
 	s.budget.Give(s.client, len(s.queue)*bytesPerPage)
 	s.unsent, s.queue, s.err = nil, nil, err
 	signal(s.wake)
