@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var errFull = refusal.Exhausted("intake", "full")
@@ -119,7 +120,7 @@ func TestTheListOfTheRefusedIsShortAndKeepsTheWorst(t *testing.T) {
 	if list := r.List(now); len(list) != maxRefused || list[0] != (Refused{flooder.Client, "CPU", 1000, now}) {
 		t.Errorf("listed %v", list)
 	}
-	if list := r.List(now.Add(refusedMemory + 1)); list != nil {
+	if list := r.List(now.Add(timing.Lately + 1)); list != nil {
 		t.Errorf("later, listed %v", list)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Priority orders one client's own work. It never takes from another client's share.
@@ -34,9 +35,9 @@ const (
 	usageMemory = 250 * time.Millisecond
 	// A lane that hasn't emptied for standingAfter is an overload, not a burst. No
 	// one gap between permits counts for more than longestGap, so a stall isn't either.
-	standingAfter, longestGap = time.Second, 100 * time.Millisecond
+	standingAfter, longestGap = timing.Fresh / 2, timing.Poll
 	// Those who have waited standingPatience are sent away from such a lane, and after longestPatience from any.
-	standingPatience, longestPatience = 200 * time.Millisecond, 3 * time.Second
+	standingPatience, longestPatience = timing.Fresh / 10, timing.Failover
 	// They are told to stay away for awayFactor times as long as they waited.
 	awayFactor, longestAway = 4, 9 * time.Second
 )

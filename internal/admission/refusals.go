@@ -6,14 +6,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	// maxRefused bounds what an operator is shown, and so the series of a metric.
-	maxRefused = 16
-	// refusedMemory is how long a client stays listed after its last refusal.
-	refusedMemory = 5 * time.Minute
-)
+// maxRefused bounds what an operator is shown, and so the series of a metric.
+const maxRefused = 16
 
 // Refusals counts who was refused for want of what. Since the client that has the
 // most of a resource is refused first, that is also who is using it up.
@@ -66,7 +64,7 @@ func (r *Refusals) List(now time.Time) []Refused {
 }
 
 func (r *Refusals) list(now time.Time) (all []Refused) {
-	maps.DeleteFunc(r.recent, func(_ shortage, e *Refused) bool { return now.Sub(e.Last) > refusedMemory })
+	maps.DeleteFunc(r.recent, func(_ shortage, e *Refused) bool { return now.Sub(e.Last) > timing.Lately })
 	for _, e := range r.recent {
 		all = append(all, *e)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Requests that are forwarded to one leader share calls, whoever sent them. Each is
@@ -56,7 +57,7 @@ func (p *peer) deliver(parcels []parcel) {
 	for _, one := range parcels {
 		req.Requests = append(req.Requests, encodeParts(one.parts))
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), appendPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Stuck)
 	defer cancel()
 	answers, err := p.relay.Append(ctx, connect.NewRequest(req))
 	if err == nil {

@@ -52,7 +52,7 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 	type answer = *relaypb.RecallResponse
 	var found answer
 	var refused *refusal.Error
-	s := search[event.Range, answer]{Questions: []event.Range{q.id}, Hedge: scanHedge, Patience: ownerPatience,
+	s := search[event.Range, answer]{Questions: []event.Range{q.id}, Hedge: timing.Silence, Patience: timing.Failover,
 		Nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(g.Region).ranges[id].planned) },
 		Ask: func(to *peer, _ []event.Range, done func([]answer, error)) {
 			go func(ctx context.Context) {
@@ -60,7 +60,7 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 					done([]answer{g.recallHere(ctx, req)}, nil)
 					return
 				}
-				res, err := call(to, slowCallLimit, req, to.relay.Recall)
+				res, err := call(to, timing.SlowCall, req, to.relay.Recall)
 				done([]answer{res}, err)
 			}(withoutVisit(ctx))
 		},
@@ -171,7 +171,7 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	complete := min(now, min(q.To, now)+lease.CommitWithin(g.Cluster.Lease))
 	coming := func(mark event.Millis) bool { return mark < complete && !partial(mark, g.Clock.Now()) }
 	view, marks, err := g.Prices.PriceHistory(q.id)
-	for err == nil && req.GetScan() == nil && slices.ContainsFunc(marks[:], coming) && sleep(ctx, handoverPause) {
+	for err == nil && req.GetScan() == nil && slices.ContainsFunc(marks[:], coming) && sleep(ctx, timing.Beat) {
 		view, marks, err = g.Prices.PriceHistory(q.id)
 	}
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // slowClientLimit is how long a client may take to send a request, or to take
@@ -22,7 +23,7 @@ import (
 const slowClientLimit = 30 * time.Second
 
 // idleClientLimit is how long a connection may go without a request.
-const idleClientLimit = 2 * time.Minute
+const idleClientLimit = 2 * timing.Idle
 
 var (
 	surgeMethods   = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()

@@ -15,14 +15,7 @@ import (
 )
 
 const (
-	// ownerPatience is how long a read waits while a lease or a zone changes hands.
-	ownerPatience = timing.Failover
-	handoverPause = timing.Beat
-
 	wanHedge = 250 * time.Millisecond
-	// twinSilence without a word from any of a range's replicas means a cut. It
-	// leaves time to open a connection, with TLS, and use it.
-	twinSilence = 600 * time.Millisecond
 
 	bytesPerQuote = 1 << 10
 )
@@ -121,10 +114,10 @@ func (g *Gateway) askOwners(ctx context.Context, quotes []quote, open []int) {
 	for start, again := time.Now(), false; ; again = true {
 		open = g.askRegion(ctx, g.Region, quotes, open, again)
 		open = g.askRegion(ctx, g.Region.Twin(), quotes, open, again)
-		if len(open) == 0 || time.Since(start) >= ownerPatience {
+		if len(open) == 0 || time.Since(start) >= timing.Failover {
 			return
 		}
-		if releasePermit(ctx); !sleep(ctx, handoverPause) {
+		if releasePermit(ctx); !sleep(ctx, timing.Beat) {
 			return
 		}
 	}
@@ -153,7 +146,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	}
 	seen := make([]progress, len(open))
 	var s search[event.Cell, quote]
-	s = search[event.Cell, quote]{Questions: cells, Hedge: readHedge, Patience: ownerPatience, Ask: g.askQuotes,
+	s = search[event.Cell, quote]{Questions: cells, Hedge: readHedge, Patience: timing.Failover, Ask: g.askQuotes,
 		Nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).leaderFirst()) },
 		Settle: func(at int, from *peer, q *quote) bool {
 			there := g.placement(region)
@@ -166,7 +159,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 			return seen[at].disowned && !thorough
 		},
 		Enough: func(at int) bool {
-			if remote && !seen[at].disowned && s.Listened()-seen[at].heardAt >= twinSilence+wanHedge { // a frozen replica may take up a hedge of it
+			if remote && !seen[at].disowned && s.Listened()-seen[at].heardAt >= timing.LinkSilence+wanHedge { // a frozen replica may take up a hedge of it
 				quotes[open[at]].refused = errCutOff[region]
 				return true
 			}

@@ -27,12 +27,8 @@ const (
 	// Each call takes a connection, so a client that waited for one would wait behind a flooder.
 	maxCalls, maxSharedCalls = 512, 256
 
-	quickCallLimit = timing.Silence   // for what a peer answers from memory
-	slowCallLimit  = timing.SlowCall  // for what may wait on its disk
-	idleLimit      = 30 * time.Second // after which a connection closes
+	idleLimit = timing.Idle / 2 // after which a connection closes
 
-	probeOverdue = timing.Beat
-	probeLimit   = 600 * time.Millisecond
 )
 
 // peer is a node of either region, this one included. Connections are made on
@@ -61,7 +57,7 @@ type peer struct {
 
 func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 	p := &peer{name: name, region: region, addr: addr, calls: admission.NewBudget("calls to other nodes", maxCalls)}
-	p.Health = route.Health{Life: g.life, Ping: p.ping, Overdue: probeOverdue, Limit: probeLimit}
+	p.Health = route.Health{Life: g.life, Ping: p.ping, Overdue: timing.Beat, Limit: timing.LinkSilence}
 	p.transport = &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.Credentials.ForPeers()}
 	url := g.Credentials.Scheme() + "://" + addr + relayPrefix(region)
 	p.transport.Protocols = new(http.Protocols)
@@ -88,7 +84,7 @@ func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 		gap = wanGap
 	}
 	p.reads.Gap, p.reads.Max, p.quotes.Gap, p.quotes.Max = gap, maxBatch, gap, maxBatch
-	p.reads.Call = func(qs []query) ([]reading, error) { return p.read("", qs, 0, quickCallLimit) }
+	p.reads.Call = func(qs []query) ([]reading, error) { return p.read("", qs, 0, timing.Silence) }
 	p.quotes.Call = p.quote
 	return p
 }

@@ -17,17 +17,11 @@ import (
 )
 
 const (
-	readHedge    = 150 * time.Millisecond
-	readPatience = timing.Stuck
+	readHedge = 150 * time.Millisecond
 
 	// A past window is recounted, which takes about a second for each 10M people in
 	// a cell. A second try would only compete with the first for the cores.
 	recountRestraint, recountPatience = timing.Stuck, 2 * timing.SlowCall
-
-	// staleAge is how old a replica's watermark for its own region may be before
-	// the other replica is asked too. The twin's watermark says nothing about
-	// the replica: in a cut it is old everywhere.
-	staleAge = 750 * time.Millisecond
 
 	// A read waits up to watermarkWait for min_watermark_ms, in slices of
 	// watermarkSlice at each replica, so that a stuck one can't use it all up.
@@ -123,7 +117,8 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 	}
 	start, now := time.Now(), g.Clock.Now()
 	good := func(r *replica.Reading) bool {
-		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[g.Region] < millis(staleAge)
+		// The twin's watermark says nothing about the replica: in a cut it is old everywhere.
+		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[g.Region] < timing.Stale
 	}
 	live := end >= now.Second() // and so in memory
 	if len(cells) <= fewCells && live {
@@ -137,7 +132,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		queries[i] = query{cell, end}
 	}
 	var refused *refusal.Error
-	s := search[query, reading]{Questions: queries, Hedge: readHedge, Patience: readPatience,
+	s := search[query, reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
 		Nodes: func(q query) []*peer { return g.selfFirst(g.placement(g.Region).rangeOf(q.cell).planned) },
 		Ask: func(to *peer, queries []query, done func([]reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
@@ -164,7 +159,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		case best[i] == nil && s.Expecting():
 			return overloaded && !past
 		case best[i] == nil:
-			return overloaded || time.Since(start) >= readPatience || g.placement(g.Region).rangeOf(cells[i]).cold
+			return overloaded || time.Since(start) >= timing.Stuck || g.placement(g.Region).rangeOf(cells[i]).cold
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.Expecting()

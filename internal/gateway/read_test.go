@@ -190,7 +190,7 @@ func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
 			t.Errorf("got %v", got)
 		}
 		frozen := asker.placement(event.East).peers[sleeper.Node]
-		if time.Sleep(probeOverdue + time.Millisecond); !frozen.Suspect() {
+		if time.Sleep(timing.Beat + time.Millisecond); !frozen.Suspect() {
 			t.Error("the hedge raised no doubt, so reads would wait for the frozen node until a call to it timed out")
 		}
 		sleeper.frozen.Store(false)
@@ -255,7 +255,7 @@ func TestTheTwinIsTakenForCutOffOnlyAHedgeAndASilenceAfterItsLastWord(t *testing
 		_, err := w.nodes[1][0].multiplier(testCell)
 		if last := fading.last.Load(); reasonOf(err) != refusal.NotOwner || last == nil {
 			t.Fatalf("got %v", err)
-		} else if silence := time.Since(*last); silence < twinSilence+wanHedge {
+		} else if silence := time.Since(*last); silence < timing.LinkSilence+wanHedge {
 			t.Errorf("it gave up after %v of silence", silence)
 		}
 	})
@@ -265,7 +265,7 @@ func TestAManyCellReadNeedNotWaitForItsSlowestCell(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.set(func() { w.publisher[0] = -1 })
-		time.AfterFunc(ownerPatience-time.Second, func() { w.set(func() { w.publisher[0] = 1 }) })
+		time.AfterFunc(timing.Failover-time.Second, func() { w.set(func() { w.publisher[0] = 1 }) })
 		if _, got := w.nodes[0][1].curl(t, "/v1/multipliers:read", `{"cells":["892a100d2c3ffff"],"patience_ms":20}`); got !=
 			`{"multipliers":[],"refused":[{"cell":"892a100d2c3ffff","reason":"unavailable","owner_region":"east","product":""}]}` {
 			t.Errorf("got %s", got)
@@ -352,8 +352,8 @@ func TestANodesOwnStallIsNotTheTwinsSilence(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, ctx := newWorld(t), &stallingContext{Context: t.Context()}
 		w.cut.Store(true)
-		time.AfterFunc(twinSilence-time.Millisecond, func() { ctx.stall.Store(int64(time.Second)) })
-		time.AfterFunc(twinSilence+time.Second+timing.Poll, func() { w.cut.Store(false) })
+		time.AfterFunc(timing.LinkSilence-time.Millisecond, func() { ctx.stall.Store(int64(time.Second)) })
+		time.AfterFunc(timing.LinkSilence+time.Second+timing.Poll, func() { w.cut.Store(false) })
 		m, err := w.nodes[1][1].getMultiplier(ctx, &apiv1.GetMultiplierRequest{Cell: testCell.String()})
 		if err != nil || m.OwnerRegion != "east" || ctx.stall.Load() != 0 {
 			t.Errorf("got %v, %v", m, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // maxRelayBytes leaves room for the largest Send, cut into spans.
@@ -26,7 +27,7 @@ func (g *Gateway) MountPeer(mux *http.ServeMux) {
 	path, handler := relaypbconnect.NewRelayHandler(relay{g}, withoutGzip, connect.WithReadMaxBytes(maxRelayBytes))
 	prefix := relayPrefix(g.Region)
 	mux.Handle(prefix+path, http.StripPrefix(prefix, handler))
-	mux.Handle(prefix+express.Path, &express.Server{Life: g.life, Handle: relay{g}.serveExpress, SlowLimit: slowCallLimit, IdleLimit: idleClientLimit})
+	mux.Handle(prefix+express.Path, &express.Server{Life: g.life, Handle: relay{g}.serveExpress, SlowLimit: timing.SlowCall, IdleLimit: idleClientLimit})
 }
 
 func (r relay) serveExpress(ctx context.Context, call *express.Call) {

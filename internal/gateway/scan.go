@@ -15,7 +15,6 @@ import (
 const (
 	defaultScanRows, maxScanRows = 1000, 20_000
 	bytesPerRow                  = 1 << 10
-	scanHedge                    = timing.Silence
 )
 
 // scanRange has a page read by one of the range's replicas.
@@ -27,7 +26,7 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	client := visitOf(ctx).client
 	type page = *apiv1.ScanRangeResponse
 	var found page
-	s := search[*apiv1.ScanRangeRequest, page]{Questions: []*apiv1.ScanRangeRequest{req}, Hedge: scanHedge, Patience: slowCallLimit,
+	s := search[*apiv1.ScanRangeRequest, page]{Questions: []*apiv1.ScanRangeRequest{req}, Hedge: timing.Silence, Patience: timing.SlowCall,
 		Nodes: func(*apiv1.ScanRangeRequest) []*peer {
 			return g.selfFirst(g.placement(g.Region).ranges[req.Range].planned)
 		},
@@ -63,7 +62,7 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 
 func (g *Gateway) scanAt(client admission.Client, node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
 	if node != g.self {
-		return call(node, slowCallLimit, req, node.relay.Scan)
+		return call(node, timing.SlowCall, req, node.relay.Scan)
 	}
 	after, limit, err := g.checkScan(req)
 	if err != nil {

@@ -19,7 +19,6 @@ const (
 	// count of duplicates only if a leader committed and was lost before it could say so.
 	appendHedge     = timing.Heartbeat
 	appendRestraint = timing.Silence / 2
-	appendPatience  = timing.Stuck
 
 	// What a request is charged beyond its body, which may be packed very small.
 	bytesPerEvent, bytesPerBatch = 16, 512
@@ -88,7 +87,7 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 	}
 	var tried attempts
 	full := fullDisks{}
-	s := search[part, receipt]{Questions: parts, Hedge: appendHedge, Patience: appendPatience, Restraint: appendRestraint,
+	s := search[part, receipt]{Questions: parts, Hedge: appendHedge, Patience: timing.Stuck, Restraint: appendRestraint,
 		Ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
 		Nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].leaderFirst() },
 		Settle: func(i int, from *peer, r *receipt) bool {

@@ -17,19 +17,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	heartbeat = timing.Report
-
-	// maxUnsentBytes is how much of a stream may wait in the kernel. Left alone, Linux takes
-	// 4 MiB, which go stale there, and lets the writer on only once a third has been read.
-	// A subscriber that takes longer than slowClientLimit over that would seem to have stopped.
-	maxUnsentBytes = 32 << 10
-)
+// maxUnsentBytes is how much of a stream may wait in the kernel. Left alone, Linux takes
+// 4 MiB, which go stale there, and lets the writer on only once a third has been read.
+// A subscriber that takes longer than slowClientLimit over that would seem to have stopped.
+const maxUnsentBytes = 32 << 10
 
 var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: go to another")
 
 // watch streams a zone's publications through send, calling it first with none.
-// After each heartbeat of silence it sends none again, so that the receiver can tell quiet from dead.
+// After each timing.Report of silence it sends none again, so that the receiver can tell quiet from dead.
 func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest, send func([]*apiv1.Multiplier) error) error {
 	zone, err := parseZone(req.Zone)
 	if err != nil {
@@ -47,7 +43,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	}
 	s := g.watches.Join(zone, product, visitOf(ctx).client)
 	defer g.watches.Leave(s)
-	quiet := time.NewTimer(quickCallLimit) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
+	quiet := time.NewTimer(timing.Silence) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
 	defer quiet.Stop()
 	for {
 		select {
@@ -72,7 +68,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		if err := send(messages); err != nil {
 			return err
 		}
-		quiet.Reset(heartbeat)
+		quiet.Reset(timing.Report)
 	}
 }
 
@@ -92,7 +88,7 @@ func (g logReplicas) Tail(attempt int, req *relaypb.TailRequest) *relaypb.TailRe
 	if p == g.self {
 		return g.tailHere(req)
 	}
-	res, _ := call(p, quickCallLimit, req, p.relay.Tail)
+	res, _ := call(p, timing.Silence, req, p.relay.Tail)
 	return res
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // This file holds each of the relay's calls as its caller sees it, next to the
@@ -112,7 +113,7 @@ func (p *peer) quote(cells []event.Cell) ([]quote, error) {
 	for i, cell := range cells {
 		req.Cells[i] = uint64(cell)
 	}
-	res, err := call(p, quickCallLimit, req, express.Prefer(p.express, express.RelayQuote, p.relay.Quote))
+	res, err := call(p, timing.Silence, req, express.Prefer(p.express, express.RelayQuote, p.relay.Quote))
 	if err != nil || len(res.Quotes) != len(cells) {
 		return nil, cmp.Or(err, errBadAnswer)
 	}

@@ -15,9 +15,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const orderTimeout = 4 * time.Second
+const orderTimeout = timing.Failover + timing.Silence
 
 // admin serves the operators' calls.
 type admin struct {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
@@ -46,7 +47,7 @@ func DefaultConfig() *Config {
 	return &Config{
 		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second, HistoryShare: 0.1,
 			Loaders: min(runtime.GOMAXPROCS(0), 9)},
-		Expect: plan.Copies, ReplaceAfter: time.Minute,
+		Expect: plan.Copies, ReplaceAfter: planner.DefaultReplaceAfter,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
 	}
 }

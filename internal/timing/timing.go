@@ -27,12 +27,14 @@ const (
 	Stuck = 5 * time.Second
 )
 
-// How far a copy is behind, in commit time. Each step takes twice the share of Fresh, and calls for a stronger remedy.
+// How far a copy is behind, in commit time. Each step takes a larger share of Fresh, and calls for a stronger remedy.
 const (
 	// From Lagging, background work gives way.
 	Lagging = Late / 2
 	// From Late, another replica is tried.
 	Late = Overloaded / 2
+	// From Stale, a serving copy is known to be short of CPU, and readers ask the other one too.
+	Stale = Late + Lagging
 	// From Overloaded, senders are refused.
 	Overloaded = Partial / 2
 	// From Partial, readers are told.

@@ -1130,7 +1130,7 @@ type Delta struct {
 	// Plan.Removed is the base's from this index on, and then these.
 	RemovedFrom   uint32   `protobuf:"varint,7,opt,name=removed_from,json=removedFrom,proto3" json:"removed_from,omitempty"`
 	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
-	Thrifty       bool     `protobuf:"varint,9,opt,name=thrifty,proto3" json:"thrifty,omitempty"`
+	UnderLoad     bool     `protobuf:"varint,9,opt,name=under_load,json=underLoad,proto3" json:"under_load,omitempty"`
 	Raised        uint32   `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1222,9 +1222,9 @@ func (x *Delta) GetRemoved() []string {
 	return nil
 }
 
-func (x *Delta) GetThrifty() bool {
+func (x *Delta) GetUnderLoad() bool {
 	if x != nil {
-		return x.Thrifty
+		return x.UnderLoad
 	}
 	return false
 }
@@ -1677,7 +1677,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x8b\x03\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x90\x03\n" +
 	"\x05Delta\x12,\n" +
 	"\x04base\x18\x01 \x01(\v2\x18.twinsurge.cluster.StampR\x04base\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x06result\x123\n" +
@@ -1686,8 +1686,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.twinsurge.cluster.ShardR\x06shards\x120\n" +
 	"\x06ranges\x18\x06 \x03(\v2\x18.twinsurge.cluster.RangeR\x06ranges\x12!\n" +
 	"\fremoved_from\x18\a \x01(\rR\vremovedFrom\x12\x18\n" +
-	"\aremoved\x18\b \x03(\tR\aremoved\x12\x18\n" +
-	"\athrifty\x18\t \x01(\bR\athrifty\x12\x16\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\x12\x1d\n" +
+	"\n" +
+	"under_load\x18\t \x01(\bR\tunderLoad\x12\x16\n" +
 	"\x06raised\x18\n" +
 	" \x01(\rR\x06raised\"\xdd\x02\n" +
 	"\x06Member\x12\x12\n" +

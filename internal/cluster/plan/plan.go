@@ -17,19 +17,15 @@ const Copies = 3
 // MaxLogReplicas is how many hold a log in a very large region, where any two nodes may well be down together.
 const MaxLogReplicas = 5
 
-// From RolesApartFrom members, a log's leader feeds no ranges, and nor does a follower
-// that the other outpaces. Either would have to unpack the whole log, even for its own node's.
-const RolesApartFrom = 8
-
 // Plan is one region's placement. It is never changed once shared.
 type Plan struct {
-	Version uint64
-	Members []Member // sorted by name
-	Shards  []Shard
-	Ranges  []Range
-	Removed []string // the nodes most lately removed, which may not return on their old disks
-	Lineage uint64   // drawn for the region's first plan, the time first, and inherited by all later ones
-	Thrifty bool     // the machines are busy, so ranges pull less often and move more slowly
+	Version   uint64
+	Members   []Member // sorted by name
+	Shards    []Shard
+	Ranges    []Range
+	Removed   []string // the nodes most lately removed, which may not return on their old disks
+	Lineage   uint64   // drawn for the region's first plan, the time first, and inherited by all later ones
+	UnderLoad bool     // the machines are busy, so ranges pull less often and move more slowly
 
 	Raised format.Version // zero until the cluster version first rises: see version.go
 }
@@ -61,10 +57,6 @@ func (m *Member) Speed() float64 {
 	}
 	return float64(min(m.SpeedPercent, 100)) / 100
 }
-
-// Outpaces reports whether m is so much faster than a log's other follower that it
-// should feed all the ranges. The other then only votes, and nobody waits for it.
-func (m *Member) Outpaces(other *Member) bool { return other.Speed() < 0.7*m.Speed() }
 
 // Shard places one log.
 type Shard struct {

@@ -17,7 +17,7 @@ import (
 )
 
 // DefaultReplaceAfter outlasts a restart, so that one causes no copying.
-const DefaultReplaceAfter = time.Minute
+const DefaultReplaceAfter = 2 * timing.Restart
 
 // Config is what a planner is told once.
 type Config struct {
@@ -107,7 +107,7 @@ func (pl *Planner) Next(current *plan.Plan, now time.Duration) (next *plan.Plan,
 	}
 	r := pl.newRound(current, now)
 	r.rateMachines()
-	r.economize()
+	r.judgeLoad()
 	r.chooseCoordinators()
 	r.advanceShards()
 	r.advanceRanges()
@@ -163,6 +163,6 @@ func (pl *Planner) dead(m plan.Member, now time.Duration) bool {
 }
 
 func samePlacement(a, b *plan.Plan) bool {
-	return a.Thrifty == b.Thrifty && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
+	return a.UnderLoad == b.UnderLoad && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
 		slices.EqualFunc(a.Shards, b.Shards, plan.Shard.Equal) && slices.EqualFunc(a.Ranges, b.Ranges, plan.Range.Equal)
 }

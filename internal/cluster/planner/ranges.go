@@ -2,10 +2,10 @@ package planner
 
 import (
 	"slices"
-	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // The states of a RangeCopy that the planner acts on.
@@ -23,7 +23,7 @@ const (
 	maxIncomingRanges = 128
 
 	// A report is overdue once it is this late.
-	reportSlack = 500 * time.Millisecond
+	reportSlack = timing.Silence / 2
 )
 
 // A range moves in three steps, each of which waits for reports that were made

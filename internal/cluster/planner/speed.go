@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Machines with the same cores differ: by processor, by neighbours, by whatever
@@ -30,10 +31,10 @@ const (
 	// One that falls again after a rise has neighbours that come and go. It then can't rise for this long.
 	relapseHold = 15 * time.Minute
 	// A slow machine gets another chance once it has been less busy than calmBelow for calmFor.
-	calmBelow, calmFor = 0.25, 5 * time.Minute
+	calmBelow, calmFor = 0.25, timing.Lately
 
-	// A region of fewestThrifty nodes or more is thrifty from when the median machine is this busy, until it is calm.
-	thriftyFrom, fewestThrifty = 0.4, 8
+	// A region of fewestUnderLoad nodes or more is under load from when the median machine is this busy, until it is calm.
+	underLoadFrom, fewestUnderLoad = 0.4, 8
 )
 
 // effort is how hard a node's machine has been working.
@@ -162,13 +163,13 @@ func (r *round) setSpeed(n *node, speed float64) {
 	n.SpeedPercent, r.rerated = percent, r.rerated || percent != n.SpeedPercent
 }
 
-// economize goes by the median machine, which is steady enough without averaging.
-func (r *round) economize() {
-	if len(r.nodes) < fewestThrifty {
-		r.next.Thrifty = false
+// judgeLoad goes by the median machine, which is steady enough without averaging.
+func (r *round) judgeLoad() {
+	if len(r.nodes) < fewestUnderLoad {
+		r.next.UnderLoad = false
 	} else if 2*len(r.open) > len(r.nodes) {
 		busy := median(r.open, func(n *node) float64 { return n.report.Busy })
-		r.next.Thrifty = busy >= thriftyFrom || r.next.Thrifty && busy >= calmBelow
+		r.next.UnderLoad = busy >= underLoadFrom || r.next.UnderLoad && busy >= calmBelow
 	}
 }
 

@@ -171,24 +171,24 @@ func TestARegionThatIsBusyAllOverMovesNothing(t *testing.T) {
 		m.busy = 0.8 + 0.2*w.rng.Float64()
 	}
 	want := w.plan.Successor()
-	want.Thrifty = true
+	want.UnderLoad = true
 	if w.run(time.Minute); !reflect.DeepEqual(w.plan, want) {
-		t.Fatalf("thrifty: %t; members: %v; %d copies", w.plan.Thrifty, w.plan.Members, w.copied)
+		t.Fatalf("under load: %t; members: %v; %d copies", w.plan.UnderLoad, w.plan.Members, w.copied)
 	}
 }
 
-func TestOnlyALargeAndBusyRegionIsThrifty(t *testing.T) {
+func TestOnlyALargeAndBusyRegionIsUnderLoad(t *testing.T) {
 	for _, nodes := range []int{4, 50} {
 		w := newRegion(t, nodes, 4, 16)
 		for _, step := range []struct {
-			busy    float64
-			thrifty bool
+			busy   float64
+			loaded bool
 		}{{0.3, false}, {0.5, true}, {0.3, true}, {0.2, false}} {
 			for _, m := range w.machines {
 				m.busy = step.busy
 			}
-			if w.run(time.Second); w.plan.Thrifty != (step.thrifty && nodes == 50) {
-				t.Errorf("%d nodes, %v busy: thrifty is %t", nodes, step.busy, w.plan.Thrifty)
+			if w.run(time.Second); w.plan.UnderLoad != (step.loaded && nodes == 50) {
+				t.Errorf("%d nodes, %v busy: under load is %t", nodes, step.busy, w.plan.UnderLoad)
 			}
 		}
 	}

@@ -45,10 +45,10 @@ func gistOf(p Part) map[event.Event]gist {
 
 func TestOnlyHotPartsAreCombinedAndNothingIsLost(t *testing.T) {
 	hot := hotEvents(10 * combineFrom)
-	sent := &stretch{parts: []Part{{Range: 1, Events: [][]event.Event{hotEvents(combineFrom - 1)}},
+	sent := &response{parts: []Part{{Range: 1, Events: [][]event.Event{hotEvents(combineFrom - 1)}},
 		{Range: 2, Events: [][]event.Event{hot[:777], hot[777:]}}, {Range: 3, Events: [][]event.Event{hotEvents(combineFrom)}}}}
 	for _, combine := range []bool{false, true} {
-		got, _, err := unmarshalStretch(sent.marshal(combine), nil)
+		got, _, err := unmarshalResponse(sent.marshal(combine), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -68,7 +68,7 @@ func TestOnlyHotPartsAreCombinedAndNothingIsLost(t *testing.T) {
 }
 
 func BenchmarkMarshalHotPart(b *testing.B) {
-	s := &stretch{parts: []Part{{Events: [][]event.Event{hotEvents(10 * combineFrom)}}}}
+	s := &response{parts: []Part{{Events: [][]event.Event{hotEvents(10 * combineFrom)}}}}
 	for name, combine := range map[string]bool{"plain": false, "combined": true} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

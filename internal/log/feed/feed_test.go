@@ -277,7 +277,7 @@ func TestOneNodeThatCannotCheckpointDoesNotHoldIntakeBack(t *testing.T) {
 
 func TestAStretchOfAFewBytesCannotClaimMuchMemory(t *testing.T) {
 	block := event.AppendBlock(nil, make([]event.Event, blockEvents))
-	if _, buf, err := unmarshalStretch(&feedpb.Stretch{Blocks: slices.Repeat([][]byte{block}, 5000)}, nil); err == nil {
+	if _, buf, err := unmarshalResponse(&feedpb.PullResponse{Blocks: slices.Repeat([][]byte{block}, 5000)}, nil); err == nil {
 		t.Fatalf("%d bytes became %d events", 5000*len(block), len(buf))
 	}
 }
@@ -299,14 +299,14 @@ func FuzzPull(f *testing.F) {
 	})
 }
 
-// FuzzStretch changes any fields of a true answer to a pull.
-func FuzzStretch(f *testing.F) {
-	f.Add(marshal(&feedpb.Stretch{Through: Position{1, 2, 3}.proto(), Ranges: []uint32{0, ranges}, Counts: []uint32{4, 6},
+// FuzzPullResponse changes any fields of a true answer to a pull.
+func FuzzPullResponse(f *testing.F) {
+	f.Add(marshal(&feedpb.PullResponse{Through: Position{1, 2, 3}.proto(), Ranges: []uint32{0, ranges}, Counts: []uint32{4, 6},
 		Blocks: [][]byte{event.AppendBlock(nil, eventsAt(1))}, Stranded: []uint32{1, 1, ranges}, Leader: "x"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s := newStage(1)
 		s.Lose = func(_, _ actor.Addr, msg proto.Message) bool {
-			answer, ok := msg.(*feedpb.Stretch)
+			answer, ok := msg.(*feedpb.PullResponse)
 			return ok && proto.UnmarshalOptions{Merge: true}.Unmarshal(data, answer) != nil
 		}
 		s.Run(150 * time.Millisecond)

@@ -103,11 +103,11 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 		return
 	}
 	switch msg := msg.(type) {
-	case *stretch:
+	case *response:
 		f.take(from, msg)
 		msg.release()
-	case *feedpb.Stretch:
-		s, buf, err := unmarshalStretch(msg, f.buf)
+	case *feedpb.PullResponse:
+		s, buf, err := unmarshalResponse(msg, f.buf)
 		if f.buf = buf; err == nil {
 			f.take(from, s)
 		}
@@ -192,7 +192,7 @@ func (f *Follower) sendPull(s event.Shard, l *lane) {
 
 // take applies the first answer to a pull. A range takes part only if it has
 // been waiting on that very pull, which is what makes delivery exactly once.
-func (f *Follower) take(from actor.Addr, answer *stretch) {
+func (f *Follower) take(from actor.Addr, answer *response) {
 	s, src := from.Shard, &f.shards[from.Shard]
 	laneIndex := slices.IndexFunc(src.lanes[:], func(l lane) bool { return l.pull != nil && l.pull.Id == answer.id })
 	if laneIndex < 0 {
@@ -247,7 +247,7 @@ func (f *Follower) take(from actor.Addr, answer *stretch) {
 	f.afterTake(from, laneIndex, asked, answer, len(frame.Parts) > 0)
 }
 
-func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer *stretch, moved bool) {
+func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer *response, moved bool) {
 	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
 	f.last[s].leader = answer.leader
 	if answer.head < now-timing.Late && from.Node == src.replica() {
@@ -277,7 +277,7 @@ func (f *Follower) pullAgain(s event.Shard, laneIndex int, rest time.Duration) {
 	}
 	l := &f.shards[s].lanes[laneIndex]
 	l.resting = true
-	f.env.After(rest/2+time.Duration(f.env.Rand().Int64N(int64(rest))), func() { // so that the shards' stretches come apart
+	f.env.After(rest/2+time.Duration(f.env.Rand().Int64N(int64(rest))), func() { // so that the shards' responses come apart
 		l.resting = false
 		f.startPull(s, laneIndex)
 	})
@@ -285,7 +285,7 @@ func (f *Follower) pullAgain(s event.Shard, laneIndex int, rest time.Duration) {
 
 // restAfter lets a replay have only the cores that live work leaves, here and at the log.
 // It runs in the actors that feed the serving ranges, so it can't give way between short steps as a load does.
-func (f *Follower) restAfter(asked lane, answer *stretch) time.Duration {
+func (f *Follower) restAfter(asked lane, answer *response) time.Duration {
 	urgent := func(p Part) bool { _, followed := f.find(p.Range); return followed && !f.sink.CanWait(p.Range) }
 	if slices.ContainsFunc(answer.parts, urgent) || max(float64(answer.busy), f.sink.Busy()) < actor.BusyEnough {
 		return 0

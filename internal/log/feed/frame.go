@@ -26,7 +26,7 @@ type Position struct {
 
 func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }
 
-// Frame is the next stretch of one shard's log, for some of a node's ranges.
+// Frame is the next run of one shard's log, for some of a node's ranges.
 type Frame struct {
 	Shard   event.Shard
 	Through Position     // where each Part's range stands once the Part is applied

@@ -15,15 +15,15 @@ import (
 const (
 	// messagesPerBeat is the most that pulls and their answers may cost one node.
 	messagesPerBeat = 70
-	// In a thrifty region they may cost only thriftyPerBeat, as far as that keeps the pace within thriftyPace.
-	thriftyPerBeat, thriftyPace = 20, 4
+	// In a region under load they may cost only loadedPerBeat, as far as that keeps the pace within loadedPace.
+	loadedPerBeat, loadedPace = 20, 4
 	// From this many members the same holds however idle they are, as pulls are then much of what the region costs.
-	alwaysThriftyFrom = 100
+	alwaysLoadedFrom = 100
 )
 
 // hedgeAfter returns how long a pull goes unanswered before it also goes to the next replica.
 func (f *Follower) hedgeAfter() time.Duration {
-	if f.plan.Thrifty {
+	if f.plan.UnderLoad {
 		return 400 * time.Millisecond
 	}
 	return 250 * time.Millisecond
@@ -48,8 +48,8 @@ func paceOf(p *plan.Plan) int {
 	logsPerNode := 1 + (plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1)
 	messages := logsPerNode*max(len(readers)-plan.Copies, 0) + 2*min(len(p.Shards), len(readers))
 	pace := 1 + messages/messagesPerBeat
-	if p.Thrifty || len(p.Members) >= alwaysThriftyFrom {
-		return max(pace, min(1+messages/thriftyPerBeat, thriftyPace))
+	if p.UnderLoad || len(p.Members) >= alwaysLoadedFrom {
+		return max(pace, min(1+messages/loadedPerBeat, loadedPace))
 	}
 	return pace
 }
@@ -65,17 +65,17 @@ func rankReplicas(p *plan.Plan, s event.Shard, self string, pace int) []string {
 	leader, followers := wanted[0], wanted[1:]
 	crowded := 2*len(p.Members) > pace*messagesPerBeat
 	// spared replicas should feed nobody, not even their own node.
-	spared := func(node string, m *plan.Member) bool {
-		return len(p.Members) >= plan.RolesApartFrom && (node == leader || !crowded && outpaced(p, m, followers))
+	spared := func(node string) bool {
+		return len(p.Members) >= plan.RolesApartFrom && (node == leader || !crowded && p.Outpaced(s, node))
 	}
 	const own, usual, lastResort, down = 0, 1, 2, 3
 	rank := func(node string) int {
 		switch member, _ := p.Member(node); {
-		case node == self && !spared(node, &member):
+		case node == self && !spared(node):
 			return own
 		case node != self && member.Down:
 			return down
-		case !crowded && spared(node, &member):
+		case !crowded && spared(node):
 			return lastResort
 		}
 		return usual
@@ -94,11 +94,4 @@ func spread(reader, leader string, followers []string, crowded bool) []string {
 		return slices.Insert(nodes, min(len(nodes), 1), leader)
 	}
 	return append(nodes, leader)
-}
-
-func outpaced(p *plan.Plan, m *plan.Member, followers []string) bool {
-	return slices.ContainsFunc(followers, func(name string) bool {
-		other, _ := p.Member(name)
-		return other.Outpaces(m)
-	})
 }

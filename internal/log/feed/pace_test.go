@@ -56,12 +56,12 @@ func TestThePaceAllowsForNodesThatFollowTwoLogs(t *testing.T) {
 	}
 }
 
-func TestAThriftyRegionPullsLessOftenButNoLessThanItMust(t *testing.T) {
+func TestARegionUnderLoadPullsLessOftenButNoLessThanItMust(t *testing.T) {
 	for readers, want := range map[int][2]int{7: {1, 1}, 47: {2, 4}, 120: {4, 4}, 400: {7, 7}} {
 		p := regionOf(readers, min(readers/3, 15))
 		usual := paceOf(p)
-		if p.Thrifty = true; [2]int{usual, paceOf(p)} != want {
-			t.Errorf("%d readers pull every %d beats, and every %d when thrifty", readers, usual, paceOf(p))
+		if p.UnderLoad = true; [2]int{usual, paceOf(p)} != want {
+			t.Errorf("%d readers pull every %d beats, and every %d under load", readers, usual, paceOf(p))
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 const (
 	nodesPerReportPeriod = 50
 	// A range that lags more than this no longer keeps the log from being trimmed.
-	waitForLaggard event.Millis = 5 * 60 * 1000
+	waitForLaggard event.Millis = event.Millis(timing.Lately / time.Millisecond)
 )
 
 // reporter is the part of a Follower that tells the leaders about its node.

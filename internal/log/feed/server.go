@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// A stretch ends after the entry that takes it past either of these. Of an
+	// A response ends after the entry that takes it past either of these. Of an
 	// entry that was split already, only the events that are asked for count.
-	maxStretchEvents  = 128 << 10
-	maxStretchEntries = 1024
-	usualEntries      = 5
+	maxResponseEvents  = 128 << 10
+	maxResponseEntries = 1024
+	usualEntries       = 5
 	// So many events are passed over for the cost of splitting one.
 	siftGain = 4
 	// Recent entries are kept split by range, for other nodes to share.
@@ -141,9 +141,9 @@ type reader struct {
 	Part
 }
 
-func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
+func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	extent := s.log.Extent()
-	answer := &stretch{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader}
+	answer := &response{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader}
 	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
@@ -171,7 +171,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	}
 	wanted := s.wanted(readers)
 	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
-	for entries, events := 0, 0; entries < maxStretchEntries && events < maxStretchEvents; entries++ {
+	for entries, events := 0, 0; entries < maxResponseEntries && events < maxResponseEvents; entries++ {
 		next, ok := s.log.Next(max(from, answer.through.Closed))
 		if !ok || next.Incarnation != s.incarnation {
 			break
@@ -218,7 +218,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *stretch {
 	return answer
 }
 
-func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *stretch) []reader {
+func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []reader {
 	readers := s.scratch[:0]
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)

@@ -18,7 +18,7 @@ const (
 	// A replica this many entries behind the commit index counts as level.
 	levelWithin = 8
 	// Leadership goes to the preferred node only once it has been level this long.
-	steadyFor = 2 * time.Second
+	steadyFor = 2 * timing.Silence
 )
 
 // membership is the part of a Group that knows who is in it.

@@ -16,8 +16,6 @@ const (
 	maxWaitingBytes     = 16 << 20
 	// An event that is already stored is only compared, which costs a small part of counting it.
 	duplicateDiscount = 8
-	// A flood gives way to a backlog from the twin of up to this, which it is likely to have caused. That of a cut takes too long.
-	shortBacklog = 10 * time.Second
 )
 
 // intake holds the requests that wait for the next entry.
@@ -101,7 +99,8 @@ func (l *leader) regulate() {
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		twinBehindHere := l.tip.closed - l.tip.twinClosed
-		twinWaits := twinBehindHere < millis(shortBacklog) && l.received-l.tip.twinClosed > timing.Lagging
+		// A flood gives way to a short backlog from the twin, which it is likely to have caused. That of a cut takes too long.
+		twinWaits := twinBehindHere < timing.Replaying && l.received-l.tip.twinClosed > timing.Lagging
 		p.hogging, p.strained = next.Backlog.bytes, twinWaits || l.readers.Strained(l.tip.pairing.GetIncarnation())
 	}
 	l.throttle.beat(timing.Beat, p)

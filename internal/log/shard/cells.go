@@ -8,11 +8,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// A range's cells are fetched again for those that have left memory, and soon after a refusal for those that came by other shards.
-	refreshCellsEvery, refreshAfterRefusal, askAgainAfter = time.Minute, 3 * time.Second, 500 * time.Millisecond
+	refreshCellsEvery, refreshAfterRefusal, askAgainAfter = time.Minute, 3 * timing.Report, timing.Silence / 2
 	// maxCellsAsked bounds the sets that are asked for at once.
 	maxCellsAsked = 512 << 10
 	// maxCuts bounds the spans that one request becomes when events are left out of it. A resend gets further.

@@ -175,37 +175,13 @@ func (s *Shard) notLeading() error {
 	return err
 }
 
-// wish returns the plan's placement, with nodes that are too busy to lead put last.
-func (s *Shard) wish() plan.Shard {
-	wish := s.view.Local.Shards[s.env.Self().Shard]
-	var fit, unfit []string
-	for _, node := range wish.Nodes {
-		if m, _ := s.view.Local.Member(node); m.Warming {
-			unfit = append(unfit, node)
-		} else {
-			fit = append(fit, node)
-		}
-	}
-	wish.Nodes = append(fit, unfit...)
-	return wish
-}
-
-// down returns the log's nodes that the plan has as silent or stopping.
-func (s *Shard) down() (nodes []string) {
-	for _, node := range s.view.Local.Shards[s.env.Self().Shard].Nodes {
-		if m, _ := s.view.Local.Member(node); m.Down {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
-}
-
 func (s *Shard) setView(view *plan.View) {
 	first := s.view == nil
 	s.view = view
 	if s.replica != nil {
-		s.group.SetWish(s.wish())
-		s.group.SetDown(s.down())
+		wish, down := view.Local.Succession(s.env.Self().Shard)
+		s.group.SetWish(wish)
+		s.group.SetDown(down)
 	}
 	if s.awake {
 		return
@@ -249,8 +225,9 @@ func (s *Shard) open() {
 			s.env.Logger().Warn("the log is damaged on this disk; the replica needs another that has the lost entries", "dir", s.Dir)
 		}
 		s.checkDisk()
-		r.group.SetDown(s.down())
-		r.group.Start(s.env, s, s.wish())
+		wish, down := s.view.Local.Succession(s.env.Self().Shard)
+		r.group.SetDown(down)
+		r.group.Start(s.env, s, wish)
 		s.tick(r, 0)
 	})
 }

@@ -1,20 +1,24 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
 
 const (
 	// The delay is how far the commits or the ranges are behind. Up to calmDelay
 	// intake may grow fast, and up to easeFrom slowly; at easeTo it has stopped.
 	// From overloadDelay, requests that would have to wait are refused instead.
-	calmDelay, overloadDelay = 250 * time.Millisecond, time.Second
-	easeFrom, easeTo         = 400 * time.Millisecond, 1200 * time.Millisecond
+	calmDelay, overloadDelay = time.Duration(timing.Lagging) * time.Millisecond, time.Duration(timing.Overloaded) * time.Millisecond
+	easeFrom, easeTo         = overloadDelay * 2 / 5, overloadDelay * 6 / 5
 	boldGain, waryGain       = 3, 1.5
 	// For this long after an overload, a calm is taken for a lull in it.
 	warySpan = 10 * time.Second
 
 	// Against a flood, intake stops once the lag is strictTo above the least that it has been,
 	// which is forgotten at one part in lagDrift of the passing time. A flood is over after strictSpan.
-	strictTo, strictSpan, lagDrift = 500 * time.Millisecond, time.Second, 100
+	strictTo, strictSpan, lagDrift = time.Duration(timing.Late) * time.Millisecond, timing.Report, 100
 	strainedGain                   = 0.25
 
 	// The usual rate is that of the last usualSpan, but at least leastUsualRate bytes a second.

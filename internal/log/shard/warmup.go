@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -16,7 +17,6 @@ const (
 	warmupSpan  = 400 * time.Millisecond
 	leastWarmup = 64 << 10  // a new connection takes this much at once anyway
 	mostWarmup  = 256 << 10 // a shipment may have to wait behind it
-	warmupEvery = 5 * time.Minute
 )
 
 // warmLinks keeps a connection open from every replica to each of the twin's.
@@ -46,7 +46,7 @@ type warmup struct {
 }
 
 func (s *Shard) sendWarmups() {
-	maps.DeleteFunc(s.warmups, func(_ string, b warmup) bool { return s.env.Uptime()-b.at > warmupEvery })
+	maps.DeleteFunc(s.warmups, func(_ string, b warmup) bool { return s.env.Uptime()-b.at > timing.Lately })
 	for _, node := range s.twinReplicas() {
 		if due := s.warmupFor(node, 2*s.warmups[node].bytes); due != nil {
 			s.env.Send(s.twinAt(node), &shardpb.Knock{Warmup: due})

@@ -14,7 +14,7 @@ const (
 	lateBy = timing.Fresh / 4
 	// recovery is how long a replica must go without being late before it takes a lease from
 	// another. A holder needs half as long, so one that was late together with its standby keeps it.
-	recovery = 10 * time.Second
+	recovery = timing.Gone
 )
 
 // fitness judges a replica by the stamp of its last grant, which tells how far the log has got

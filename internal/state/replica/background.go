@@ -2,14 +2,14 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // longestInBackground is for how long a copy lets live work go first, from when its load
 // is asked for. The logs are kept for it meanwhile, but not for ever.
-const longestInBackground = 2 * time.Minute
+const longestInBackground = 4 * timing.Restart
 
 // noteWhoServes follows the plan. One from before a restart can't say who
 // serves a range now, and is known by its not having this node warming.

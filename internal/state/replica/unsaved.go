@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// behindBy is how far behind the clock a serving range is when its node is overloaded.
-	behindBy event.Millis = 750
-
 	// Unsaved events may take unsavedPercent of the ranges' memory, so that
 	// a small node stays small in an overload. At a steady rate they take a twentieth.
 	unsavedPercent = 30
@@ -21,7 +18,7 @@ const (
 
 // warnIfBehind has checkpoints start early enough to end on time.
 func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
-	behind := func(r *running) bool { return r.serving && now-r.at.Least() > behindBy }
+	behind := func(r *running) bool { return r.serving && now-r.at.Least() > timing.Stale }
 	if uptime-h.warnedAt >= timing.Report && slices.ContainsFunc(h.running, behind) {
 		h.warnedAt = uptime
 		h.tellManager(checkpoint.Behind{})

@@ -141,7 +141,7 @@ type Pull struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Cursors []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	// The node can read Stretch.repeats.
+	// The node can read PullResponse.repeats.
 	Combine bool `protobuf:"varint,3,opt,name=combine,proto3" json:"combine,omitempty"`
 	// Of the shard that keeps the register: the node's copy of it.
 	Register      *registerpb.Have `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
@@ -208,7 +208,7 @@ func (x *Pull) GetRegister() *registerpb.Have {
 }
 
 // Answers a Pull.
-type Stretch struct {
+type PullResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Through *Position              `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
@@ -239,20 +239,20 @@ type Stretch struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Stretch) Reset() {
-	*x = Stretch{}
+func (x *PullResponse) Reset() {
+	*x = PullResponse{}
 	mi := &file_twinsurge_feed_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Stretch) String() string {
+func (x *PullResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Stretch) ProtoMessage() {}
+func (*PullResponse) ProtoMessage() {}
 
-func (x *Stretch) ProtoReflect() protoreflect.Message {
+func (x *PullResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_feed_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -264,110 +264,110 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
-func (*Stretch) Descriptor() ([]byte, []int) {
+// Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
+func (*PullResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Stretch) GetId() uint64 {
+func (x *PullResponse) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Stretch) GetThrough() *Position {
+func (x *PullResponse) GetThrough() *Position {
 	if x != nil {
 		return x.Through
 	}
 	return nil
 }
 
-func (x *Stretch) GetHead() int64 {
+func (x *PullResponse) GetHead() int64 {
 	if x != nil {
 		return x.Head
 	}
 	return 0
 }
 
-func (x *Stretch) GetRanges() []uint32 {
+func (x *PullResponse) GetRanges() []uint32 {
 	if x != nil {
 		return x.Ranges
 	}
 	return nil
 }
 
-func (x *Stretch) GetCounts() []uint32 {
+func (x *PullResponse) GetCounts() []uint32 {
 	if x != nil {
 		return x.Counts
 	}
 	return nil
 }
 
-func (x *Stretch) GetBlocks() [][]byte {
+func (x *PullResponse) GetBlocks() [][]byte {
 	if x != nil {
 		return x.Blocks
 	}
 	return nil
 }
 
-func (x *Stretch) GetStranded() []uint32 {
+func (x *PullResponse) GetStranded() []uint32 {
 	if x != nil {
 		return x.Stranded
 	}
 	return nil
 }
 
-func (x *Stretch) GetRebuiltFrom() int64 {
+func (x *PullResponse) GetRebuiltFrom() int64 {
 	if x != nil {
 		return x.RebuiltFrom
 	}
 	return 0
 }
 
-func (x *Stretch) GetLeader() string {
+func (x *PullResponse) GetLeader() string {
 	if x != nil {
 		return x.Leader
 	}
 	return ""
 }
 
-func (x *Stretch) GetLate() []uint64 {
+func (x *PullResponse) GetLate() []uint64 {
 	if x != nil {
 		return x.Late
 	}
 	return nil
 }
 
-func (x *Stretch) GetSteps() []*leasepb.Step {
+func (x *PullResponse) GetSteps() []*leasepb.Step {
 	if x != nil {
 		return x.Steps
 	}
 	return nil
 }
 
-func (x *Stretch) GetNotices() [][]byte {
+func (x *PullResponse) GetNotices() [][]byte {
 	if x != nil {
 		return x.Notices
 	}
 	return nil
 }
 
-func (x *Stretch) GetRegister() *registerpb.Update {
+func (x *PullResponse) GetRegister() *registerpb.Update {
 	if x != nil {
 		return x.Register
 	}
 	return nil
 }
 
-func (x *Stretch) GetBusy() float32 {
+func (x *PullResponse) GetBusy() float32 {
 	if x != nil {
 		return x.Busy
 	}
 	return 0
 }
 
-func (x *Stretch) GetRepeats() []*Repeats {
+func (x *PullResponse) GetRepeats() []*Repeats {
 	if x != nil {
 		return x.Repeats
 	}
@@ -377,7 +377,7 @@ func (x *Stretch) GetRepeats() []*Repeats {
 // How many more there were like some of a range's events: see event.Repeat.
 type Repeats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A place in Stretch.ranges.
+	// A place in PullResponse.ranges.
 	Part uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	// Places among that range's events, and the times of each.
 	Events        []uint32 `protobuf:"varint,2,rep,packed,name=events,proto3" json:"events,omitempty"`
@@ -452,7 +452,7 @@ type Progress struct {
 	// Ranges that are being loaded, and will then read on from there.
 	Loading []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
 	Room    *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
-	// As in Stretch, for this node or the replica that feeds it, whichever is busier.
+	// As in PullResponse, for this node or the replica that feeds it, whichever is busier.
 	Busy          float32 `protobuf:"fixed32,9,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -769,8 +769,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x12\x18\n" +
 	"\acombine\x18\x03 \x01(\bR\acombine\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xda\x03\n" +
-	"\aStretch\x12\x0e\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xdf\x03\n" +
+	"\fPullResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\x03R\x04head\x12\x16\n" +
@@ -837,7 +837,7 @@ var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Position)(nil),          // 0: twinsurge.feed.Position
 	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
 	(*Pull)(nil),              // 2: twinsurge.feed.Pull
-	(*Stretch)(nil),           // 3: twinsurge.feed.Stretch
+	(*PullResponse)(nil),      // 3: twinsurge.feed.PullResponse
 	(*Repeats)(nil),           // 4: twinsurge.feed.Repeats
 	(*Progress)(nil),          // 5: twinsurge.feed.Progress
 	(*Room)(nil),              // 6: twinsurge.feed.Room
@@ -851,10 +851,10 @@ var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1,  // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
 	9,  // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
-	0,  // 3: twinsurge.feed.Stretch.through:type_name -> twinsurge.feed.Position
-	10, // 4: twinsurge.feed.Stretch.steps:type_name -> twinsurge.lease.Step
-	11, // 5: twinsurge.feed.Stretch.register:type_name -> twinsurge.register.Update
-	4,  // 6: twinsurge.feed.Stretch.repeats:type_name -> twinsurge.feed.Repeats
+	0,  // 3: twinsurge.feed.PullResponse.through:type_name -> twinsurge.feed.Position
+	10, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
+	11, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
+	4,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
 	1,  // 7: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
 	1,  // 8: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
 	1,  // 9: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor

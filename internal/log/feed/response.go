@@ -11,8 +11,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 )
 
-// stretch answers a Pull. Within a node it is passed as it is, uncopied.
-type stretch struct {
+// response answers a Pull. Within a node it is passed as it is, uncopied.
+type response struct {
 	id          uint64
 	head        event.Millis
 	through     Position
@@ -29,7 +29,7 @@ type stretch struct {
 var spareParts spares[[]Part]
 
 // release ends the use of the parts.
-func (s *stretch) release() {
+func (s *response) release() {
 	for _, entry := range s.borrowed {
 		entry.batches, entry.steps, entry.notices = nil, nil, nil
 		spareSplits.give(entry)
@@ -41,8 +41,8 @@ func (s *stretch) release() {
 	s.parts, s.borrowed, s.room = nil, nil, nil
 }
 
-func (s *stretch) marshal(combine bool) *feedpb.Stretch {
-	pb := &feedpb.Stretch{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
+func (s *response) marshal(combine bool) *feedpb.PullResponse {
+	pb := &feedpb.PullResponse{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
 		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
@@ -81,7 +81,7 @@ type blockWriter struct {
 
 var blockWriters = sync.Pool{New: func() any { return new(blockWriter) }}
 
-func (w *blockWriter) add(pb *feedpb.Stretch, events []event.Event) {
+func (w *blockWriter) add(pb *feedpb.PullResponse, events []event.Event) {
 	for len(events) > 0 {
 		copied := copy(w.events[w.n:], events)
 		if events, w.n = events[copied:], w.n+copied; w.n == blockEvents {
@@ -91,7 +91,7 @@ func (w *blockWriter) add(pb *feedpb.Stretch, events []event.Event) {
 }
 
 // addCombined returns how many of the count events it added. The others are in pb.Repeats.
-func (w *blockWriter) addCombined(pb *feedpb.Stretch, runs [][]event.Event, count int) int {
+func (w *blockWriter) addCombined(pb *feedpb.PullResponse, runs [][]event.Event, count int) int {
 	c := spareCombiners.take()
 	defer spareCombiners.give(c)
 	c.combine(runs, count)
@@ -106,7 +106,7 @@ func (w *blockWriter) addCombined(pb *feedpb.Stretch, runs [][]event.Event, coun
 	return len(c.events)
 }
 
-func (w *blockWriter) flush(pb *feedpb.Stretch) {
+func (w *blockWriter) flush(pb *feedpb.PullResponse) {
 	if w.n > 0 {
 		w.packed, w.n = event.AppendBlock(w.packed[:0], w.events[:w.n]), 0
 		pb.Blocks = append(pb.Blocks, slices.Clone(w.packed))
@@ -116,23 +116,23 @@ func (w *blockWriter) flush(pb *feedpb.Stretch) {
 // blockEvents keeps a block's columns in the processor's cache.
 const blockEvents = 2048
 
-// maxUnpacked is far more events than a stretch and its last entry can hold. It
+// maxUnpacked is far more events than a response and its last entry can hold. It
 // keeps a few bytes from claiming much memory.
 const maxUnpacked = 8 << 20
 
-var errBadStretch = errors.New("malformed stretch of log")
+var errBadResponse = errors.New("malformed response of log")
 
-// unmarshalStretch unpacks the events into buf, and returns that too.
-func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.Event, error) {
-	s := &stretch{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
+// unmarshalResponse unpacks the events into buf, and returns that too.
+func unmarshalResponse(pb *feedpb.PullResponse, buf []event.Event) (*response, []event.Event, error) {
+	s := &response{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
 		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, busy: pb.Busy, register: pb.Register}
 	if buf = buf[:0]; len(pb.Blocks) > maxUnpacked/blockEvents {
-		return nil, buf, errBadStretch
+		return nil, buf, errBadResponse
 	}
 	for _, block := range pb.Blocks {
 		n, err := event.BlockLen(block)
 		if err != nil || n > blockEvents {
-			return nil, buf, errBadStretch
+			return nil, buf, errBadResponse
 		}
 		if buf, err = event.DecodeBlock(buf, block); err != nil {
 			return nil, buf, err
@@ -141,7 +141,7 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 	rest, late, steps := buf, pb.Late, pb.Steps
 	for i, r := range pb.Ranges {
 		if i >= len(pb.Counts) || int(pb.Counts[i]) > len(rest) {
-			return nil, buf, errBadStretch
+			return nil, buf, errBadResponse
 		}
 		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}}
 		late = late[copy(part.Late[:], late):]
@@ -155,7 +155,7 @@ func unmarshalStretch(pb *feedpb.Stretch, buf []event.Event) (*stretch, []event.
 	}
 	for _, repeats := range pb.Repeats {
 		if int(repeats.Part) >= len(s.parts) || !s.parts[repeats.Part].setRepeats(repeats) {
-			return nil, buf, errBadStretch
+			return nil, buf, errBadResponse
 		}
 	}
 	return s, buf, nil

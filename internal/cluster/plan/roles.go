@@ -1,0 +1,47 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Which of a log's replicas leads and which feed the ranges follows from the planner's order and its
+// marks on the members. The planner counts its costs by the same rules, and nodes have none of their own.
+
+// From RolesApartFrom members, a log's leader feeds no ranges, and nor does a follower
+// that the other outpaces. Either would have to unpack the whole log, even for its own node's.
+const RolesApartFrom = 8
+
+// Outpaces reports whether m is so much faster than a log's other follower that it
+// should feed all the ranges. The other then only votes, and nobody waits for it.
+func (m *Member) Outpaces(other *Member) bool { return other.Speed() < 0.7*m.Speed() }
+
+// Outpaced reports whether another follower of a log outpaces that node.
+func (p *Plan) Outpaced(s event.Shard, node string) bool {
+	m, _ := p.Member(node)
+	return slices.ContainsFunc(p.Shards[s].Nodes[1:], func(name string) bool {
+		other, _ := p.Member(name)
+		return other.Outpaces(&m)
+	})
+}
+
+// Succession returns a log's placement with its Nodes in the order in which they should lead,
+// which puts last those that are warming, and names those that are down.
+func (p *Plan) Succession(s event.Shard) (wish Shard, down []string) {
+	var ready, warming []string
+	for _, node := range p.Shards[s].Nodes {
+		m, _ := p.Member(node)
+		if m.Warming {
+			warming = append(warming, node)
+		} else {
+			ready = append(ready, node)
+		}
+		if m.Down {
+			down = append(down, node)
+		}
+	}
+	wish = p.Shards[s]
+	wish.Nodes = append(ready, warming...)
+	return wish, down
+}
