@@ -47,6 +47,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [history](history.md) | Where every publication is kept, and what that costs |
 | [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
 | [targets](targets.md) | How a rule's own formula and its deadband are bounded and kept current |
+| [tidying](tidying.md) | Which timings are derived from the promises and which are not, and the words that were replaced |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
