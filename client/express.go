@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,29 @@ import (
 type expressClient struct {
 	apiv1connect.SurgeClient
 	pool *express.Pool
+	node *node
+}
+
+// rest is a node's request to be sent no reads for a while, as it is starting.
+type rest struct {
+	until time.Time
+	why   *Error
+}
+
+// tryRead repeats a starting node's refusal without asking it. In an outage reads pile
+// up, and refusing them all would leave the node little time to load its ranges.
+func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.Method, req *connect.Request[Req],
+	overHTTP func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) (*connect.Response[Res], error) {
+	if r := e.node.rest.Load(); r != nil && time.Now().Before(r.until) {
+		return nil, r.why
+	}
+	res, err := tryExpress(ctx, e.pool, method, req, overHTTP)
+	if err != nil {
+		if why := errorFrom(e.node, err); why.Reason == Unavailable && why.RetryAfter > 0 {
+			e.node.rest.Store(&rest{time.Now().Add(why.RetryAfter), why})
+		}
+	}
+	return res, err
 }
 
 func tryExpress[Req, Res any](ctx context.Context, pool *express.Pool, method express.Method, req *connect.Request[Req],
@@ -32,19 +56,19 @@ func (e expressClient) Send(ctx context.Context, req *connect.Request[apiv1.Send
 }
 
 func (e expressClient) GetCell(ctx context.Context, req *connect.Request[apiv1.GetCellRequest]) (*connect.Response[apiv1.Cell], error) {
-	return tryExpress(ctx, e.pool, express.GetCell, req, e.SurgeClient.GetCell)
+	return tryRead(ctx, e, express.GetCell, req, e.SurgeClient.GetCell)
 }
 
 func (e expressClient) ReadCells(ctx context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
-	return tryExpress(ctx, e.pool, express.ReadCells, req, e.SurgeClient.ReadCells)
+	return tryRead(ctx, e, express.ReadCells, req, e.SurgeClient.ReadCells)
 }
 
 func (e expressClient) GetMultiplier(ctx context.Context, req *connect.Request[apiv1.GetMultiplierRequest]) (*connect.Response[apiv1.Multiplier], error) {
-	return tryExpress(ctx, e.pool, express.GetMultiplier, req, e.SurgeClient.GetMultiplier)
+	return tryRead(ctx, e, express.GetMultiplier, req, e.SurgeClient.GetMultiplier)
 }
 
 func (e expressClient) ReadMultipliers(ctx context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
-	return tryExpress(ctx, e.pool, express.ReadMultipliers, req, e.SurgeClient.ReadMultipliers)
+	return tryRead(ctx, e, express.ReadMultipliers, req, e.SurgeClient.ReadMultipliers)
 }
 
 func (e expressClient) GetRoutes(ctx context.Context, req *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,7 @@ type node struct {
 
 	lane   lane
 	shared sharedReads
+	rest   atomic.Pointer[rest]
 }
 
 // uncompressed keeps nodes from spending CPU on compressing small answers.
@@ -34,12 +36,14 @@ func (c *Client) nodeAt(url string) *node {
 	defer c.mu.Unlock()
 	if c.nodes[url] == nil {
 		pool := &express.Pool{URL: url, HTTP: c.calls, Life: c.life}
-		c.nodes[url] = &node{url: url, pool: pool, lane: lane{window: firstWindow}, api: sync.OnceValue(func() apiv1connect.SurgeClient {
-			return expressClient{apiv1connect.NewSurgeClient(c.calls, url, uncompressed), pool}
-		})}
-		c.nodes[url].Health = route.Health{Life: c.life, Ping: func(ctx context.Context) error { return c.ping(ctx, url) },
+		n := &node{url: url, pool: pool, lane: lane{window: firstWindow}}
+		n.api = sync.OnceValue(func() apiv1connect.SurgeClient {
+			return expressClient{apiv1connect.NewSurgeClient(c.calls, url, uncompressed), pool, n}
+		})
+		n.Health = route.Health{Life: c.life, Ping: func(ctx context.Context) error { return c.ping(ctx, url) },
 			Overdue: c.cfg.Patience*2/3 + 1, Limit: max(time.Second, c.cfg.Patience)}
-		c.prepareSharing(c.nodes[url])
+		c.prepareSharing(n)
+		c.nodes[url] = n
 	}
 	return c.nodes[url]
 }

@@ -119,7 +119,7 @@ func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portio
 		switch {
 		case err == nil:
 			shared <- portions[0]
-		case errorFrom(n, err).Reason == Overloaded:
+		case errorFrom(n, err).Reason == Overloaded || errorFrom(n, err).RetryAfter > 0:
 			shared <- portion[T]{err: err}
 		default:
 			shared <- portion[T]{}

@@ -40,6 +40,8 @@ type Config struct {
 	Pricing apiv1connect.PricingHandler
 	// Ready says why the node can't take events yet, or returns nil.
 	Ready func() error
+	// Starting reports whether reads should leave the node to load its first ranges. It may be nil.
+	Starting func() bool
 	// PeerDial opens connections to other nodes. It may be nil.
 	PeerDial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Credentials secure those connections and the client port, unless nil.

@@ -22,24 +22,29 @@ type unloaded struct{ State }
 func (unloaded) Read(event.Cell, event.Second, *replica.Reading) error { return errElsewhere }
 
 func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
-	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, func(c *Config) { c.State, c.Admission = unloaded{c.State}, admission.New(4, 1<<20) })
-		n, loading := w.nodes[0][0], w.view[0].Successor()
-		for i := range loading.Members {
-			loading.Members[i].Warming = true
-		}
-		n.SetView(&plan.View{Local: loading})
-		const most = 4000 // a tenth of four cores, at 100 µs each
-		for start, refusals := time.Now(), 0; time.Since(start) < time.Second; refusals++ {
-			res, body := n.curl(t, "/v1/cells/"+testCell.String(), "")
-			if res.StatusCode != http.StatusServiceUnavailable || refusals > 0 && res.Header.Get("Retry-After") != "1" {
-				t.Fatal(res.Status, res.Header, body)
+	// Only a node that has nothing to give sends readers away: the client library then asks it for no cell at all.
+	for starting, retryAfter := range map[bool]string{true: "1", false: ""} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w := newWorld(t, func(c *Config) {
+				c.State, c.Admission, c.Starting = unloaded{c.State}, admission.New(4, 1<<20), func() bool { return starting }
+			})
+			n, loading := w.nodes[0][0], w.view[0].Successor()
+			for i := range loading.Members {
+				loading.Members[i].Warming = true
 			}
-			if refusals > most+2 {
-				t.Fatalf("a client that comes straight back was refused %d times in %v", refusals, time.Since(start))
+			n.SetView(&plan.View{Local: loading})
+			const most = 4000 // a tenth of four cores, at 100 µs each
+			for start, refusals := time.Now(), 0; time.Since(start) < time.Second; refusals++ {
+				res, body := n.curl(t, "/v1/cells/"+testCell.String(), "")
+				if res.StatusCode != http.StatusServiceUnavailable || res.Header.Get("Retry-After") != retryAfter {
+					t.Fatal(res.Status, res.Header, body)
+				}
+				if refusals > most+2 {
+					t.Fatalf("a client that comes straight back was refused %d times in %v", refusals, time.Since(start))
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 // unpublished is the state of a node that has started in a cut, and waits for its twin.

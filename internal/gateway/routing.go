@@ -36,9 +36,12 @@ type choice struct {
 	cold bool
 }
 
-// errLoading sends the reader away for a while: its retries would take those cores too.
-var errLoading = &refusal.Error{Reason: refusal.Unavailable, Wait: 500 * time.Millisecond,
-	Message: "the replicas of the cell's range are still loading: try again in a second, or ask the other region"}
+var errLoading = refusal.New(refusal.Unavailable, "the replicas of the cell's range are still loading: try again in a second, or ask the other region")
+
+// errStarting is the only Unavailable with a Retry-After, which so holds for every read at
+// this node. Searching for answers, or even refusing each retry, would take most of the cores that loading needs.
+var errStarting = &refusal.Error{Reason: refusal.Unavailable, Wait: 500 * time.Millisecond,
+	Message: "this node is loading ranges that its region is waiting for, and serves none yet: ask another node or the other region, or try again in a second"}
 
 // SetView tells the gateway where things live now.
 func (g *Gateway) SetView(v *plan.View) {

@@ -77,6 +77,9 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
+	if d.priority == admission.Read && d.gateway.Starting != nil && d.gateway.Starting() {
+		return v, errStarting
+	}
 	if !d.stream {
 		if refused := d.gateway.Admission.Enter(v.flow(), v.start); refused != nil {
 			return v, refused
@@ -152,7 +155,7 @@ func (v *visit) resume(cells int) {
 // Those refusals that a client is likely to come straight back from are charged to it.
 func (v *visit) refuse(err error) *refusal.Error {
 	v.releasePermit()
-	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading) && !v.charged {
+	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading || v.refused == errStarting) && !v.charged {
 		v.charged = true
 		v.leave()
 		sleep(v, v.gateway.Admission.Refuse(v.flow(), v.refused, admission.Waste{Arrived: v.start, BodyBytes: v.bodyBytes, Computed: v.computed}, time.Now()))

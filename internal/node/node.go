@@ -129,7 +129,7 @@ func (n *node) build() (err error) {
 		PeerAddr: self.PeerAddr, WANAddr: self.WANAddr,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
-		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, PeerDial: n.dial,
+		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Starting: n.actors.State.Starting, PeerDial: n.dial,
 		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Memory: func() int64 { return n.memory.read().Limit },
 		Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report,

@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Config sets up a Manager. Numbers left at zero take their defaults.
@@ -48,7 +49,8 @@ type Manager struct {
 	patience time.Duration // how long a peer is waited for
 	view     *plan.View    // nil until there is a plan
 
-	store    *store // nil until opened
+	store    *store        // nil until opened
+	verifyBy time.Duration // when verifying starts at the latest; never, once it has
 	verified bool
 	holdings []*holding // in order of range
 	attempts uint64
@@ -121,8 +123,7 @@ func (c *Manager) background(work, done func()) {
 	})
 }
 
-// open lets ranges load while the store is still being verified, since every
-// read is checked anyway.
+// open lets ranges load before the store is verified, since every read is checked anyway.
 func (c *Manager) open() {
 	var s *store
 	var err error
@@ -141,8 +142,20 @@ func (c *Manager) open() {
 		}
 		c.replan(c.view)
 		c.assess()
-		c.background(s.verify, c.verifiedAll)
+		c.verifyBy = c.env.Uptime() + timing.Restart
 	})
+}
+
+// verify starts once the ranges that this node is to publish have loaded. It reads
+// several times as much as they do, and would take the disk and a core from them.
+func (c *Manager) verify() {
+	loading := func(h *holding) bool {
+		return h.attempt != 0 && h.live == nil && slices.Index(c.view.Local.Ranges[h.id].Replicas, c.env.Self().Node) == 0
+	}
+	if c.verifyBy != never && (!slices.ContainsFunc(c.holdings, loading) || c.due(c.verifyBy)) {
+		c.verifyBy = never
+		c.background(c.store.verify, c.verifiedAll)
+	}
 }
 
 func (c *Manager) verifiedAll() {
@@ -230,7 +243,7 @@ func (c *Manager) reconcile() {
 	}
 	c.report() // before a write can replace what is reported lost
 	c.holdings = slices.DeleteFunc(c.holdings, func(h *holding) bool { return h.role == Gone })
-	if c.verified {
+	if c.verify(); c.verified {
 		c.inquire()
 		c.fetch()
 		c.serve()

@@ -25,8 +25,10 @@ func (h *Host) noteWhoServes() {
 }
 
 // awaited reports whether, by a plan made since this node's start, nobody serves the range.
-func (h *Host) awaited(id event.Range) bool {
-	if h.plan == nil || h.servedElsewhere[id].Load() {
+func (h *Host) awaited(id event.Range) bool { return h.warming() && !h.servedElsewhere[id].Load() }
+
+func (h *Host) warming() bool {
+	if h.plan == nil {
 		return false
 	}
 	self, _ := h.plan.Member(h.node)

@@ -86,6 +86,7 @@ type Host struct {
 	retrying bool // a timer will call loadNext
 
 	servedElsewhere []atomic.Bool // by range
+	starting        atomic.Bool
 
 	ticking  bool
 	warnedAt time.Duration // of being behind
@@ -134,6 +135,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.plan = m.Local
 		h.mu.Unlock()
 		h.noteWhoServes()
+		h.noteStarting()
 		h.follower.Receive(from, msg)
 	default:
 		h.follower.Receive(from, msg)

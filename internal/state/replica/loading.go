@@ -40,6 +40,14 @@ func (h *Host) higherPriorityBusy(priority int) bool {
 		})
 }
 
+// Starting reports whether this node serves nothing yet, and is busy with ranges that
+// nobody else serves. Any goroutine may call it.
+func (h *Host) Starting() bool { return h.starting.Load() }
+
+func (h *Host) noteStarting() {
+	h.starting.Store(!slices.ContainsFunc(h.running, func(r *running) bool { return r.serving }) && h.warming() && h.higherPriorityBusy(standby))
+}
+
 // parked is a loaded range that waits for the others of its priority. Catching up
 // unpacks the whole tail of the log however few ranges want it, so they go together.
 type parked struct {
@@ -73,6 +81,7 @@ func (h *Host) loadNext() {
 		}
 	}
 	h.unpark()
+	h.noteStarting()
 	if len(h.queued) > 0 && h.underWay() == 0 && !h.retrying {
 		h.retrying = true
 		h.env.After(timing.Poll, func() {

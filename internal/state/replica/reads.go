@@ -169,7 +169,7 @@ func stateName(report checkpoint.Report, loaded, level bool) string {
 		return "serving"
 	case replica && loaded:
 		return "catching_up"
-	case report.Saved == nil:
+	case report.Saved == nil && (!replica || report.Bytes == 0): // a replica loads before its checkpoint is verified
 		return "fetching"
 	case replica:
 		return "loading"

@@ -36,6 +36,7 @@ func (h *Host) tick() {
 			r.keepUp(now, uptime)
 		}
 	}
+	h.noteStarting()
 	h.boundUnsaved()
 	h.warnIfBehind(now, uptime)
 }
