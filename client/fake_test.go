@@ -42,6 +42,8 @@ type fakeCluster struct {
 
 	loading      atomic.Bool // reads of cells are refused at once
 	refusedAlone atomic.Int64
+	starting     atomic.Bool // and with Retry-After
+	sentAway     atomic.Int64
 
 	mu     sync.Mutex
 	events map[identity]event.Event
@@ -170,7 +172,7 @@ func answerWith[Req, Res any](method func(context.Context, *connect.Request[Req]
 	}
 }
 
-func refuse(reason client.Reason) error {
+func refuse(reason client.Reason) *connect.Error {
 	err := connect.NewError(connect.CodeUnknown, errors.New("refused"))
 	err.Meta().Set("Twinsurge-Reason", string(reason))
 	if reason == client.Overloaded {
@@ -242,6 +244,12 @@ func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCell
 func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
 	if n.loading.Load() {
 		return nil, refuse(client.Unavailable)
+	}
+	if n.starting.Load() {
+		n.sentAway.Add(1)
+		err := refuse(client.Unavailable)
+		err.Meta().Set("Retry-After", "1")
+		return nil, err
 	}
 	if len(req.Msg.Cells) > 1000 {
 		return nil, refuse(client.TooLarge)

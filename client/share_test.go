@@ -56,3 +56,29 @@ func TestReadsThatAreRefusedAtOnceDoNotAllAskAlone(t *testing.T) {
 		t.Errorf("%d cells were asked for alone in %v; want at most %d", got, elapsed, most)
 	}
 }
+
+func TestAStartingNodeIsSentNoReadsForAsLongAsItAsks(t *testing.T) {
+	const nodes = 6
+	ctx, f, c := dial(t, patient)
+	f.starting.Store(true)
+	cells := []client.Cell{client.Cell(h3.Cell(0x862a100d7ffffff).Children(9)[0])}
+	var readers sync.WaitGroup
+	start := time.Now()
+	for range 50 {
+		readers.Go(func() {
+			if _, err := c.Cells(ctx, cells, client.ReadOptions{MinWatermark: 1}); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
+	if _, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(1)}); err != nil {
+		t.Error(err)
+	}
+	f.starting.Store(false)
+	elapsed := time.Since(start)
+	readers.Wait()
+	if got, most := f.sentAway.Load(), 5*nodes*int64(1+elapsed/time.Second); got == 0 || got > most { // a few overlap the first refusal
+		t.Errorf("%d reads were sent away in %v; want at most %d", got, elapsed, most)
+	}
+}

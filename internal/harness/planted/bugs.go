@@ -34,6 +34,8 @@ var Bugs = []Bug{
 		"g.excuse(c)", "c.electors = c.electors[:1]; g.excuse(c)", "lost:"},
 	{"trimming what the twin needs", "log/shard/space.go",
 		", s.ledger.twinSaw)\n\tfor len(s.marks)", ")\n\tfor len(s.marks)", "stuck:"},
+	{"a backlog that waits for room is called merged", "log/shard/merge.go",
+		"if !live && !l.backlog.allows() {", "if !live && !l.backlog.allows() { p.TwinClosed = l.queue[0].Closed", "lost:"},
 	{"identities forgotten during a cut", "log/shard/ledger.go",
 		"min(l.closed, l.twinClosed) - millis", "l.closed - millis", "invented:"},
 	{"a log starts over before its twin has all of it", "log/shard/startover.go",

@@ -57,6 +57,9 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a merge undoes a lifting", "settings/register/register.go",
 		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
 
+	{Bug{"a backlog that waits for room is called merged", "log/shard/merge.go",
+		"if !live && !l.backlog.allows() {", "if !live && !l.backlog.allows() { p.TwinClosed = int64(l.received)", "lost"}, "cut"},
+
 	{Bug{"a cap for one product holds all", "settings/register/terms.go",
 		"s.Product = &product", "_ = product", "price_stale"}, "kill"},
 	{Bug{"a stream mixes the products", "gateway/watch/hub.go",

@@ -101,7 +101,10 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	}
 	if len(l.queue) == 0 {
 		l.reconciler.own = copies{}
-		l.backlog.draining = l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) >= timing.Backlog
+		if l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) < timing.Backlog {
+			l.backlog.draining = false
+			l.env.Logger().Info("the twin's backlog has drained")
+		}
 	}
 	return nil
 }

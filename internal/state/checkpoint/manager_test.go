@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // steadyRig has run long enough for its logs to be trimmed, with a and b the
@@ -41,6 +42,19 @@ func (g *rig) traffic() (messages, fetched *int) {
 func TestANewClusterStartsAtOnce(t *testing.T) {
 	g := newRig(t, actortest.NewWorld(1), event.East, "abc")
 	g.settle(5 * time.Second)
+}
+
+func TestVerifyingWaitsForTheLoadsButNotForEver(t *testing.T) {
+	g := steadyRig(t, 1)
+	n := g.node("a")
+	n.neverLoads = true
+	n.restartOn(n.disk)
+	if g.Run(timing.Restart - time.Second); n.manager.verified {
+		t.Error("the store was verified while the ranges loaded")
+	}
+	if g.Run(2 * time.Second); !n.manager.verified {
+		t.Error("it was not verified")
+	}
 }
 
 // The keeper is back on a disk from before a rebuild, and its log replica strands both of the others.

@@ -46,6 +46,8 @@ type node struct {
 	reports map[event.Range]Report
 	running map[event.Range]*chain
 	loads   int
+
+	neverLoads bool
 }
 
 func newRig(t testing.TB, world *actortest.World, region event.Region, names string) *rig {
@@ -177,7 +179,9 @@ func (n *node) Receive(from actor.Addr, msg any) {
 }
 
 func (n *node) load(m Load) {
-	n.loads++
+	if n.loads++; n.neverLoads {
+		return
+	}
 	delete(n.running, m.Range)
 	c, err := n.restore(m.Manifest, m.Disk)
 	if err != nil || m.At.Least() < n.trimmed[m.Range] {

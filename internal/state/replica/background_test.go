@@ -88,6 +88,22 @@ func TestARangeThatNobodyServesStartsWithinASecondOfTheClock(t *testing.T) {
 	}
 }
 
+func TestANodeIsStartingOnlyWhileItServesNothingAndOthersWaitForIt(t *testing.T) {
+	for _, otherWarming := range []bool{false, true} {
+		g := newRig(t)
+		g.Run(5 * time.Second)
+		g.start().speed = 0
+		g.tellPlan(plan.Member{Warming: true}, plan.Member{Warming: otherWarming}, plan.Range{Replicas: []string{"a", "b"}})
+		if g.Run(time.Second); g.host.Starting() != otherWarming {
+			t.Errorf("with the other replica warming %v, Starting says otherwise", otherWarming)
+		}
+		g.speed = 1000
+		if g.ready(5 * time.Second); g.host.Starting() {
+			t.Error("it serves, and is still starting")
+		}
+	}
+}
+
 func TestStandbysThatNobodyServesAreServedBeforeTheOthersLoad(t *testing.T) {
 	g := newRig(t).start().ready(5 * time.Second)
 	g.Run(2 * interval)
