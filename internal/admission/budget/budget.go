@@ -45,6 +45,8 @@ var Unlimited = Room{Free: math.MaxInt64 / 4}
 const (
 	// EventBytes is a usual event's part of the windows, and MaxEventBytes that of one with a new actor.
 	EventBytes, MaxEventBytes = 6, 48
+	// PingBytes is what a new driver takes besides, where free drivers are counted.
+	PingBytes = 80
 	// CellBytes is a cell's sums, totals and price, and their copies while a checkpoint is made.
 	CellBytes = 512
 )

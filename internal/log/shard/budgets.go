@@ -85,10 +85,17 @@ func (a *accountant) holding(store budget.Store, client admission.Client) int64 
 		// What an event costs depends on the others, so the windows are divided as the charges
 		// are. The bound spares a client that has this shard to itself while another fills the rest.
 		share := float64(charged) / float64(h.All())
-		return min(int64(share*float64(a.windows.Used)), charged*shards*budget.MaxEventBytes/budget.EventBytes)
+		return min(int64(share*float64(a.windows.Used)), charged*shards*a.maxEventBytes()/budget.EventBytes)
 	default:
 		return charged
 	}
+}
+
+func (a *accountant) maxEventBytes() int64 {
+	if a.Cluster.PingLife > 0 {
+		return budget.MaxEventBytes + budget.PingBytes
+	}
+	return budget.MaxEventBytes
 }
 
 // leaders returns how many let events in at once.
@@ -110,7 +117,7 @@ func (a *accountant) openTab(client admission.Client) tab {
 	}
 	recent, earlier := a.recent.usage[client], a.earlier.usage[client]
 	t.limit.charged = budget.Amounts{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk)}
-	t.limit.events = left(budget.Windows)/a.leaders()/budget.MaxEventBytes - recent.events - earlier.events
+	t.limit.events = left(budget.Windows)/a.leaders()/a.maxEventBytes() - recent.events - earlier.events
 	t.limit.cells = left(budget.Cells)/a.leaders() - recent.cells - earlier.cells
 	return t
 }
