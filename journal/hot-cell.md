@@ -25,14 +25,14 @@ That run left no profiles, so this is worked out from the code, and from one ran
 ## Combining
 
 Events of one cell, actor, kind, origin and second, with no fare, differ in nothing that the state keeps but their number and the latest time. So a follower sends that latest one, and how many more there were.
-It does so only for a range that has 4,096 events in one answer, and only to a node that asks, so old nodes are unaffected. Nothing stored changes.
+It does so only for a range that has 4,096 events in one answer. Nothing stored changes. The simulator lowers that to 2 in an eighth of its seeds, and three bugs are planted against it.
 
 | ns for each event of the hot cell, two runs on a busy machine | plain | combined |
 |---|---|---|
 | The owner unpacks and digests it | 14, 15 | 3, 3 |
 | counts it | 81, 86 | 35, 39 |
 | and saves it | 62, 58 | 29, 29 |
-| The follower packs it (`BenchmarkMarshalHotPart`, one run) | 26 | 21 |
+| The follower packs it (`BenchmarkMarshalHotPart`, one run) | 26 | 25 |
 
 What is left is mostly the riders, who don't repeat. **The gain depends on the traffic.** At 40M a second the benchmark's 300,000 drivers each ping 120 times a second, which real ones don't.
 A crowd of distinct people gains nothing, and is still bound by one core. Combining every range would have cut most of the benchmark's work for the same unreal reason, so ordinary ranges are left alone.

@@ -63,7 +63,9 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 				HasWitness: c.Witness != "", Wall: c.Wall})
 			return a.Shards[s]
 		})
-		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor { return feed.NewServer(env, c.Cluster, a.Shards[s].History(), c.Busy) })
+		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor {
+			return feed.NewServer(env, c.Cluster, a.Shards[s].History(), c.Log.HotPart, c.Busy)
+		})
 	}
 	spawn(c.Addr(actor.Orders, 0), func(env actor.Env) actor.Actor { return shard.NewDispatcher(env) })
 	var leases *lease.Holder

@@ -71,7 +71,11 @@ func (r *run) sendSomething() {
 	s := world.Pick(r.World, r.clients.sources...)
 	from, region := len(s.facts), s.home
 	for range 1 + r.Rand.IntN(6) {
-		s.facts = append(s.facts, r.ledger.Add(r.newEvent()))
+		e := r.newEvent()
+		if r.shape.repeats && len(s.facts) > 0 && r.Chance(0.6) {
+			e = resemble(e, s.facts[len(s.facts)-1].Event, len(s.facts) > from && r.Chance(0.8))
+		}
+		s.facts = append(s.facts, r.ledger.Add(e))
 	}
 	r.send(s, from, len(s.facts), region)
 	if r.Chance(r.shape.resend) { // with other bounds, and soon enough to race the first or long after
@@ -111,6 +115,14 @@ func (r *run) newEvent() event.Event {
 	return event.Event{Time: r.Now() + event.Millis(offset.Milliseconds()), Cell: world.Pick(r.World, r.clients.cells...),
 		Actor: r.Rand.Uint64N(world.Pick[uint64](r.World, 4, 60)), FareCents: r.Rand.Uint32(),
 		Kind: world.Pick(r.World, event.DriverAvailable, event.DriverBusy, event.RideRequest, event.RideRequest, event.TripCompleted)}
+}
+
+// resemble makes an event the same as another but for its time, or with sameTime altogether, and takes away its fare.
+func resemble(e, other event.Event, sameTime bool) event.Event {
+	if other.FareCents = 0; !sameTime {
+		other.Time = e.Time
+	}
+	return other
 }
 
 func (r *run) send(s *source, from, to int, region event.Region) {

@@ -20,7 +20,7 @@ func scenario(t *testing.T, seeds uint64, bend func(*shape), script func(r *run,
 	for seed := range seeds {
 		cryptotest.SetGlobalRandom(t, seed)
 		result := play(seed, transcript(), func(s *shape) {
-			s.nodes, s.logReplicas, s.cluster.Shards, s.longCut = 3, 0, 1, 0
+			s.nodes, s.logReplicas, s.cluster.Shards, s.longCut, s.repeats = 3, 0, 1, 0, false
 			bend(s)
 		}, func(r *run) {
 			r.await(r.unhealthy)

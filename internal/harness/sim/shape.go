@@ -33,6 +33,7 @@ type shape struct {
 	sources    int
 	sendEvery  time.Duration
 	resend     float64       // the share of sends that repeat old events
+	repeats    bool          // senders say much the same again, and the feed combines it
 	wildClocks bool          // see jumpManyClocks
 	warm       bool          // the storm waits for the cluster to form
 	longCut    time.Duration // before the storm; it heals in the middle of that
@@ -80,6 +81,9 @@ func drawShape(w *world.World) shape {
 	}
 	if s.nodes > plan.Copies && s.stormFor/ms%2 == 0 { // half of them; their logs also grow and shrink, as nodes come and go
 		s.logReplicas = plan.MaxLogReplicas
+	}
+	if s.repeats = s.nodes > plan.Copies && s.stormFor/ms%3 == 0; s.repeats { // among three, a node feeds itself
+		s.tuning.HotPart = 2
 	}
 	return s
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// combineFrom events make a part hot. One core counts all of a range, so the
-// logs, which are many, spare it what they can (journal/hot-cell.md).
-const combineFrom = 4096
+// HotPart is the usual number of events from which a part is combined. One core counts
+// all of a range, so the logs, which are many, spare it what they can (journal/hot-cell.md).
+const HotPart = 4096
 
 const combinerBits = 14
 
@@ -29,8 +29,9 @@ func (c *combiner) combine(runs [][]event.Event, count int) {
 		for i := range run {
 			e := &run[i]
 			if e.FareCents == 0 {
-				recent := &c.recent[likeness(e)>>(64-combinerBits)]
-				if at := int(*recent) - 1; at >= 0 && alike(&events[at], e) {
+				like := likenessOf(e)
+				recent := &c.recent[like.hash()>>(64-combinerBits)]
+				if at := int(*recent) - 1; at >= 0 && likenessOf(&events[at]) == like {
 					events[at].Time = max(events[at].Time, e.Time)
 					repeats[at]++
 					continue
@@ -43,12 +44,18 @@ func (c *combiner) combine(runs [][]event.Event, count int) {
 	c.events, c.repeats = events, repeats
 }
 
-func alike(a, b *event.Event) bool {
-	return a.Actor == b.Actor && a.Cell == b.Cell && a.Kind == b.Kind && a.Origin == b.Origin && a.Time.Second() == b.Time.Second()
+// likeness is all that like events have in common.
+type likeness struct {
+	cell  event.Cell
+	actor uint64
+	rest  uint64 // the second, the kind and the origin
 }
 
-// likeness is a hash of what alike compares, in its top bits.
-func likeness(e *event.Event) uint64 {
-	rest := uint64(e.Time.Second())<<4 | uint64(e.Kind)<<2 | uint64(e.Origin)
-	return e.Actor*0x9e3779b97f4a7c15 + uint64(e.Cell)*0xc2b2ae3d27d4eb4f + rest*0xd6e8feb86659fd93
+func likenessOf(e *event.Event) likeness {
+	return likeness{e.Cell, e.Actor, uint64(e.Time.Second())<<4 | uint64(e.Kind)<<2 | uint64(e.Origin)}
+}
+
+// hash is good in its top bits.
+func (l likeness) hash() uint64 {
+	return l.actor*0x9e3779b97f4a7c15 + uint64(l.cell)*0xc2b2ae3d27d4eb4f + l.rest*0xd6e8feb86659fd93
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -44,35 +45,33 @@ func gistOf(p Part) map[event.Event]gist {
 }
 
 func TestOnlyHotPartsAreCombinedAndNothingIsLost(t *testing.T) {
-	hot := hotEvents(10 * combineFrom)
-	sent := &response{parts: []Part{{Range: 1, Events: [][]event.Event{hotEvents(combineFrom - 1)}},
-		{Range: 2, Events: [][]event.Event{hot[:777], hot[777:]}}, {Range: 3, Events: [][]event.Event{hotEvents(combineFrom)}}}}
-	for _, combine := range []bool{false, true} {
-		got, _, err := unmarshalResponse(sent.marshal(combine), nil)
-		if err != nil {
-			t.Fatal(err)
+	hot := hotEvents(10 * HotPart)
+	sent := &response{parts: []Part{{Range: 1, Events: [][]event.Event{hotEvents(HotPart - 1)}},
+		{Range: 2, Events: [][]event.Event{hot[:777], hot[777:]}}, {Range: 3, Events: [][]event.Event{hotEvents(HotPart)}}}}
+	got, _, err := unmarshalResponse(sent.marshal(HotPart), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, part := range got.parts {
+		want := sent.parts[i]
+		if !maps.Equal(gistOf(part), gistOf(want)) || part.Len() != want.Len() || part.Step(0, 0, Position{}, Position{}).All != digest.Of(want.Events...) {
+			t.Errorf("range %d arrived with other events", part.Range)
 		}
-		for i, part := range got.parts {
-			want := sent.parts[i]
-			if !maps.Equal(gistOf(part), gistOf(want)) || part.Len() != want.Len() || part.Step(0, 0, Position{}, Position{}).All != digest.Of(want.Events...) {
-				t.Errorf("range %d arrived with other events", part.Range)
-			}
-			if combined := len(part.Repeats) > 0; combined != (combine && i > 0) {
-				t.Errorf("range %d has %d repeats, and combine was %v", part.Range, len(part.Repeats), combine)
-			}
+		if combined := len(part.Repeats) > 0; combined != (i > 0) {
+			t.Errorf("range %d has %d repeats", part.Range, len(part.Repeats))
 		}
-		if left := len(got.parts[1].Events[0]); combine && left > len(hot)/3 {
-			t.Errorf("%d of %d events were left", left, len(hot))
-		}
+	}
+	if left := len(got.parts[1].Events[0]); left > len(hot)/3 {
+		t.Errorf("%d of %d events were left", left, len(hot))
 	}
 }
 
 func BenchmarkMarshalHotPart(b *testing.B) {
-	s := &response{parts: []Part{{Events: [][]event.Event{hotEvents(10 * combineFrom)}}}}
-	for name, combine := range map[string]bool{"plain": false, "combined": true} {
+	s := &response{parts: []Part{{Events: [][]event.Event{hotEvents(10 * HotPart)}}}}
+	for name, hotPart := range map[string]int{"plain": math.MaxInt, "combined": HotPart} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				s.marshal(combine)
+				s.marshal(hotPart)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.parts[0].Len()), "ns/event")
 		})

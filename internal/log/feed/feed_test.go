@@ -86,7 +86,7 @@ func newStage(seed uint64) *stage {
 	replicas := []string{"a", "b", "c"}
 	for _, node := range replicas {
 		s.Start(actor.Addr{Node: node, Service: actor.Feed}, func(env actor.Env) actor.Actor {
-			s.server = NewServer(env, cluster, &s.ticker, func() float64 { return s.logsBusy })
+			s.server = NewServer(env, cluster, &s.ticker, HotPart, func() float64 { return s.logsBusy })
 			return s.server
 		})
 	}

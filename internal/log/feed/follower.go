@@ -175,7 +175,7 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 	if list != nil {
 		f.pulls++
 		l := &f.shards[s].lanes[laneIndex]
-		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list, Combine: true}}
+		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list}}
 		if s == register.Shard {
 			l.pull.Register = f.rules.Have()
 		}

@@ -41,14 +41,14 @@ func (s *response) release() {
 	s.parts, s.borrowed, s.room = nil, nil, nil
 }
 
-func (s *response) marshal(combine bool) *feedpb.PullResponse {
+func (s *response) marshal(hotPart int) *feedpb.PullResponse {
 	pb := &feedpb.PullResponse{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
 		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
 	for _, part := range s.parts {
 		count := part.Len()
-		if combine && count >= combineFrom {
+		if count >= hotPart {
 			count = w.addCombined(pb, part.Events, count)
 		} else {
 			for _, events := range part.Events {

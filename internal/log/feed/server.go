@@ -100,6 +100,7 @@ type Server struct {
 	env     actor.Env
 	cluster *settings.Cluster
 	log     Log
+	hotPart int
 	busy    actor.Busy
 
 	incarnation  uint64
@@ -110,9 +111,9 @@ type Server struct {
 	shares       [][]event.Event // room for the readers' Events, kept while there are none
 }
 
-// NewServer serves log.
-func NewServer(env actor.Env, cluster *settings.Cluster, log Log, busy actor.Busy) *Server {
-	return &Server{env: env, cluster: cluster, log: log, busy: busy, cacheParts: 1}
+// NewServer serves log. It combines parts of hotPart events or more.
+func NewServer(env actor.Env, cluster *settings.Cluster, log Log, hotPart int, busy actor.Busy) *Server {
+	return &Server{env: env, cluster: cluster, log: log, hotPart: hotPart, busy: busy, cacheParts: 1}
 }
 
 // Receive implements actor.Actor.
@@ -130,7 +131,7 @@ func (s *Server) Receive(from actor.Addr, msg any) {
 	if answer := s.answer(pull, !local && s.cacheParts > 0); local {
 		s.env.Send(from, answer)
 	} else {
-		s.env.Send(from, answer.marshal(pull.Combine))
+		s.env.Send(from, answer.marshal(s.hotPart))
 		answer.release()
 	}
 }

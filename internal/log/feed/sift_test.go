@@ -51,7 +51,7 @@ func TestAPullForAnyRangesGetsAllOfTheirEvents(t *testing.T) {
 	log.Run(entries * entryEvery * time.Millisecond)
 	someTime := func() event.Millis { return actortest.Epoch + event.Millis(log.Rand.IntN(entries))*entryEvery }
 	for range 20 {
-		server := NewServer(new(actortest.Env), &settings.Cluster{Ranges: of}, log, nil)
+		server := NewServer(new(actortest.Env), &settings.Cluster{Ranges: of}, log, HotPart, nil)
 		for range 5 {
 			var list cursors
 			want := map[event.Range][]event.Event{}

@@ -27,6 +27,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -44,13 +45,14 @@ type Tuning struct {
 	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
 	DiskReserve int64         // bytes of the disk that events may not fill
 	DedupeBlock int           // records in a sealed block of identities; zero is the usual number
+	HotPart     int           // events of one range, in one answer to a pull, from which they are combined
 	Log         wal.Limits
 }
 
 // DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
 	return Tuning{CommitEvery: timing.Beat * 2 / 5, CloseEvery: timing.Poll, TrimSlack: 20 * time.Second,
-		DiskReserve: 512 << 20, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
+		DiskReserve: 512 << 20, HotPart: feed.HotPart, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
 }
 
 // Config places a Shard.

@@ -224,7 +224,9 @@ func (m *model) repeat() {
 	if e := m.events[before:]; len(e) > 0 && e[0].FareCents == 0 {
 		times := m.pick(1, 2, 70)
 		m.r.ApplyRepeats([]event.Repeat{{Of: e[0], Times: uint32(times)}})
-		m.events = append(m.events, slices.Repeat(e[:1], times)...)
+		earlier := e[0]
+		earlier.Time = earlier.Time.Second().Millis()
+		m.events = append(m.events, slices.Repeat([]event.Event{earlier}, times)...)
 	}
 }
 

@@ -141,8 +141,6 @@ type Pull struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Cursors []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	// The node can read PullResponse.repeats.
-	Combine bool `protobuf:"varint,3,opt,name=combine,proto3" json:"combine,omitempty"`
 	// Of the shard that keeps the register: the node's copy of it.
 	Register      *registerpb.Have `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -191,13 +189,6 @@ func (x *Pull) GetCursors() []*Cursor {
 		return x.Cursors
 	}
 	return nil
-}
-
-func (x *Pull) GetCombine() bool {
-	if x != nil {
-		return x.Combine
-	}
-	return false
 }
 
 func (x *Pull) GetRegister() *registerpb.Have {
@@ -764,11 +755,10 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"twinClosed\"J\n" +
 	"\x06Cursor\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.twinsurge.feed.PositionR\x02at\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"\x98\x01\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"~\n" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
-	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x12\x18\n" +
-	"\acombine\x18\x03 \x01(\bR\acombine\x124\n" +
+	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
 	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xdf\x03\n" +
 	"\fPullResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
