@@ -2,6 +2,7 @@ package dedupe
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -46,7 +47,10 @@ func (b *block) find(key Key) run {
 	return b.runs[i]
 }
 
-func compareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
+func compareKeys(a, b Key) int {
+	be := binary.BigEndian
+	return cmp.Or(cmp.Compare(be.Uint64(a[:]), be.Uint64(b[:])), cmp.Compare(be.Uint64(a[8:]), be.Uint64(b[8:])))
+}
 
 // block seals a copy of a draft that isn't empty.
 func (d *draft) block() *block {

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
@@ -89,12 +90,18 @@ func (e *encoder) group(log [][]logEntry) {
 		e.ends[key.index], total = total, total+e.ends[key.index]
 	}
 	e.grouped = resized(e.grouped, int(total))
+	var places [runRows]unsafe.Pointer
 	for _, chunk := range log {
 		arena.PrefetchAll(chunk)
-		for _, entry := range chunk {
-			next := &e.ends[entry.slot()]
-			e.grouped[*next] = entry
-			*next++
+		for run := range slices.Chunk(chunk, runRows) {
+			for i := range run {
+				next := &e.ends[run[i].slot()]
+				places[i], *next = unsafe.Pointer(&e.grouped[*next]), *next+1
+			}
+			arena.Prefetch(places[:len(run)])
+			for i := range run {
+				*(*logEntry)(places[i]) = run[i]
+			}
 		}
 	}
 }

@@ -46,21 +46,35 @@ func (w *bitWriter) number(v uint64) {
 
 // counts writes five numbers; at once if they are small, as they mostly are.
 func (w *bitWriter) counts(c *Counts) {
-	if c[0]|c[1]|c[2]|c[3] >= 64 || c[Fare] != 0 {
+	if c[0]|c[1]|c[2]|c[3] >= smallCount {
 		for _, n := range c {
 			w.number(n)
 		}
 		return
 	}
-	var all uint64
-	var filled uint
-	for _, n := range c[:Fare] {
-		code, width := gamma(n)
-		all |= code << (filled % 64)
-		filled += width
+	pings, rides := smallPairs[c[0]%smallCount][c[1]%smallCount], smallPairs[c[2]%smallCount][c[3]%smallCount]
+	code, width := uint64(pings.code)|uint64(rides.code)<<(pings.width%64), uint(pings.width+rides.width)
+	if c[Fare] == 0 {
+		w.put(code|1<<(width%64), width+1)
+	} else {
+		w.put(code, width)
+		w.number(c[Fare])
 	}
-	w.put(all|1<<(filled%64), filled+1)
 }
+
+const smallCount = 32
+
+// smallPairs has the codes of any two small counts, one after the other.
+var smallPairs = func() (all [smallCount][smallCount]struct{ code, width uint32 }) {
+	for a := range all {
+		for b := range all[a] {
+			first, firstWidth := gamma(uint64(a))
+			second, secondWidth := gamma(uint64(b))
+			all[a][b].code, all[a][b].width = uint32(first|second<<firstWidth), uint32(firstWidth+secondWidth)
+		}
+	}
+	return all
+}()
 
 // finish returns the bytes written, which are valid until the next write.
 func (w *bitWriter) finish() []byte {
