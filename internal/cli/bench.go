@@ -22,6 +22,7 @@ type benchFlags struct {
 	startAt int64
 	out     string
 	caFile  string
+	policy  string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -57,7 +58,7 @@ a missed target is only reported. docs/reference/bench.md says how each measure 
 		}
 		return reportBench(cmd, []*bench.Record{record}, *asJSON)
 	}
-	cmd.AddCommand(newBenchMergeCommand())
+	cmd.AddCommand(newBenchMergeCommand(), newBenchCityCommand())
 	return cmd
 }
 
@@ -79,6 +80,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.IntVar(&f.Streams, "streams", 0, "streams of one zone's multipliers to keep open, each for up to a minute at any node")
 	flags.StringSliceVar(&f.Products, "products", nil, "the cluster's products, such as pool,xl: half of all people keep to one of them")
 	flags.DurationVar(&f.PingLife, "ping-life", 0, "the cluster's life of a ping, with which free drivers are recounted too")
+	flags.StringVar(&f.policy, "policy", "", "a file with a policy to put first, in place of the cluster's")
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
 	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
 	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node stays dead or frozen, or the overload lasts")
@@ -121,6 +123,13 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 		} else if f.FaultFor == 0 {
 			f.FaultFor = 10 * time.Minute
 		}
+	}
+	if f.policy != "" {
+		policy, _, err := readPolicy(cmd, f.policy)
+		if err != nil {
+			return err
+		}
+		f.Rules = policy.Rules
 	}
 	credentials, err := (&connection{addresses: []string{"any"}, caFile: f.caFile}).config()
 	f.Token, f.TLS, f.HTTP, f.Progress = credentials.Token, credentials.TLS, httpClient(credentials), cmd.ErrOrStderr()

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
 )
 
@@ -79,6 +80,7 @@ type Load struct {
 type Config struct {
 	Load
 	Part    int
+	Rules   []*apiv1.Rule // put as the policy before the start, unless there are none
 	StartAt time.Time     // of the measurement; if zero, once the windows are full and the cluster has settled
 	Settle  time.Duration // how long the cluster must have been level before that
 

@@ -85,10 +85,24 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	if err := r.announce(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.putPolicy(ctx); err != nil {
+		return nil, err
+	}
 	if r.measure(ctx); ctx.Err() == nil {
 		r.conclude(ctx)
 	}
 	return &r.record, ctx.Err()
+}
+
+func (r *run) putPolicy(ctx context.Context) error {
+	if len(r.Rules) == 0 || r.Part != 0 {
+		return nil
+	}
+	policy, err := r.pinned[event.East].Policy(ctx)
+	if err == nil {
+		_, err = r.pinned[event.East].PutPolicy(ctx, policy.Version, r.Rules)
+	}
+	return err
 }
 
 func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
