@@ -91,6 +91,7 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	t.row("oldest multiplier in calm", time.Duration(report.OldestPriceMS[record.Calm])*time.Millisecond)
 	t.row("changes of caps and policy", report.Steers)
 	t.row("multipliers under a cap", report.CappedReads)
+	t.row("smoothed by a recounted surge", report.SmoothedChecked)
 	if report.LongestTakeoverMS > 0 {
 		t.row("longest takeover", time.Duration(report.LongestTakeoverMS)*time.Millisecond)
 	}

@@ -86,6 +86,8 @@ type Verdict struct {
 	// Steers are the changes of caps and policy that were acknowledged, and CappedReads the multipliers that a cap bound.
 	Steers      int64 `json:"steers"`
 	CappedReads int64 `json:"capped_reads"`
+	// SmoothedChecked counts the publications whose neighbours were recounted, and had to be above 1.0.
+	SmoothedChecked int64 `json:"smoothed_checked"`
 	// HistoryChecked counts the publications in the histories that were read at the end.
 	HistoryChecked int64 `json:"history_checked"`
 	// LongestPauseMS is the longest that a request was held up, by mode.

@@ -12,7 +12,7 @@ const (
 	t0         = 1_800_000_000_000 // a whole minute, in milliseconds
 	east, west = 0, 1
 	stadium    = "stadium"
-	park       = "park"
+	park       = "892a100d2c3ffff"
 )
 
 func at(ms int64) record.Time { return record.FromMS(t0 + ms) }

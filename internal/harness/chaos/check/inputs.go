@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
@@ -24,6 +25,15 @@ func vantageOf(by record.Time, watermarkMS int64) vantage {
 
 // findings bounds what a target is made from.
 type findings struct{ demand, supply, rides, free bounds[int64] }
+
+func inBounds(b bounds[int64], v int64) bool { return b.least <= v && v <= b.most }
+
+// explain reports whether they allow what a formula has read. A publication that names no policy is blamed elsewhere.
+func (f findings) explain(in record.Inputs, named []terms) bool {
+	return len(named) == 0 || slices.ContainsFunc(named, func(t terms) bool {
+		return (t.formula != record.RidesTarget || inBounds(f.rides, in.Requests60+in.Trips60)) && (t.formula != record.FreeTarget || inBounds(f.free, in.FreeDrivers))
+	})
+}
 
 // inputs bounds what an owner could have found at some
 // moment from from to to.
@@ -57,7 +67,7 @@ func (c *Checker) checkPublished(call *record.Call, got record.Multiplier, ownWa
 	}
 }
 
-// checkInputs recounts a publication's demand and supply. A read doesn't give its
+// checkInputs recounts a publication's demand, supply and other inputs. A read doesn't give its
 // own watermark, so a least value is known only if it was owed a fresh one. In a
 // fault the owner's windows may lag, but they must be those of one moment since
 // the fault began. A prompt line on a stream does give it, and is held to it.
@@ -72,14 +82,16 @@ func (c *Checker) checkInputs(call *record.Call, got record.Multiplier, line boo
 		earliest = max(earliest, min(record.FromMS(watermarkMS), published))
 	}
 	v := vantageOf(min(published.Add(grain), call.End), watermarkMS)
+	c.checkNeighbours(call, got, v, earliest.Add(-partialAge))
+	named := c.steering.termsNamed(call, got)
 	for at := published; at >= earliest; at = at.Add(-time.Second) {
 		f := c.inputs(got, v, at.Add(-time.Second), at)
-		if f.demand.least <= got.Demand && got.Demand <= f.demand.most && f.supply.least <= got.Supply && got.Supply <= f.supply.most {
+		if inBounds(f.demand, got.Demand) && inBounds(f.supply, got.Supply) && f.explain(got.Inputs, named) {
 			return
 		}
 	}
 	f := c.inputs(got, v, published.Add(-time.Second), published)
-	c.blame(call, PriceInputs, "%+v, and the record allows demand %v and supply %v", got, f.demand, f.supply)
+	c.blame(call, PriceInputs, "%+v, and the record allows %+v", got, f)
 }
 
 // checkStillRight holds a multiplier to its target, if its watermark shows that
@@ -90,7 +102,7 @@ func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || !c.timeline.throughout(watermark, call.End, clocksRight) {
 		return
 	}
-	least, most := c.targets(call, got, c.inputs(got, vantageOf(call.End, got.WatermarkMS), watermark, call.End))
+	least, most := c.targets(call, got, vantageOf(call.End, got.WatermarkMS), watermark)
 	if value := tenths(got.Multiplier); value < least || value > most {
 		c.blame(call, PriceStale, "%+v, and the record allows a target of %d to %d tenths", got, least, most)
 	}

@@ -13,7 +13,7 @@ const (
 	floorPrice   = 10
 	ceilingPrice = 50
 	maxStep      = 5
-	smoothing    = 30
+	cushion      = 30
 )
 
 func tenths(multiplier float64) int64 { return int64(math.Round(multiplier * 10)) }
@@ -166,12 +166,17 @@ func (c *Checker) checkPublication(call *record.Call, got record.Multiplier) *si
 	return &h.seen[i]
 }
 
+type value struct {
+	multiplier, previous, demand, supply, publishedMS int64
+	inputs                                            record.Inputs
+}
+
 // valueOf leaves out the inputs of a cell that has never published, which are those of the present.
-func valueOf(m record.Multiplier) [5]int64 {
+func valueOf(m record.Multiplier) value {
 	if m.PublishedMS == 0 {
-		m.Demand, m.Supply = 0, 0
+		m.Demand, m.Supply, m.Inputs = 0, 0, record.Inputs{}
 	}
-	return [5]int64{tenths(m.Multiplier), tenths(m.Previous), m.Demand, m.Supply, m.PublishedMS}
+	return value{tenths(m.Multiplier), tenths(m.Previous), m.Demand, m.Supply, m.PublishedMS, m.Inputs}
 }
 
 func (c *Checker) checkOwner(call *record.Call, a, b record.Multiplier) {

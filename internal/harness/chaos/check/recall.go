@@ -24,7 +24,7 @@ func (c *Checker) checkHistory(call *record.Call) {
 	type publication struct {
 		version, policy uint64
 		cap             string
-		value           [5]int64
+		value           value
 	}
 	identify := func(m record.Multiplier) publication {
 		return publication{m.Version, m.PolicyVersion, m.Cap, valueOf(m)}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -16,12 +15,13 @@ const capDelay = 2 * time.Second
 // terms are a rule's numbers, in tenths.
 type terms struct {
 	max, step, cushion, deadband int64
+	smoothing                    int64 // in hundredths
 	formula                      string
 }
 
-var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: smoothing}
+var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion}
 
-func (t terms) target(demand, supply, rides, free int64) int64 {
+func (t terms) own(demand, supply, rides, free int64) int64 {
 	target := 10 * (demand + t.cushion) / (supply + t.cushion)
 	switch t.formula {
 	case record.GapTarget:
@@ -32,6 +32,10 @@ func (t terms) target(demand, supply, rides, free int64) int64 {
 		target = floorPrice + free
 	}
 	return min(max(target, floorPrice), t.max)
+}
+
+func (t terms) ownWithin(f findings) bounds[int64] {
+	return bounds[int64]{t.own(f.demand.least, f.supply.most, f.rides.least, f.free.least), t.own(f.demand.most, f.supply.least, f.rides.most, f.free.most)}
 }
 
 // slack is how far from a target a price may rest.
@@ -141,7 +145,8 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 				if !record.Covers(r.Product, cell) {
 					continue
 				}
-				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, smoothing), tenths(r.Deadband), r.Target}
+				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, cushion), tenths(r.Deadband),
+					tenths(10 * r.Smoothing), r.Target}
 				s.steered[cell] = true
 			}
 		}
@@ -174,21 +179,29 @@ func (s *steering) termsNamed(call *record.Call, got record.Multiplier) (named [
 	return named
 }
 
-// termsAllowed returns those of the latest policy that bound a multiplier, and of all that may have followed it.
-func (c *Checker) termsAllowed(call *record.Call, got record.Multiplier) (allowed []terms) {
+// allowed returns the latest policy that was binding, and all that may have followed it by then.
+func (s *steering) allowed(by record.Time, binding func(*change) bool) (allowed []*policyState) {
 	var least uint64
-	for _, p := range c.steering.policies {
-		if p.version > least && c.binds(&p.change, call, got) {
+	for _, p := range s.policies {
+		if p.version > least && binding(&p.change) {
 			least = p.version
 		}
 	}
 	if least == 0 {
-		allowed = append(allowed, defaultTerms)
+		allowed = append(allowed, new(policyState))
 	}
-	for _, p := range c.steering.policies {
-		if (p.version >= max(least, 1) || p.open != [2]bool{}) && p.sentBefore(call.End) {
-			allowed = append(allowed, p.termsOf(got.Cell))
+	for _, p := range s.policies {
+		if (p.version >= max(least, 1) || p.open != [2]bool{}) && p.sentBefore(by) {
+			allowed = append(allowed, p)
 		}
+	}
+	return allowed
+}
+
+// termsAllowed returns those that a multiplier may go by.
+func (c *Checker) termsAllowed(call *record.Call, got record.Multiplier) (allowed []terms) {
+	for _, p := range c.steering.allowed(call.End, func(h *change) bool { return c.binds(h, call, got) }) {
+		allowed = append(allowed, p.termsOf(got.Cell))
 	}
 	return allowed
 }
@@ -228,6 +241,7 @@ func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
 func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 	value, previous := tenths(got.Multiplier), tenths(got.Previous)
 	return slices.ContainsFunc(c.steering.termsNamed(call, got), func(t terms) bool {
+		goal, consistent := t.targetOf(got)
 		if got.Cap != "" {
 			k := c.steering.caps[got.Cap]
 			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != tenths(k.Max) {
@@ -235,21 +249,24 @@ func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 			}
 			t.max = min(t.max, value)
 		}
-		goal := t.target(got.Demand, got.Supply, math.MaxInt32, math.MaxInt32)
-		if (t.formula == record.RidesTarget || t.formula == record.FreeTarget) && value < previous { // a publication doesn't say how many there were; checkStillRight counts them
-			goal = floorPrice
-		}
+		goal = min(goal, t.max)
 		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step && distance(goal, previous) > t.slack(goal)
-		return value <= t.max && (stepped || value == t.max && previous > value)
+		return consistent && value <= t.max && (stepped || value == t.max && previous > value)
 	})
 }
 
-// targets bounds what a price that was found still right can be.
-func (c *Checker) targets(call *record.Call, got record.Multiplier, f findings) (least, most int64) {
+// targets bounds what a price that was found still right, from from on, can be.
+func (c *Checker) targets(call *record.Call, got record.Multiplier, v vantage, from record.Time) (least, most int64) {
 	ceiling, _ := c.ceilings(call, got)
 	least = ceiling
-	for _, t := range c.termsAllowed(call, got) {
-		low, high := min(ceiling, t.target(f.demand.least, f.supply.most, f.rides.least, f.free.least)), t.target(f.demand.most, f.supply.least, f.rides.most, f.free.most)
+	f, allowed := c.inputs(got, v, from, call.End), c.termsAllowed(call, got)
+	var around bounds[int64]
+	if slices.ContainsFunc(allowed, func(t terms) bool { return t.smoothing != 0 }) {
+		around = c.neighbours(got, v, from, call.End)
+	}
+	for _, t := range allowed {
+		own := t.ownWithin(f)
+		low, high := min(ceiling, t.blend(own.least, around.least)), t.blend(own.most, around.most)
 		least, most = min(least, low-t.slack(low)), max(most, high+t.slack(high))
 	}
 	return least, most

@@ -55,6 +55,13 @@ func (s *steeredStory) restAtClimbing() {
 	priceOf(s.topped).WatermarkMS = watermark
 }
 
+// smoothed leaves the price at 1.8, which is its target if a fifth of that comes from neighbours at 1.0.
+func (s *steeredStory) smoothed(neighbours float64) {
+	s.put.Steer.Policy.Rules[0].Smoothing = 0.2
+	priceOf(s.climbing).Inputs = record.Inputs{OwnTarget: 2, NeighboursTarget: neighbours}
+	s.restAtClimbing()
+}
+
 func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -78,6 +85,14 @@ func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 		{"a price moves within its deadband", PriceStep, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Deadband = 0.3 }},
 		{"a price rests within its deadband", kept, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Deadband = 0.3; s.restAtClimbing() }},
 		{"a price rests outside its deadband", PriceStale, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Deadband = 0.2; s.restAtClimbing() }},
+		{"a smoothed price names no neighbours", PriceStep, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Smoothing = 0.1; s.restAtClimbing() }},
+		{"a price is smoothed", kept, func(s *steeredStory) { s.smoothed(1) }},
+		{"a price is smoothed by neighbours that had no events", PriceInputs, func(s *steeredStory) { s.smoothed(1.1) }},
+		{"a smoothed price rests at its own target", PriceStale, func(s *steeredStory) {
+			s.put.Steer.Policy.Rules[0].Smoothing = 0.2
+			priceOf(s.topped).PolicyVersion = 0
+			s.drop(s.climbing)
+		}},
 		{"a price passes the policy's max", PolicyBroken, func(s *steeredStory) { priceOf(s.topped).Multiplier, priceOf(s.topped).PolicyVersion = 2.1, 0 }},
 		{"a publication names a policy that nobody put", PriceStep, func(s *steeredStory) { priceOf(s.topped).PolicyVersion = 8 }},
 		{"the regions end apart", SteeringDiverged, func(s *steeredStory) { s.listings[west][0].Caps[0].LiftedMS = 2 }},

@@ -34,6 +34,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 		case draw < 3:
 			steer.Policy = &record.Policy{RequestID: random.Uint64() | 1, IfVersion: &known.Version, Rules: l.drawRules(random, steer.Holds)}
 			l.addRicherRules(steer.Policy, steer.Holds)
+			l.addSmoothing(steer.Policy, steer.Holds)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
@@ -75,6 +76,23 @@ func (l *Load) addRicherRules(policy *record.Policy, holds map[string][]string) 
 	}
 	for i := range policy.Rules {
 		policy.Rules[i].Product = l.drawProduct(policy.RequestID + uint64(i))
+	}
+}
+
+// addSmoothing gives it to some of the richer rules, and mostly to the rest of the first zone, where it so outlasts many policies.
+func (l *Load) addSmoothing(policy *record.Policy, holds map[string][]string) {
+	random, weights := rand.New(rand.NewPCG(policy.RequestID, 1)), []float64{0.25, 0.45, 0.7, 1}
+	for i := range policy.Rules {
+		if r := &policy.Rules[i]; (r.Target != "" || r.Deadband != 0) && random.IntN(2) == 0 {
+			r.Smoothing = pick(random, weights)
+		}
+	}
+	if zone := l.city.zones[0]; random.IntN(8) != 0 {
+		rest := record.Rule{Areas: []string{zone.Name}, Smoothing: pick(random, weights), Deadband: pick(random, []float64{0, 0, 0.3})}
+		if l.FreeDrivers && random.IntN(4) == 0 {
+			rest.Target = record.FreeTarget
+		}
+		policy.Rules, holds[zone.Name] = append(policy.Rules, rest), zone.Cells
 	}
 }
 

@@ -100,6 +100,22 @@ type Multiplier struct {
 	PolicyVersion uint64 `json:"policy_version,string"`
 	Cap           string `json:"cap"`
 	Product       string `json:"product,omitempty"`
+	Inputs        Inputs `json:"inputs,omitzero"`
+}
+
+// Inputs are those that a run's policies can give a Multiplier. What is left out is zero.
+type Inputs struct {
+	OwnTarget        float64 `json:"own_target,omitempty"`
+	NeighboursTarget float64 `json:"neighbours_target,omitempty"`
+	Riders60         int64   `json:"riders_60,omitempty"`
+	Riders300        int64   `json:"riders_300,omitempty"`
+	Riders900        int64   `json:"riders_900,omitempty"`
+	Drivers60        int64   `json:"drivers_60,omitempty"`
+	Drivers300       int64   `json:"drivers_300,omitempty"`
+	Drivers900       int64   `json:"drivers_900,omitempty"`
+	Requests60       int64   `json:"requests_60,omitempty"`
+	Trips60          int64   `json:"trips_60,omitempty"`
+	FreeDrivers      int64   `json:"free_drivers,omitempty"`
 }
 
 // Refused names a cell that a read of many multipliers left out.

@@ -43,8 +43,9 @@ type Rule struct {
 	Step    float64  `json:"step,omitempty"`
 	Cushion int64    `json:"cushion,omitempty"`
 
-	Target   string  `json:"target,omitempty"` // one of those below
-	Deadband float64 `json:"deadband,omitempty"`
+	Target    string  `json:"target,omitempty"` // one of those below
+	Deadband  float64 `json:"deadband,omitempty"`
+	Smoothing float64 `json:"smoothing,omitempty"` // in whole hundredths
 }
 
 // The targets that the checker can work out for itself, in whole numbers.

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"github.com/uber/h3-go/v4"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// Sums of six own targets stand for their mean, which keeps the arithmetic whole. No run's cell is a pentagon.
+const sides = 6
+
+func sumOf(mean float64) int64 { return int64(math.Round(mean * 10 * sides)) }
+
+func (t terms) blend(own, neighbours int64) int64 {
+	return min(((100-t.smoothing)*sides*own+t.smoothing*neighbours)/(100*sides), t.max)
+}
+
+// targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.
+func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
+	in, want := got.Inputs, record.Inputs{}
+	own := t.own(got.Demand, got.Supply, in.Requests60+in.Trips60, in.FreeDrivers)
+	switch t.formula {
+	case record.GapTarget:
+		want.Riders60, want.Riders300, want.Riders900 = in.Riders60, in.Riders300, got.Demand-3*in.Riders60-2*in.Riders300
+		want.Drivers60, want.Drivers300, want.Drivers900 = in.Drivers60, in.Drivers300, got.Supply-3*in.Drivers60-2*in.Drivers300
+	case record.RidesTarget:
+		want.Requests60, want.Trips60 = in.Requests60, in.Trips60
+	case record.FreeTarget:
+		want.FreeDrivers = in.FreeDrivers
+	}
+	if t.formula != "" || t.smoothing != 0 {
+		want.OwnTarget = float64(own) / 10
+	}
+	if t.smoothing != 0 {
+		want.NeighboursTarget = max(in.NeighboursTarget, 1)
+	}
+	return t.blend(own, sumOf(in.NeighboursTarget)), in == want
+}
+
+// neighbours bounds the sum of the own targets around a cell, as an owner could have heard them from from to to.
+// Each was announced from inputs that were fresh, unless a fault held them up.
+func (c *Checker) neighbours(got record.Multiplier, v vantage, from, to record.Time) (sum bounds[int64]) {
+	from = from.Add(-partialAge)
+	if !c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Mode != record.Faulty && clocksRight(c) }) {
+		return bounds[int64]{sides * floorPrice, sides * ceilingPrice}
+	}
+	watermarkMS := max(v.watermarks[0]-partialAge.Milliseconds(), 0)
+	policies := c.steering.allowed(to, func(h *change) bool { return h.ack != nil && h.commitMS <= watermarkMS })
+	unannounced := slices.ContainsFunc(policies, func(p *policyState) bool { return p.termsOf(got.Cell).smoothing == 0 })
+	cell, product := record.Split(got.Cell)
+	for _, neighbour := range h3.Cell(h3.IndexFromString(cell)).GridDiskDistances(1)[1] {
+		if got.Cell = record.Join(neighbour.String(), product); c.ledger.cells[got.Cell] == nil {
+			sum = bounds[int64]{sum.least + floorPrice, sum.most + floorPrice}
+			continue
+		}
+		f, own := c.inputs(got, vantageOf(v.by, watermarkMS), from, to), bounds[int64]{ceilingPrice, floorPrice}
+		for _, p := range policies {
+			one := p.termsOf(got.Cell).ownWithin(f)
+			own = bounds[int64]{min(own.least, one.least), max(own.most, one.most)}
+		}
+		if unannounced {
+			own.least = floorPrice
+		}
+		sum = bounds[int64]{sum.least + own.least, sum.most + own.most}
+	}
+	return sum
+}
+
+// checkNeighbours recounts the neighbours_target of a publication that was made from inputs no older than from.
+func (c *Checker) checkNeighbours(call *record.Call, got record.Multiplier, v vantage, from record.Time) {
+	if got.Inputs.NeighboursTarget == 0 {
+		return
+	}
+	sum, allowed := sumOf(got.Inputs.NeighboursTarget), c.neighbours(got, v, from, record.FromMS(got.PublishedMS).Add(grain))
+	if allowed.least > sides*floorPrice {
+		c.verdict.SmoothedChecked++
+	}
+	if !inBounds(allowed, sum) {
+		c.blame(call, PriceInputs, "%+v, and the record allows its neighbours' targets to add up to %v tenths", got, allowed)
+	}
+}
