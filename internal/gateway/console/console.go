@@ -26,10 +26,16 @@ const policy = "default-src 'self'; connect-src *; style-src 'self' 'unsafe-inli
 type Config struct {
 	// Nodes are URLs at which to start, if the page's own origin isn't a node.
 	Nodes []string `json:"nodes,omitempty"`
-	// Cell is where the map opens. Left out, that is the busiest place found.
-	Cell string `json:"cell,omitempty"`
+	// Places can be gone to by name, and the map opens at the first. Left out, they are the busiest that are found.
+	Places []Place `json:"places,omitempty"`
 	// Demo shows the buttons, which the page's origin must serve under /demo/.
 	Demo bool `json:"demo,omitempty"`
+}
+
+// Place is a cell with a name.
+type Place struct {
+	Name string `json:"name"`
+	Cell string `json:"cell"`
 }
 
 // Handler serves the console's files, and leaves other requests to rest.

@@ -30,7 +30,10 @@ func (d *Demo) ServeConsole(ctx context.Context, pressed func()) (url string, _ 
 		return "", err
 	}
 	b := &buttons{Demo: d, ctx: ctx}
-	config := console.Config{Nodes: append(d.URLs(event.East.String()), d.URLs(event.West.String())...), Cell: d.Stadium().String(), Demo: true}
+	config := console.Config{Nodes: append(d.URLs(event.East.String()), d.URLs(event.West.String())...), Demo: true}
+	for _, c := range d.traffic.cities {
+		config.Places = append(config.Places, console.Place{Name: c.name, Cell: c.stadium().String()})
+	}
 	server := &http.Server{Handler: ownPageOnly(console.Handler(config, b.handler(pressed))), ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener)
 	context.AfterFunc(ctx, func() { server.Close() })

@@ -21,6 +21,7 @@ const (
 
 // city makes up the traffic around a stadium, thickest near the middle.
 type city struct {
+	name    string
 	home    event.Region
 	cells   []event.Cell // by distance from the stadium, which is first
 	drivers []driver
@@ -32,8 +33,8 @@ type driver struct {
 	kind event.Kind
 }
 
-func newCity(home event.Region, lat, lng float64) *city {
-	c := &city{home: home, firstID: uint64(home+1) << 40}
+func newCity(name string, home event.Region, lat, lng float64) *city {
+	c := &city{name: name, home: home, firstID: uint64(home+1) << 40}
 	for _, ring := range h3.GridDiskDistances(h3.LatLngToCell(h3.NewLatLng(lat, lng), resolution), cityRings) {
 		for _, cell := range ring {
 			c.cells = append(c.cells, event.Cell(cell))

@@ -34,8 +34,8 @@ type Demo struct {
 // Open starts a cluster in config.Dir, which must be new, and the traffic.
 func Open(ctx context.Context, config local.Config) (*Demo, error) {
 	t := &traffic{source: "demo-" + rand.Text(), sent: make(map[event.Cell]uint64), cities: [2]*city{
-		event.East: newCity(event.East, 40.7505, -73.9934),  // New York
-		event.West: newCity(event.West, 37.7680, -122.3877), // San Francisco
+		event.East: newCity("New York", event.East, 40.7505, -73.9934),
+		event.West: newCity("San Francisco", event.West, 37.7680, -122.3877),
 	}}
 	config.NodeFlags = append(slices.Clone(config.NodeFlags), "--zone-home", zoneHomes(t.cities))
 	cluster, err := local.Up(ctx, config)

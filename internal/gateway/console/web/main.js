@@ -5,7 +5,7 @@ import { cellPanel } from "./cell.js";
 import { Chart, readSeries } from "./chart.js";
 import { clusterPanel, linkState, titleBar } from "./cluster.js";
 import { showDemo } from "./demo.js";
-import { HexMap, legend, viewOf } from "./map.js";
+import { colourings, HexMap, legend, viewOf } from "./map.js";
 import { busiestPlaces, nameOf, parsePlace } from "./places.js";
 import { capList, capOutlines, surgeList } from "./steering.js";
 import { $, button, count, el, every } from "./view.js";
@@ -15,14 +15,14 @@ const rings = 25;
 
 const config = await (await fetch("config.json")).json();
 const seeds = config.nodes ?? [location.origin];
-const place = { cells: [], centre: null, selected: null, resolution: 9 };
+const place = { cells: [], centre: null, selected: null, resolution: 9, colouring: colourings[0] };
 
 // Region polls one region and draws its column. What it can't get it shows as missing, never as it last was.
 class Region {
   status = null;
   outlines = []; // of the caps
   sight = {}; // of the selected cell
-  #active = [];
+  #readings = new Map(); // of the cells that have had events lately
   prices = new Map();
   #caps = [];
 
@@ -34,7 +34,7 @@ class Region {
   start() {
     every(1000, () => this.#readStatus(), failed(() => this.#showStatus(null)));
     this.reprice = every(700, () => this.#readPrices(), failed(() => this.#showPrices(new Map())));
-    this.survey = every(5000, () => this.#findActive(), failed());
+    this.survey = every(5000, () => this.#findActive(), failed(() => (this.#readings = new Map())));
     every(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), failed(() => this.#showCaps([])));
     this.inspect = every(700, () => this.#readSelected(), failed(() => this.showSight({})));
   }
@@ -60,12 +60,14 @@ class Region {
   // Windows cost far more to read than prices, so they are read rarely, to learn which cells are worth pricing.
   async #findActive() {
     const readings = await readCells(this.name, place.cells);
-    this.#active = readings.filter((reading) => eventsIn(reading.windows.at(-1).counts)).map((reading) => reading.cell);
+    this.#readings = new Map(readings.filter((reading) => eventsIn(reading.windows.at(-1).counts)).map((reading) => [reading.cell, reading]));
     this.reprice();
   }
 
+  // With smoothing, a silent cell beside an active one may have a price too.
   async #readPrices() {
-    this.#showPrices(await readPrices(this.name, this.#active));
+    const prices = await readPrices(this.name, [...new Set([...this.#readings.keys()].flatMap((cell) => gridDisk(cell, 1)))]);
+    this.#showPrices(new Map([...prices].filter(([cell, price]) => this.#readings.has(cell) || price.multiplier > 1)));
   }
 
   #showPrices(prices) {
@@ -89,7 +91,7 @@ class Region {
   }
 
   draw() {
-    this.map.draw(place.cells, this.prices, place.selected, this.outlines);
+    this.map.draw(place, this.prices, this.#readings, this.outlines);
   }
 
   async #readSelected() {
@@ -154,12 +156,18 @@ function goTo(cell) {
   select(cell);
 }
 
+function colourBy(colouring) {
+  place.colouring = colouring;
+  $("#legend").replaceChildren(...legend(colouring, colourBy));
+  for (const region of regions) region.draw();
+}
+
 async function offerPlaces() {
   const region = regions.find(({ status }) => status);
   if (!region || $("#places").hasChildNodes()) return;
-  const cells = await busiestPlaces(region.name, region.status.ranges);
-  $("#places").replaceChildren(...cells.map((cell) => button(nameOf(cell), () => goTo(cell))));
-  if (!place.selected && cells.length) goTo(cells[0]);
+  const places = config.places ?? (await busiestPlaces(region.name, region.status.ranges)).map((cell) => ({ name: nameOf(cell), cell }));
+  $("#places").replaceChildren(...places.map(({ name, cell }) => button(name, () => goTo(cell))));
+  if (!place.selected && places.length) goTo(places[0].cell);
 }
 
 function offerProducts(products) {
@@ -194,7 +202,7 @@ $("#search").onsubmit = (event) => {
 const regions = regionNames.map((name) => new Region(name));
 const chart = new Chart($("#chart"));
 const rechart = every(1500, drawChart, failed(() => chart.show()));
-$("#legend").replaceChildren(...legend());
+colourBy(place.colouring);
 $("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
 if (config.demo) showDemo();
 
@@ -208,5 +216,5 @@ await learn().catch(failed());
 every(3000, learn, failed());
 for (const region of regions) region.start();
 every(1000, offerPlaces, failed());
-const first = parsePlace(location.hash.slice(1), place.resolution) ?? config.cell;
+const first = parsePlace(location.hash.slice(1), place.resolution) ?? config.places?.[0].cell;
 if (first) goTo(first);

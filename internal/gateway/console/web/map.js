@@ -1,8 +1,8 @@
-// One region's hexagons, coloured by multiplier.
+// One region's hexagons, coloured by multiplier, demand or supply.
 import { Deck } from "@deck.gl/core";
 import { PathLayer, SolidPolygonLayer } from "@deck.gl/layers";
 import { cellToBoundary, cellToLatLng, getHexagonEdgeLengthAvg, getResolution } from "h3-js";
-import { el } from "./view.js";
+import { button, el } from "./view.js";
 
 const ramp = [[1, [30, 58, 110]], [1.5, [98, 62, 168]], [2, [178, 54, 150]], [3, [240, 86, 84]], [4, [252, 160, 48]], [5, [253, 240, 138]]];
 const silentColour = [15, 21, 34];
@@ -15,10 +15,28 @@ export function colourOf(multiplier) {
   return from.map((channel, i) => channel + ((to[i] - channel) * (multiplier - low)) / (high - low));
 }
 
-export function legend() {
+// A count goes up the ramp by a quarter each time that it quadruples.
+const byCount = (title, words, countOf) => ({
+  title, words, ticks: ["1", "4", "16", "64", "256"],
+  colour: ({ reading }) => (reading && countOf(reading) ? colourOf(1 + Math.log2(countOf(reading)) / 2) : silentColour),
+  caption: ({ reading }) => (reading ? `${countOf(reading)} ${words}` : "no events lately"),
+});
+
+export const colourings = [
+  {
+    title: "price", words: "the multiplier", ticks: ["×1", "×2", "×3", "×4", "×5"],
+    colour: ({ price }) => (!price ? silentColour : price.reason ? refusedColour : colourOf(price.multiplier)),
+    caption: ({ price }) => (price ? (price.reason ?? `×${price.multiplier.toFixed(1)}`) : "no events lately"),
+  },
+  byCount("demand", "riders in the last minute", (reading) => +reading.windows[0].riders),
+  byCount("supply", "available drivers in the last minute", (reading) => +reading.windows[0].drivers),
+];
+
+export function legend(chosen, choose) {
   const bar = el("div.ramp");
   bar.style.background = `linear-gradient(to right, ${ramp.map(([at, colour]) => `rgb(${colour}) ${(at - 1) * 25}%`)})`;
-  return [bar, el("div.ticks", [1, 2, 3, 4, 5].map((n) => el("span", `×${n}`)))];
+  const choice = (colouring) => Object.assign(button(colouring.title, () => choose(colouring)), { id: `by-${colouring.title}`, ariaPressed: colouring === chosen });
+  return [el("div.choices", colourings.map(choice)), bar, el("div.ticks", chosen.ticks.map((tick) => el("span", tick))), el("div.dim", chosen.words)];
 }
 
 // viewOf centres on a cell, with a dozen rings of cells around it in sight.
@@ -35,7 +53,7 @@ function outline(cell) {
 }
 
 export class HexMap {
-  #prices = new Map();
+  #caption = () => "";
 
   constructor(parent, onMove, onPick) {
     this.deck = new Deck({
@@ -47,27 +65,23 @@ export class HexMap {
       eventRecognizerOptions: { click: { time: Infinity } },
       onClick: ({ object }) => object && onPick(object),
       getCursor: ({ isHovering }) => (isHovering ? "pointer" : "grab"),
-      getTooltip: ({ object }) => object && `${object}  ${this.#caption(this.#prices.get(object))}`,
+      getTooltip: ({ object }) => object && `${object}  ${this.#caption(object)}`,
     });
-  }
-
-  #caption(price) {
-    return price ? (price.reason ?? `×${price.multiplier.toFixed(1)}`) : "no events lately";
   }
 
   look(viewState) {
     this.deck.setProps({ viewState });
   }
 
-  // A cell without a price is silent.
-  draw(cells, prices, selected, capOutlines) {
-    this.#prices = prices;
-    const fill = (price) => (!price ? silentColour : price.reason ? refusedColour : colourOf(price.multiplier));
+  // A silent cell has no reading, and mostly no price.
+  draw({ cells, selected, colouring }, prices, readings, capOutlines) {
+    const known = (cell) => ({ price: prices.get(cell), reading: readings.get(cell) });
+    this.#caption = (cell) => colouring.caption(known(cell));
     this.deck.setProps({
       layers: [
         new SolidPolygonLayer({
           id: "cells", data: cells, pickable: true, getPolygon: outline,
-          getFillColor: (cell) => fill(prices.get(cell)), updateTriggers: { getFillColor: [prices] },
+          getFillColor: (cell) => colouring.colour(known(cell)), updateTriggers: { getFillColor: [prices, readings, colouring] },
         }),
         new PathLayer({ id: "caps", data: capOutlines, getPath: (ring) => ring, getColor: [255, 255, 255], getWidth: 2, widthUnits: "pixels" }),
         new PathLayer({ id: "selected", data: selected ? [selected] : [], getPath: outline, getColor: [34, 211, 238], getWidth: 3, widthUnits: "pixels" }),
