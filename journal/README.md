@@ -50,6 +50,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [tidying](tidying.md) | Which timings are derived from the promises and which are not, and the words that were replaced |
 | [free-drivers](free-drivers.md) | How a count that can fall is exact in any order, and what it costs |
 | [products](products.md) | Where a product rides, so that only the edge knows of it |
+| [smoothing](smoothing.md) | How a cell learns its neighbours' targets, and where a publication's inputs are kept |
+| [city-policy](city-policy.md) | How the recommended policy was chosen, and what it can't do |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |

@@ -16,4 +16,7 @@ Reporting rides always would tax the default price. So `window.Range.WatchRides`
 
 **The deadband has no memory.** A price that had left the band could go on to the target, but then "is moving" would have to travel with the quote to the next owner. So a climb may end short.
 
-**Not done.** A publication doesn't record a formula's twelve inputs. The simulator puts no policy with a formula; chaos does. A cluster's CPU with a formula everywhere has not been measured.
+**Silence goes by what is read.** At first a cell was silent only if all its inputs were zero. But trips that no formula reads are not watched, so a cell whose last trip expired after its last driver
+would have kept a constant formula's price for ever. (Found by reading.)
+
+A publication's inputs, and what a formula everywhere costs, are in [smoothing](smoothing.md).

@@ -155,7 +155,7 @@ func (t *Trial) judge(ctx context.Context, n Night) (*Outcome, error) {
 	for product, policy := range append([]Policy{{Name: "default"}}, t.Policies...) {
 		prices := Prices{}
 		for _, cell := range t.city.Cells {
-			history, err := t.clients[0].History(ctx, cell.For(event.Product(product)), 0, 0)
+			history, err := t.clients[0].History(ctx, cell.For(event.Product(product)), 0, n.To+reversedWithin)
 			if err != nil {
 				return nil, err
 			}
