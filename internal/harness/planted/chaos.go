@@ -55,7 +55,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a cell isn't woken by its neighbours", "pricing/publisher/smoothing.go",
 		"after != before {", "after != before && false {", "price_stale"}, "cut"},
 	{Bug{"a checkpoint leaves out the neighbours' targets", "pricing/board/save.go",
-		"pb.Rings = rings.pack()", "_ = rings", "price_inputs"}, "kill"},
+		"pb.Rings = rings()", "_ = rings", "price_inputs"}, "kill"},
 	{Bug{"the history drops a publication's inputs", "pricing/history/segment.go",
 		"fn(&r)", `r.Receipt = ""; fn(&r)`, "history_lacks"}, "kill"},
 	{Bug{"a target is ignored", "settings/register/terms.go",

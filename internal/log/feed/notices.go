@@ -26,12 +26,18 @@ func (n Notice) Append(packed []byte) []byte {
 // Notices is what Append has packed.
 type Notices []byte
 
+// Len returns their number.
+func (ns Notices) Len() int { return len(ns) / noticeBytes }
+
+// At returns one of them.
+func (ns Notices) At(i int) Notice {
+	ns = ns[i*noticeBytes:][:noticeBytes]
+	return Notice{event.Cell(binary.LittleEndian.Uint64(ns)), grid.Side(ns[8]), binary.LittleEndian.Uint16(ns[9:])}
+}
+
 // All yields them in order.
 func (ns Notices) All(yield func(Notice) bool) {
-	for ; len(ns) >= noticeBytes; ns = ns[noticeBytes:] {
-		if !yield(Notice{event.Cell(binary.LittleEndian.Uint64(ns)), grid.Side(ns[8]), binary.LittleEndian.Uint16(ns[9:])}) {
-			return
-		}
+	for i := 0; i < ns.Len() && yield(ns.At(i)); i++ {
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 type Board struct {
 	cluster *settings.Cluster
 
-	table
+	table[entry]
 	receipts receipts
 	bases    []Basis // few, so that an entry needs only a place in it
 

@@ -175,7 +175,7 @@ func TestReceiptsAndRingsSurviveAnyUseAndACheckpoint(t *testing.T) {
 			b.Forget(noon)
 			b.Rings.Age()
 			saved, err := reloaded(b)
-			if err != nil || !maps.Equal(saved.Rings.rings, b.Rings.rings) {
+			if err != nil || !slices.Equal(saved.Rings.entries, b.Rings.entries) {
 				t.Fatalf("%v: %v became %v", err, b.Rings, saved.Rings)
 			}
 			b = saved
@@ -198,7 +198,8 @@ func TestAnAnnouncementThatIsNotRepeatedLapses(t *testing.T) {
 			t.Fatalf("at age %d the mean is %v, and %v are stirred", age+1, got, stirred)
 		}
 	}
-	if rings.Set(stadium, 2, rule.Par); rings.Len() != 0 {
+	rings.Set(stadium, 2, rule.Par)
+	if rings.Age(); rings.Len() != 0 {
 		t.Fatal("a ring at par takes memory")
 	}
 }

@@ -2,7 +2,6 @@ package board
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -12,13 +11,18 @@ import (
 )
 
 // Rings holds the own targets that one region's log has announced for a range's cells and for their neighbours.
-// Only a cell that is off par, or beside one that is, takes any memory.
+// Only a cell that is off par, or beside one that is, takes any memory beyond the next Age.
 //
 // A target is announced when it changes, and again after each Age. One that nobody
 // repeats lapses, so whatever an operator's override has lost is put right in time.
 type Rings struct {
 	region event.Region
-	rings  map[event.Cell]Ring
+	table[ringEntry]
+}
+
+type ringEntry struct {
+	cell event.Cell
+	Ring
 }
 
 // Ring is a cell's announcements, by grid.Side. The zero Ring is all at par.
@@ -57,92 +61,105 @@ func (t *Rings) KeepFor(region event.Region) {
 }
 
 // Len returns the number of cells that have a Ring.
-func (t *Rings) Len() int { return len(t.rings) }
+func (t *Rings) Len() int { return len(t.entries) }
 
 // Of returns a cell's Ring.
-func (t *Rings) Of(cell event.Cell) Ring { return t.rings[cell] }
+func (t *Rings) Of(cell event.Cell) Ring {
+	if e := t.find(cell); e != nil {
+		return e.Ring
+	}
+	return Ring{}
+}
 
-// Cells yields those that have a Ring, in no order.
-func (t *Rings) Cells(yield func(event.Cell) bool) { maps.Keys(t.rings)(yield) }
+// Cells yields those that have a Ring.
+func (t *Rings) Cells(yield func(event.Cell) bool) {
+	for i := 0; i < len(t.entries) && yield(t.entries[i].cell); i++ {
+	}
+}
 
 // Set takes an announcement.
 func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, is Ring) {
-	was = t.rings[cell]
-	is = was
-	is[int(side)%len(is)] = announced(target-rule.Par) % oneAge
-	t.put(cell, is)
-	return was, is
+	e := t.claim(cell)
+	was = e.Ring
+	e.Ring[int(side)%len(was)] = announced(target-rule.Par) % oneAge
+	return was, e.Ring
 }
 
-func (t *Rings) put(cell event.Cell, r Ring) {
-	if r == (Ring{}) {
-		delete(t.rings, cell)
-		return
-	} else if t.rings == nil {
-		t.rings = map[event.Cell]Ring{}
-	}
-	t.rings[cell] = r
-}
-
-// Age returns, in no order, the cells whose own targets are now due, or for which a neighbour's has lapsed.
+// Age returns the cells whose own targets are now due, or for which a neighbour's has lapsed.
 func (t *Rings) Age() (stirred []event.Cell) {
-	old := t.rings
-	t.rings = nil // a map never gives its memory back
-	for cell, r := range old {
-		stir := r[grid.Centre] != 0
-		for side, a := range r {
-			switch {
-			case a == 0:
-			case grid.Side(side) == grid.Centre:
-				r[side] = a | oneAge
-			case a+oneAge >= lapsed:
-				r[side], stir = 0, true
-			default:
-				r[side] = a + oneAge
-			}
+	t.drop(func(e *ringEntry) bool {
+		if e.age() {
+			stirred = append(stirred, e.cell)
 		}
-		if t.put(cell, r); stir {
-			stirred = append(stirred, cell)
+		return e.Ring == Ring{}
+	})
+	return stirred
+}
+
+func (r *Ring) age() (stirred bool) {
+	for side, a := range r {
+		switch {
+		case a == 0:
+		case grid.Side(side) == grid.Centre:
+			r[side], stirred = a|oneAge, true
+		case a+oneAge >= lapsed:
+			r[side], stirred = 0, true
+		default:
+			r[side] = a + oneAge
 		}
 	}
 	return stirred
 }
 
-func (t *Rings) memoryBytes() int64 {
-	const bytesPerRing = 40 // with the map's spare room
-	return bytesPerRing * int64(len(t.rings))
+// snapshot quickly copies them, and returns what encodes that copy without the lock.
+func (t *Rings) snapshot() (encode func() *boardpb.Rings) {
+	entries, region := slices.Clone(t.entries), t.region
+	return func() *boardpb.Rings {
+		if len(entries) == 0 {
+			return nil
+		}
+		const usualBytes = 10
+		rows := make([]byte, 0, usualBytes*len(entries))
+		for i := range entries {
+			if e := &entries[i]; e.Ring != (Ring{}) {
+				rows = e.append(binary.LittleEndian.AppendUint64(rows, uint64(e.cell)))
+			}
+		}
+		return &boardpb.Rings{Region: uint32(region), Rows: rows}
+	}
 }
 
-func (t *Rings) clone() Rings { return Rings{t.region, maps.Clone(t.rings)} }
-
-func (t *Rings) pack() *boardpb.Rings {
-	if len(t.rings) == 0 {
-		return nil
-	}
-	pb, last := &boardpb.Rings{Region: uint32(t.region)}, event.Cell(0)
-	for _, cell := range slices.Sorted(t.Cells) {
-		pb.Rows, last = binary.AppendUvarint(pb.Rows, uint64(cell-last)), cell
-		for _, a := range t.rings[cell] {
-			pb.Rows = binary.AppendUvarint(pb.Rows, uint64(a<<2|a/oneAge))
+func (r *Ring) append(row []byte) []byte {
+	sides := len(row)
+	row = append(row, 0)
+	for side, a := range r {
+		if a != 0 {
+			row[sides] |= 1 << side
+			row = binary.AppendUvarint(row, uint64(a<<2|a/oneAge))
 		}
 	}
-	return pb
+	return row
 }
 
-func (t *Rings) unpack(pb *boardpb.Rings) error {
-	t.region = event.Region(pb.GetRegion())
-	in, cell := reader{bytes: pb.GetRows()}, event.Cell(0)
-	for in.left() > 0 {
-		var r Ring
-		cell += event.Cell(in.unsigned())
-		for side := range r {
-			a := announced(in.unsigned())
-			r[side] = a>>2 | a%4*oneAge
+func (t *Rings) restore(pb *boardpb.Rings) error {
+	*t = Rings{region: event.Region(pb.GetRegion())}
+	const cellBytes = 8
+	for rows := pb.GetRows(); len(rows) > 0; {
+		if len(rows) <= cellBytes {
+			return errMalformed
+		}
+		e, sides := t.claim(event.Cell(binary.LittleEndian.Uint64(rows))), rows[cellBytes]
+		in := reader{bytes: rows[cellBytes+1:]}
+		for side := range e.Ring {
+			if sides&(1<<side) != 0 {
+				a := announced(in.unsigned())
+				e.Ring[side] = a>>2 | a%4*oneAge
+			}
 		}
 		if in.short {
 			return errMalformed
 		}
-		t.put(cell, r)
+		rows = rows[len(rows)-in.left():]
 	}
 	return nil
 }

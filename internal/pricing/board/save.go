@@ -23,7 +23,7 @@ func (b *Board) Edition() int { return b.edition }
 
 func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []byte) {
 	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
-	bases, rings := slices.Clone(b.bases), b.Rings.clone()
+	bases, rings := slices.Clone(b.bases), b.Rings.snapshot()
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor}
 	for _, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
@@ -32,7 +32,7 @@ func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []by
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
 			return &entries[i].numbers, group{Basis: bases[entries[i].basis], receipts: entries[i].receipt != 0}
 		}, func(row []byte, i int) []byte { return appendReceipt(row, receipts.bytesAt(entries[i].receipt)) })
-		pb.Rings = rings.pack()
+		pb.Rings = rings()
 		saved, err := proto.Marshal(pb)
 		if err != nil {
 			panic(err)
@@ -47,9 +47,9 @@ func (b *Board) Restore(saved []byte) error {
 	if proto.Unmarshal(saved, pb) != nil || len(pb.Last) != len(b.last) {
 		return errMalformed
 	}
-	b.zones, b.floor, b.Rings = lease.DecodeZones(pb.Zones), pb.VersionFloor, Rings{}
+	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
 	for r, l := range pb.Last {
 		b.last[r] = last{event.Millis(l.CommitMs), l.Term}
 	}
-	return errors.Join(b.Rings.unpack(pb.Rings), unpack(pb.Quotes, b.put))
+	return errors.Join(b.Rings.restore(pb.Rings), unpack(pb.Quotes, b.put))
 }

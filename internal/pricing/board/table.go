@@ -13,12 +13,15 @@ import (
 //
 // A map would take three cache misses for each quote, one after another, and cost more
 // than all the rest of pricing. Here the misses of many quotes can be taken together.
-type table struct {
-	entries []entry
+type table[E entry | ringEntry] struct {
+	entries []E
 	// index has open addressing, and is at most half full. An element's low bits, as many
 	// as number the elements, are one more than a place in entries. The rest are of the cell's hash.
 	index []uint32
 }
+
+// cellOf relies on every kind of entry beginning with its cell. A method would not be inlined.
+func cellOf[E any](e *E) *event.Cell { return (*event.Cell)(unsafe.Pointer(e)) }
 
 // scatter decides only where things lie in an index. It is random so that a sender can't aim cells at one place.
 var scatter = rand.Uint64() | 1
@@ -29,20 +32,20 @@ func hashOf(cell event.Cell) uint32 {
 }
 
 // probe returns the element of the index that a cell has, or the empty one where it belongs.
-func (t *table) probe(cell event.Cell) (element *uint32, e *entry) {
+func (t *table[E]) probe(cell event.Cell) (element *uint32, e *E) {
 	hash, mask := hashOf(cell), uint32(len(t.index)-1)
 	for i := hash; ; i++ {
 		if element = &t.index[i&mask]; *element == 0 {
 			return element, nil
 		}
-		if (*element^hash)&^mask == 0 && t.entries[*element&mask-1].Cell == cell {
+		if (*element^hash)&^mask == 0 && *cellOf(&t.entries[*element&mask-1]) == cell {
 			return element, &t.entries[*element&mask-1]
 		}
 	}
 }
 
 // find returns a cell's entry, or nil.
-func (t *table) find(cell event.Cell) (e *entry) {
+func (t *table[E]) find(cell event.Cell) (e *E) {
 	if len(t.entries) > 0 {
 		_, e = t.probe(cell)
 	}
@@ -50,10 +53,12 @@ func (t *table) find(cell event.Cell) (e *entry) {
 }
 
 // claim returns a cell's entry, which is blank if it had none.
-func (t *table) claim(cell event.Cell) *entry {
+func (t *table[E]) claim(cell event.Cell) *E {
 	if old := t.find(cell); old != nil {
 		return old
-	} else if t.entries = append(t.entries, entry{numbers: numbers{Cell: cell}}); 2*len(t.entries) > len(t.index) {
+	}
+	t.entries = append(t.entries, *new(E))
+	if *cellOf(&t.entries[len(t.entries)-1]) = cell; 2*len(t.entries) > len(t.index) {
 		t.reindex()
 	} else {
 		t.enter(len(t.entries) - 1)
@@ -61,19 +66,19 @@ func (t *table) claim(cell event.Cell) *entry {
 	return &t.entries[len(t.entries)-1]
 }
 
-func (t *table) enter(i int) {
-	element, _ := t.probe(t.entries[i].Cell)
-	*element = hashOf(t.entries[i].Cell)&^uint32(len(t.index)-1) | uint32(i+1)
+func (t *table[E]) enter(i int) {
+	element, _ := t.probe(*cellOf(&t.entries[i]))
+	*element = hashOf(*cellOf(&t.entries[i]))&^uint32(len(t.index)-1) | uint32(i+1)
 }
 
-func (t *table) reindex() {
+func (t *table[E]) reindex() {
 	t.index = make([]uint32, 2<<bits.Len(uint(len(t.entries))))
 	for i := range t.entries {
 		t.enter(i)
 	}
 }
 
-func (t *table) drop(unwanted func(*entry) bool) {
+func (t *table[E]) drop(unwanted func(*E) bool) {
 	kept := t.entries[:0]
 	for i := range t.entries {
 		if !unwanted(&t.entries[i]) {
@@ -82,7 +87,7 @@ func (t *table) drop(unwanted func(*entry) bool) {
 	}
 	if len(kept) < len(t.entries) {
 		if t.entries = kept; len(kept) < cap(kept)/2 {
-			t.entries = append([]entry(nil), kept...)
+			t.entries = append([]E(nil), kept...)
 		}
 		t.reindex()
 	}
@@ -91,8 +96,8 @@ func (t *table) drop(unwanted func(*entry) bool) {
 // prefetchCells is how many cells' misses are taken together.
 const prefetchCells = 128
 
-// Prefetch starts loading the quotes of n cells, which makes a look at each much cheaper.
-func (t *table) Prefetch(n int, cell func(i int) event.Cell) {
+// Prefetch starts loading the entries of n cells, which makes a look at each much cheaper.
+func (t *table[E]) Prefetch(n int, cell func(i int) event.Cell) {
 	var hashes [prefetchCells]uint32
 	var lines [2 * prefetchCells]unsafe.Pointer
 	mask := uint32(len(t.index) - 1)
@@ -109,12 +114,12 @@ func (t *table) Prefetch(n int, cell func(i int) event.Cell) {
 				at++
 			}
 			e := &t.entries[max(t.index[at&mask]&mask, 1)-1]
-			lines[2*i], lines[2*i+1] = unsafe.Pointer(e), unsafe.Pointer(&e.basis)
+			lines[2*i], lines[2*i+1] = unsafe.Pointer(e), unsafe.Add(unsafe.Pointer(e), unsafe.Sizeof(*e)-1)
 		}
 		arena.Prefetch(lines[:2*len(hashes)])
 	}
 }
 
-func (t *table) memoryBytes() int64 {
-	return int64(cap(t.entries))*int64(unsafe.Sizeof(entry{})) + 4*int64(len(t.index))
+func (t *table[E]) memoryBytes() int64 {
+	return int64(cap(t.entries))*int64(unsafe.Sizeof(*new(E))) + 4*int64(len(t.index))
 }

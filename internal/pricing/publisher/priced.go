@@ -74,7 +74,9 @@ func (r *priced) Apply(step *leasepb.Step) {
 	r.Board.Apply(parsed)
 	r.history.Add(step, parsed)
 	if parsed.Region == r.region {
-		for n := range feed.Notices(step.Notices).All {
+		own := feed.Notices(step.Notices)
+		r.Rings.Prefetch(own.Len(), func(i int) event.Cell { return own.At(i).Cell })
+		for n := range own.All {
 			r.Rings.Set(n.Cell, grid.Centre, rule.Tenths(n.Word))
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {

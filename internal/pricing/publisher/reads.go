@@ -42,11 +42,12 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), through)}
 	c, terms, ring := &window.Change{Cell: cell}, book.For(cell), r.Rings.Of(cell)
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
-	own, neighbours := terms.Own(inputs(locked.Windows(), c)), ring.Neighbours(cell)
+	in := inputs(terms.Rule, locked.Windows(), c)
+	own, neighbours := terms.Own(&in), ring.Neighbours(cell)
 	target, heldBy := terms.Target(own, neighbours)
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), book.Version
-		out.Receipt = receipt(terms.Rule, locked.Windows(), c, own, neighbours)
+		out.Receipt = terms.Receipt(&in, own, neighbours)
 	}
 	switch {
 	case out.Value == target && out.Published == 0:

@@ -15,6 +15,7 @@ import (
 
 // Hear implements replica.Prices.
 func (r *priced) Hear(notices feed.Notices) {
+	r.Rings.Prefetch(notices.Len(), func(i int) event.Cell { return notices.At(i).Cell })
 	for n := range notices.All {
 		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))
 		if r.premises.book == nil { // it isn't the holder, or has yet to look at every cell

@@ -114,7 +114,9 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 	p.notices = p.notices[:0]
 	r.changes(windows, func(changes []window.Change) {
 		aims := p.aim(r, windows, changes, tenure)
-		r.Prefetch(len(aims), func(i int) event.Cell { return aims[i].Cell })
+		cell := func(i int) event.Cell { return aims[i].Cell }
+		r.Prefetch(len(aims), cell)
+		r.Rings.Prefetch(len(aims), cell)
 		for i := range aims {
 			a := &aims[i]
 			var ring board.Ring
@@ -149,7 +151,8 @@ func (r *priced) approach(s *board.Step, windows *window.Range, a *aim, neighbou
 		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
 			next.Cap = a.terms.Cap
 		}
-		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: receipt(a.terms.Rule, windows, a.Change, a.own, neighbours)})
+		in := inputs(a.terms.Rule, windows, a.Change)
+		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: a.terms.Receipt(&in, a.own, neighbours)})
 	}
 	return true
 }
@@ -175,8 +178,9 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 		terms, own := r.premises.book.For(c.Cell), rule.Par
 		if terms.Formula == nil {
 			own = terms.Ratio(terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers))
-		} else if _, owned := p.owns(c.Cell.Zone(), tenure); owned || announcing { // else the formula is spared
-			if own = terms.Own(inputs(windows, c)); own == rule.Failed && owned {
+		} else if announcing || p.prices(c.Cell, tenure) { // else the formula is spared
+			in := inputs(terms.Rule, windows, c)
+			if own = terms.Own(&in); own == rule.Failed && p.prices(c.Cell, tenure) {
 				p.failures.Add(1)
 			}
 		}
@@ -192,16 +196,21 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 	return p.aims
 }
 
-func inputs(windows *window.Range, c *window.Change) *rule.Inputs {
-	requests, trips := windows.Rides(c.Slot)
-	return &rule.Inputs{Drivers: c.Drivers, Riders: c.Riders, Requests: requests, Trips: trips, FreeDrivers: windows.FreeDrivers(c.Slot)}
+func (p *Publisher) prices(cell event.Cell, tenure lease.Tenure) bool {
+	_, owned := p.owns(cell.Zone(), tenure)
+	return owned
 }
 
-func receipt(by *rule.Rule, windows *window.Range, c *window.Change, own rule.Tenths, neighbours rule.Mean) rule.Receipt {
-	if by.Formula == nil {
-		return by.Receipt(nil, own, neighbours)
+// inputs returns at least those that a rule reads.
+func inputs(by *rule.Rule, windows *window.Range, c *window.Change) rule.Inputs {
+	in := rule.Inputs{Drivers: c.Drivers, Riders: c.Riders}
+	if by.Formula != nil && by.Formula.Reads&rule.Rides != 0 {
+		in.Requests, in.Trips = windows.Rides(c.Slot)
 	}
-	return by.Receipt(inputs(windows, c), own, neighbours)
+	if by.Formula != nil && by.Formula.Reads.Has(rule.FreeDrivers) {
+		in.FreeDrivers = windows.FreeDrivers(c.Slot)
+	}
+	return in
 }
 
 func byCell(a, b board.Dated) int { return cmp.Compare(a.Cell, b.Cell) }

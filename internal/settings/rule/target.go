@@ -1,6 +1,10 @@
 package rule
 
-import "math"
+import (
+	"math"
+	"math/bits"
+	"sync/atomic"
+)
 
 // A price is found in three stages: the cell's own target, from its windows (Own); its
 // target, from that, its neighbours' and its caps (Target); and its goal, given the price that it has (Goal).
@@ -15,6 +19,38 @@ const slack = 1e-9
 type Formula struct {
 	Eval  func(Inputs) (float64, error) // may be called from any goroutine
 	Reads Set
+
+	// known has recent results, each with its inputs above it. Most cells have only
+	// a few people, so the same inputs come again and again, and CEL takes a microsecond.
+	known [1 << knownBits]atomic.Uint64
+}
+
+const knownBits, tenthsBits = 13, 16
+
+// tenths returns the result rounded down, and kept between par and the highest max that there can be.
+func (f *Formula) tenths(in *Inputs) Tenths {
+	key, width := uint64(0), (64-tenthsBits)/max(bits.OnesCount16(uint16(f.Reads)), 1)
+	for v := range f.Reads.All {
+		n := in.Read(v)
+		if key = key<<width | n; n>>width != 0 {
+			return f.evaluate(in)
+		}
+	}
+	place := &f.known[key*0x9e3779b97f4a7c15>>(64-knownBits)]
+	if known := place.Load(); known != 0 && known>>tenthsBits == key {
+		return Tenths(known)
+	}
+	result := f.evaluate(in)
+	place.Store(key<<tenthsBits | uint64(result))
+	return result
+}
+
+func (f *Formula) evaluate(in *Inputs) Tenths {
+	value, err := f.Eval(*in)
+	if err != nil {
+		return Failed
+	}
+	return Tenths(min(max(math.Floor(float64(value*10)+slack), float64(Par)), maxTenths))
 }
 
 // Ratio returns the own target of a cell whose Rule has no Formula.
@@ -30,11 +66,10 @@ func (r *Rule) Own(in *Inputs) Tenths {
 	} else if in.silent(r.Formula.Reads) {
 		return Par
 	}
-	value, err := r.Formula.Eval(*in)
-	if err != nil {
-		return Failed
+	if own := r.Formula.tenths(in); own != Failed {
+		return min(own, r.Max)
 	}
-	return Tenths(min(max(math.Floor(float64(value*10)+slack), float64(Par)), float64(r.Max)))
+	return Failed
 }
 
 // Mean is that of five or six own targets, in thirtieths of a tenth.
