@@ -146,7 +146,6 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	p.screenshot("console-demand.png")
 	p.press("#by-supply")
 	p.shows("#legend", "drivers")
-	p.screenshot("console-supply.png")
 	p.press("#by-price")
 
 	p.press("#cut")
