@@ -12,11 +12,11 @@ import (
 // Side numbers a cell's neighbours, from 1 to Sides. Stored data depends on the numbering.
 type Side uint8
 
-const (
-	// Centre stands for the cell itself.
-	Centre Side = 0
-	Sides       = 6
-)
+// Centre stands for the cell itself.
+const Centre Side = 0
+
+// Sides is how many a hexagon has.
+const Sides = 6
 
 // Neighbours yields the cells around c, which are of its product, each with the Side at which it has c.
 func Neighbours(c event.Cell) func(yield func(event.Cell, Side) bool) {

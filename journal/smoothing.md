@@ -1,0 +1,41 @@
+# Smoothing, and a publication's inputs
+
+## The problem
+
+Cells hash to ranges, so a cell's six neighbours lie in six other ranges, on any nodes, and at a zone's edge the twin prices some. A cell must learn their own targets, also if it has no event and so no place in memory.
+That may cost nothing where unused, and no more messages in a large region. A new holder must have the same picture as the last, or a move would change prices.
+
+## The options
+
+| | why not |
+|---|---|
+| Count each event in the seven cells around it | Seven times the windows, and the mean of targets is not the target of sums |
+| Ranges by geography, with a halo | A concert would land on one node, and the hash is stored |
+| Holders tell each other | Messages between all pairs of nodes, and a second way to hand state over |
+| Every node reads all steps | Each node's work would grow with the whole cluster's |
+| **Notices in the steps, which the feed hands to the neighbours' ranges** | Chosen. Every range already pulls every shard, exactly once and in order, and checkpoints what it has read |
+
+Within that:
+
+| question | chosen | the other way |
+|---|---|---|
+| Who announces a cell | Each region, for every cell, from its own windows. Nothing is shipped | Its owner alone. That halves the evaluations. But a cut would freeze the far side of an edge for as long as it lasted, and a takeover would need claims for notices too |
+| Who makes six of one | The feed. The log has 11 bytes for a change | The holder: 77 bytes |
+| Finding neighbours | By H3's digits, 49 ns for all six; by the library only across base cells and in pentagons | Always the library, through cgo, once for the ring and six times more for the sides |
+| What a range keeps | For each of its cells, the seven targets: one look-up | The neighbours' under their own names: six |
+| After an override has lost notices | Targets are repeated every 64 s, and lapse after three such | Restating them with each new term, which every range would have to hear of, even with nothing to say |
+| Caps | Act on the result only | On own targets too: a cap of 2.0 would then pull a surge among quiet cells down to 1.5 |
+| A silent cell | Is priced from a list, without a slot in the windows | A slot each: 250 bytes, for six times as many cells as surge |
+
+The watermark still speaks only for the cell's own events. To cover the neighbours, every range would need a heartbeat from every other.
+
+**Inputs** ride with the quote as a receipt of about ten bytes, holding only what the rule read. They are kept outside the quote's own struct, and in the board as one block of bytes,
+so that a default quote is no larger and the collector has nothing new to walk.
+
+## What the checks found
+
+- 200 simulated storms had two failures, both with the fault that makes many clocks jump, which the test had meant to leave out. A range's present then differs from the reader's. With it left out, 600 passed.
+- The first profile had CEL at 18% of all CPU, and sorting a map of rings for each checkpoint at 12%. A formula now remembers its results by their inputs, which are small numbers that come again and again (2.5%),
+  and rings lie in the board's kind of table, which is copied and prefetched.
+
+## What it costs
