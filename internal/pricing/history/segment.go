@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,11 +17,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history/historypb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
 const (
-	anyCell    event.Cell = 0
-	blockBytes            = 4 << 10
+	anyCell      event.Cell = 0
+	blockBytes              = 4 << 10
+	queueRecords            = 64
 )
 
 // origin is what the records of one step have in common, as a rule.
@@ -58,6 +61,7 @@ type writer struct {
 
 	slots map[event.Cell]int32
 	cells []cellRows
+	queue []queued
 }
 
 type cellRows struct {
@@ -91,36 +95,77 @@ func (w *writer) placeOf(r *Record) int64 {
 	return w.place
 }
 
+// queued is a record on its way to its cell's rows.
+type queued struct {
+	row
+	cell     event.Cell
+	slot     int32
+	previous rule.Tenths
+	late     event.Millis // after its origin's time
+	receipt  rule.Receipt
+}
+
 func (w *writer) add(r *Record) {
-	slot, known := w.slots[r.Cell]
+	w.queue = append(w.queue, queued{})
+	q := &w.queue[len(w.queue)-1]
+	q.origin, q.demand, q.supply, q.version, q.value = w.placeOf(r), r.Demand, r.Supply, r.Version, r.Value
+	q.cell, q.previous, q.late, q.receipt = r.Cell, r.Previous, r.Published-w.origins[q.origin].published, r.Receipt
+	if len(w.queue) == queueRecords {
+		w.flush()
+	}
+}
+
+// flush takes the queue through each stage together, so that the cache misses overlap.
+func (w *writer) flush() {
+	var lines [queueRecords]unsafe.Pointer
+	for i := range w.queue {
+		w.queue[i].slot = w.slotFor(w.queue[i].cell)
+	}
+	for i := range w.queue {
+		rows := w.cells[w.queue[i].slot].rows
+		lines[i] = unsafe.Add(unsafe.Pointer(unsafe.SliceData(rows)), max(len(rows)-1, 0))
+	}
+	arena.Prefetch(lines[:len(w.queue)])
+	for i := range w.queue {
+		w.cells[w.queue[i].slot].add(&w.queue[i])
+	}
+	w.queue = w.queue[:0]
+}
+
+func (w *writer) slotFor(cell event.Cell) int32 {
+	slot, known := w.slots[cell]
 	if !known {
 		const usualBytes = 48
 		slot = int32(len(w.cells))
-		w.slots[r.Cell], w.cells = slot, append(w.cells, cellRows{cell: r.Cell, rows: make([]byte, 0, usualBytes)})
+		w.slots[cell], w.cells = slot, append(w.cells, cellRows{cell: cell, rows: make([]byte, 0, usualBytes)})
 	}
-	c, next := &w.cells[slot], row{w.placeOf(r), r.Demand, r.Supply, r.Version, r.Value}
-	head, late := (next.origin-c.last.origin)<<flagBits, r.Published-w.origins[next.origin].published
-	if r.Previous != c.last.value || r.Version != c.last.version+1 {
+	return slot
+}
+
+func (c *cellRows) add(q *queued) {
+	head := (q.origin - c.last.origin) << flagBits
+	if q.previous != c.last.value || q.version != c.last.version+1 {
 		head |= flagBreak
 	}
-	if late != 0 {
+	if q.late != 0 {
 		head |= flagTime
 	}
-	rows := binary.AppendUvarint(binary.AppendVarint(c.rows, head), uint64(r.Value))
-	rows = binary.AppendVarint(binary.AppendVarint(rows, int64(r.Demand-c.last.demand)), int64(r.Supply-c.last.supply))
+	rows := binary.AppendUvarint(binary.AppendVarint(c.rows, head), uint64(q.value))
+	rows = binary.AppendVarint(binary.AppendVarint(rows, int64(q.demand-c.last.demand)), int64(q.supply-c.last.supply))
 	if head&flagBreak != 0 {
-		rows = binary.AppendUvarint(binary.AppendUvarint(rows, uint64(r.Previous)), r.Version)
+		rows = binary.AppendUvarint(binary.AppendUvarint(rows, uint64(q.previous)), q.version)
 	}
 	if head&flagTime != 0 {
-		rows = binary.AppendVarint(rows, int64(late))
+		rows = binary.AppendVarint(rows, int64(q.late))
 	}
-	if r.Receipt != "" {
-		rows = append(binary.AppendUvarint(rows, uint64(len(r.Receipt))), r.Receipt...)
+	if q.receipt != "" {
+		rows = append(binary.AppendUvarint(rows, uint64(len(q.receipt))), q.receipt...)
 	}
-	c.rows, c.last = rows, next
+	c.rows, c.last = rows, q.row
 }
 
 func (w *writer) finish() []byte {
+	w.flush()
 	order := make([]event.Cell, len(w.cells))
 	var differing uint64
 	size := 0
@@ -217,11 +262,12 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 		if err := step.Parse(raw); err != nil {
 			return err
 		}
-		r.Region, r.Node, r.Commit = step.Region, step.Node, step.Commit
+		r.Region, r.Node, r.Commit, r.Watermark = step.Region, step.Node, step.Commit, step.Watermark
 		for i, list := range [...][]board.Dated{step.Restated, step.Published} {
 			for j := range list {
-				if only == anyCell || list[j].Cell == only {
-					r.Publication, r.Restated = step.Publication(&list[j]), i == 0
+				if q := &list[j]; only == anyCell || q.Cell == only {
+					r.Quote = q.Quote
+					r.Epoch, r.Receipt, r.Restated = lease.EpochOf(q.ZoneTerm, step.Term), q.Receipt, i == 0
 					fn(&r)
 				}
 			}
