@@ -342,6 +342,7 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 	*loan = sorting{ranges, places}
 	wanted := int(starts[len(next)])
 	entry.events, entry.skipped = slices.Grow(entry.events[:0], wanted)[:wanted], len(ranges)-wanted
+	clear(entry.events) // brings them into the cache in order, for less than the scattered writes would
 	for _, b := range batches {
 		places, err = event.ScatterBlock(entry.events, places, b.Block, b.Origin)
 		mustBeSound(err)
