@@ -14,7 +14,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [changing-leader](changing-leader.md) | Why a rescale paused on real machines and not on one |
 | **State and prices** | |
 | [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |
-| [packing](packing.md) | How the state was halved, and where the CPU still goes |
+| [packing](packing.md) | How the state was halved |
+| [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |
 | [past-seconds](past-seconds.md) | Whether past seconds go in Pebble or in immutable pieces |
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
