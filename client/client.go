@@ -76,10 +76,6 @@ type Config struct {
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 2 ms.
 	GatherReads time.Duration
-	// HedgeReads is how long a read of the latest windows waits for one replica
-	// before it asks the other too. At most an eighth of all reads do so in vain. Raise it
-	// if the nodes are several milliseconds away. The default is 8 ms.
-	HedgeReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
 	MaxBufferedEvents int
@@ -92,7 +88,6 @@ func (cfg Config) withDefaults() Config {
 	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
 	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, timing.Beat)
 	cfg.GatherReads = cmp.Or(cfg.GatherReads, 2*time.Millisecond)
-	cfg.HedgeReads = cmp.Or(cfg.HedgeReads, 8*time.Millisecond)
 	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)
 	cfg.RememberedCells = cmp.Or(cfg.RememberedCells, 1<<20)
 	return cfg
@@ -107,7 +102,7 @@ func (cfg Config) check() error {
 			return fmt.Errorf("client: %q is not a node's URL, such as http://127.0.0.1:7600", raw)
 		}
 	}
-	if cfg.Patience < 0 || cfg.GatherWrites < 0 || cfg.GatherReads < 0 || cfg.HedgeReads < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
+	if cfg.Patience < 0 || cfg.GatherWrites < 0 || cfg.GatherReads < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
 		return errors.New("client: no duration or bound may be negative")
 	}
 	if cfg.Region == "" {
@@ -131,7 +126,6 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
-	hedges    hedgeBudget
 	fallbacks [64]fallback // by shard
 	setback   atomic.Pointer[setback]
 	stuck     atomic.Int64 // requests that are resting after a long failure

@@ -195,6 +195,19 @@ func TestCellsComeBackInOrder(t *testing.T) {
 	}
 }
 
+func TestReadsGoAroundAFrozenReplica(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{})
+	f.regions[0][0].frozen.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, 9*time.Second) // before any attempt is given up
+	defer cancel()
+	cells := someCells(49)
+	for i, answer := range must(c.Cells(ctx, cells, client.ReadOptions{})) {
+		if alone := must(c.Cell(ctx, cells[i], client.ReadOptions{})); answer.Cell != cells[i].String() || alone.Cell != answer.Cell {
+			t.Errorf("the answers for %s are for %s and %s", cells[i], answer.Cell, alone.Cell)
+		}
+	}
+}
+
 func (f *fakeCluster) publish(region int, epoch, version uint64) {
 	f.each(region, func(n *fakeNode) { n.price.Store(&apiv1.Multiplier{Epoch: epoch, Version: version}) })
 }

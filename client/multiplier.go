@@ -61,7 +61,7 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
-	prices, err := scatter(ctx, c.divide(cells, cellRoute, false), func(ctx context.Context, g group) ([]Price, error) {
+	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
 		resp, err := ask(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {

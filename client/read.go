@@ -31,9 +31,6 @@ type ReadOptions struct {
 	MinWatermark Millis
 }
 
-// prompt reports whether a node answers from memory, and waits for nothing.
-func (o ReadOptions) prompt() bool { return o == ReadOptions{} }
-
 func (o ReadOptions) wait() time.Duration {
 	switch {
 	case o.WindowEnd != 0:
@@ -47,16 +44,7 @@ func (o ReadOptions) wait() time.Duration {
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
 	req := &apiv1.GetCellRequest{Cell: cell.String(), Product: c.productOf(cell), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	read := func(ctx context.Context, via choice) (*apiv1.Cell, error) {
-		return ask(ctx, c, via, o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req) })
-	}
-	via := cellRoute(cell)
-	if !o.prompt() {
-		return read(ctx, via)
-	}
-	return hedged(ctx, c, via, 1,
-		func(ctx context.Context) (*apiv1.Cell, error) { return read(ctx, via) },
-		func(ctx context.Context, slow *node) (*apiv1.Cell, error) { return read(ctx, avoiding(slow)(cell)) })
+	return ask(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req) })
 }
 
 // Cells reads any number of cells, and returns them in order. Without a
@@ -65,17 +53,7 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 	// Asking a standby may save a request. But a range counts far more cheaply while
 	// nobody reads it, so that is not worth it for a call that would disturb them all.
 	few := len(cells) < len(c.table.Load().own.ranges)
-	read := func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) }
-	if !o.prompt() {
-		return scatter(ctx, c.divide(cells, cellRoute, few), read)
-	}
-	return scatter(ctx, c.divide(cells, cellRoute, few), func(ctx context.Context, g group) ([]*apiv1.Cell, error) {
-		return hedged(ctx, c, g.via, len(g.cells),
-			func(ctx context.Context) ([]*apiv1.Cell, error) { return read(ctx, g) },
-			func(ctx context.Context, slow *node) ([]*apiv1.Cell, error) {
-				return scatter(ctx, c.divide(g.cells, avoiding(slow), false), read)
-			})
-	})
+	return scatter(ctx, c.divide(cells, few), func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
 }
 
 func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {
@@ -106,11 +84,11 @@ type group struct {
 
 // divide groups cells by the node that holds them. If anyReplica will do, it
 // prefers a node that is being asked already.
-func (c *Client) divide(cells []Cell, routeOf func(Cell) choice, anyReplica bool) (groups []*group) {
+func (c *Client) divide(cells []Cell, anyReplica bool) (groups []*group) {
 	own := c.table.Load().own
 	open := map[*node]*group{}
 	for i, cell := range cells {
-		via := routeOf(cell)
+		via := cellRoute(cell)
 		n := c.best(own, via)
 		if j := slices.IndexFunc(via(own), func(n *node) bool { return open[n] != nil }); anyReplica && open[n] == nil && j >= 0 {
 			n = via(own)[j]

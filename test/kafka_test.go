@@ -50,6 +50,39 @@ func TestKafka(t *testing.T) {
 	p.aProductGoesInAndComesOut()
 }
 
+func TestKafkaSourceRate(t *testing.T) {
+	if os.Getenv("TWINSURGE_RATES") == "" {
+		t.Skip("a measurement: set TWINSURGE_RATES")
+	}
+	const records, each = 3_000_000, 10_000
+	p := &pipeline{broker: startBroker(t), ledger: new(ledger)}
+	p.cluster, p.producer = startCluster(t), p.broker.client()
+	p.broker.create(4, "rides", "rides.dead")
+	for range records / each {
+		p.ledger.record(ack{}, p.produceSound(randomBatch(each, cells...)))
+	}
+	start, source := time.Now(), p.connector("source", "rides", "--region", east)
+	eventually(t, "the source has read the topic", func() error {
+		offsets, ends := p.broker.committed("twinsurge-east", "rides")
+		return unless(offsets == ends, "it is at %d of %d", offsets, ends)
+	})
+	took := time.Since(start)
+	must(t, source.Process.Signal(syscall.SIGTERM))
+	must(t, source.Wait())
+	cpu := source.ProcessState.UserTime() + source.ProcessState.SystemTime()
+	t.Logf("%.0f records a second, and %.0f for each CPU-second of the source", records/took.Seconds(), records/cpu.Seconds())
+	p.settle("rides", 0, "twinsurge-east")
+}
+
+func (p *pipeline) produceSound(b batch) batch {
+	records := make([]*kgo.Record, len(b.Events))
+	for i, e := range b.Events {
+		records[i] = jsonRecord(e)
+	}
+	must(p.t, p.producer.ProduceSync(p.t.Context(), records...).FirstErr())
+	return b
+}
+
 // connector logs in over TLS, by each mechanism in turn.
 func (p *pipeline) connector(args ...string) *exec.Cmd {
 	mechanisms := []string{"plain", "scram-sha-256", "scram-sha-512"}

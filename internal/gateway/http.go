@@ -77,18 +77,6 @@ func (g *Gateway) newHandler() http.Handler {
 			}))}
 	r.mux.Handle("/v1/", r.rest)
 
-	serve(r, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
-	serve(r, surgeMethods.ByName("GetCell"), security.Read, admission.Read, g.getCell)
-	serve(r, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, g.readCells)
-	serve(r, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, g.getMultiplier)
-	serve(r, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, g.readMultipliers)
-	serve(r, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
-	serve(r, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
-	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
-	r.serveStream(surgeMethods.ByName("SendStream"), security.Write)
-	r.serveStream(surgeMethods.ByName("ReadStream"), security.Read)
-	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
-
 	serve(r, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))
 	serve(r, adminMethods.ByName("RemoveNode"), security.Admin, admission.Control, plain(g.Admin.RemoveNode))
 	serve(r, adminMethods.ByName("MoveZone"), security.Admin, admission.Control, plain(g.Admin.MoveZone))
@@ -105,6 +93,19 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, pricingMethods.ByName("GetPolicy"), security.Read, admission.Control, plain(g.Pricing.GetPolicy))
 	serve(r, pricingMethods.ByName("PutPolicy"), security.Admin, admission.Control, plain(g.Pricing.PutPolicy))
 	serve(r, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
+
+	// The busiest come last, as REST paths are tried from the last to the first.
+	serve(r, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
+	serve(r, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
+	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
+	serve(r, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
+	serve(r, surgeMethods.ByName("GetCell"), security.Read, admission.Read, g.getCell)
+	serve(r, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, g.readCells)
+	serve(r, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, g.getMultiplier)
+	serve(r, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, g.readMultipliers)
+	r.serveStream(surgeMethods.ByName("SendStream"), security.Write)
+	r.serveStream(surgeMethods.ByName("ReadStream"), security.Read)
+	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
 
 	r.mountExpress()
 	g.mountExtras(r.mux)
