@@ -42,7 +42,7 @@ const (
 
 	// Backlog is more than a failover explains. What is that old is caught up on in the background.
 	Backlog = event.Millis(Failover / time.Millisecond)
-	// Replaying is more than an overload explains, as intake has stopped long before. It comes of a load or a cut.
+	// Replaying is more than an overload explains, as intake has stopped long before. It comes of a stall or a cut.
 	Replaying = 5 * Partial
 )
 

@@ -77,6 +77,7 @@ func (s *stage) Apply(f Frame) {
 func (s *stage) Room() *feedpb.Room { return nil }
 func (s *stage) Busy() float64      { return s.busy }
 
+func (s *stage) Serving(r event.Range) bool { return !s.canWait[r] }
 func (s *stage) CanWait(r event.Range) bool { return s.canWait[r] }
 
 func (s *stage) Stranded(r event.Range, _ event.Millis) { s.stranded = append(s.stranded, r) }
@@ -152,6 +153,33 @@ func TestAReplayRestsOnlyIfItCanWaitAndEitherEndIsBusy(t *testing.T) {
 	}
 	if here, there := takes(true, 0.9, 0), takes(true, 0, 0.9); min(here, there) < 3*fastest || max(here, there) > 20*fastest {
 		t.Errorf("a replay of %v took %v on a busy node, and %v from a busy one", fastest, here, there)
+	}
+}
+
+func TestARangeThatHasYetToServeKeepsTheLogButHoldsUpNoSender(t *testing.T) {
+	const behind = 3000
+	for _, serving := range []bool{true, false} {
+		s, tracker := newStage(1), NewTracker(&settings.Cluster{Ranges: ranges})
+		for r := range s.canWait {
+			s.canWait[r] = !serving
+		}
+		s.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+			if p, ok := msg.(*feedpb.Progress); ok {
+				tracker.Observe(from.Node, p, s.Now()+behind, s.Uptime())
+			}
+			return false
+		}
+		s.Run(5 * time.Second)
+		var saved cursors
+		for r := range event.Range(ranges) {
+			saved.add(r, Position{Incarnation: incarnation, Closed: s.Now() + behind})
+		}
+		for _, node := range []string{"a", "b", "c"} {
+			tracker.Observe(node, &feedpb.Progress{ValidForMs: 1000, Saved: saved}, s.Now()+behind, s.Uptime())
+		}
+		if lag, kept := tracker.Assess(incarnation, s.Uptime()); (lag >= behind) != serving || kept > s.Now() {
+			t.Errorf("serving %v: the lag is %d ms, and the log is kept from %d ms after the ranges", serving, lag, kept-s.Now())
+		}
 	}
 }
 

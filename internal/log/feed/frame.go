@@ -70,6 +70,8 @@ type Sink interface {
 	Stranded(r event.Range, rebuiltFrom event.Millis)
 	// Room says how much the state holds and could still take, or is nil if nothing limits it.
 	Room() *feedpb.Room
+	// Serving reports whether r has caught up after its load.
+	Serving(r event.Range) bool
 	// CanWait reports whether r is still catching up after a load, while another node serves it.
 	CanWait(r event.Range) bool
 	// Busy is as actor.Busy.

@@ -92,11 +92,16 @@ func (f *Follower) report(s event.Shard, urgent bool) {
 	last.at, last.urgent, last.room = now, urgent, f.room
 	f.seq++
 	var applied cursors
+	loading := f.loading.cursors(s)
 	for _, r := range f.ranges {
-		applied.add(r.id, r.at[s])
+		if f.sink.Serving(r.id) {
+			applied.add(r.id, r.at[s])
+		} else { // its replay is no sign of an overload, and senders shouldn't wait for it
+			loading.add(r.id, r.at[s])
+		}
 	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * timing.Report / time.Millisecond),
-		Applied: applied, Saved: f.saved.cursors(s), Loading: f.loading.cursors(s), Room: f.room, Busy: last.busy}
+		Applied: applied, Saved: f.saved.cursors(s), Loading: loading, Room: f.room, Busy: last.busy}
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas
@@ -175,7 +180,7 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 	}
 	for r := range t.ranges {
 		checkpointed = min(checkpointed, best[r][0])
-		// Senders shouldn't wait for every range that replays the log after a load.
+		// Senders shouldn't wait for a range that was stopped for long, and now replays the log.
 		if lags[r] < timing.Replaying && (readers[r] > 1 || now >= t.canvassed) {
 			lag = max(lag, lags[r])
 		}

@@ -96,12 +96,13 @@ func (l *leader) commitWait() time.Duration {
 func (l *leader) regulate() {
 	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked+l.twinLag)*time.Millisecond
 	l.throttle.ceiling = l.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.throttle.strict > 0, l.twinMerges(), twinBehind)
-	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, queued: l.heldBack, shared: l.waiting.shared()}
+	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, average: l.twinLimit.average,
+		queued: l.heldBack, shared: l.waiting.shared()}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		twinBehindHere := l.tip.closed - l.tip.twinClosed
 		// A flood gives way to a short backlog from the twin, which it is likely to have caused. That of a cut takes too long.
-		twinWaits := twinBehindHere < timing.Replaying && l.received-l.tip.twinClosed > timing.Lagging
-		p.hogging, p.strained = next.Backlog.bytes, twinWaits || l.readers.Strained(l.tip.pairing.GetIncarnation())
+		p.twinWaits = twinBehindHere < timing.Replaying && l.received-l.tip.twinClosed > timing.Lagging
+		p.hogging, p.strained = next.Backlog.bytes, l.readers.Strained(l.tip.pairing.GetIncarnation())
 	}
 	l.throttle.beat(timing.Beat, p)
 	l.waiting.forgive(l.env.Uptime())

@@ -78,11 +78,13 @@ type throttle struct {
 // pressure is what a shard knows of its load.
 type pressure struct {
 	lag, commitWait time.Duration
-	usualBytes      int64 // accepted in the last usualSpan
-	queued          bool  // requests are being held back
-	hogging         int   // the bytes of those, if they wait for credit and are of the client that takes the most
-	strained        bool  // the ranges are about to stop for their checkpoints, or the twin's recent events are waiting
-	shared          bool  // there are other clients
+	usualBytes      int64   // accepted in the last usualSpan
+	average         float64 // bytes a second, over minutes
+	queued          bool    // requests are being held back
+	hogging         int     // the bytes of those, if they wait for credit and are of the client that takes the most
+	strained        bool    // the ranges are about to stop for their checkpoints
+	twinWaits       bool    // its recent events have come, and aren't merged
+	shared          bool    // there are other clients
 }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
@@ -106,7 +108,8 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	twinGain := gain // what the twin has stored must come anyway, and a flood here needn't
 	if t.strict > 0 {
 		gain = min(gain, waryGain*max(0, 1-float64(p.lag-t.leastLag)/float64(strictTo)))
-		if p.strained {
+		// After an outage every sender has a queue, and passes for a flood. The twin gets only what is beyond their average.
+		if p.strained || p.twinWaits && usual > p.average {
 			gain = min(gain, strainedGain)
 		}
 	}

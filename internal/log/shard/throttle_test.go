@@ -18,6 +18,8 @@ type plant struct {
 	entered          []int // the same, with what was merged
 	lags             []time.Duration
 	applied, refused int
+	average          int // bytes a second
+	twinWaits        bool
 }
 
 const (
@@ -40,7 +42,8 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		if offered < p.flood { // and so is modest
 			hogging = 0
 		}
-		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]), queued: p.waiting > 0, hogging: hogging})
+		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
+			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
@@ -94,6 +97,19 @@ func TestAFloodInTheTwinLeavesRoomForOurOwnSenders(t *testing.T) {
 				t.Errorf("capacity %d, flood %d: refused %d bytes, applied %d a second, lagged by %v", capacity, flood, p.refused, rate, lag)
 			}
 		}
+	}
+}
+
+func TestTheTwinsShortBacklogHoldsIntakeToItsAverageAndNoLower(t *testing.T) {
+	const usual = 16 << 20
+	p := newPlant(4 * usual)
+	p.run(time.Minute, usual)
+	p.capacity, p.average = 0, usual
+	p.run(3*time.Second, usual) // the ranges replay after a restart
+	p.capacity, p.twinWaits = 4*usual, true
+	p.run(20*time.Second, 3*usual)
+	if rate, _ := p.run(20*time.Second, 3*usual); rate < usual*9/10 || rate > usual*11/10 {
+		t.Errorf("it takes %.2f times its average", float64(rate)/usual)
 	}
 }
 

@@ -51,8 +51,8 @@ func (h *Host) canWait(id event.Range) func() bool {
 	return func() bool { return h.servedElsewhere[id].Load() && h.env.Uptime() < until }
 }
 
+// Serving implements feed.Sink.
+func (s *sink) Serving(id event.Range) bool { return s.slots[id].Load().serving }
+
 // CanWait makes the replay that follows a load give way as the load did.
-func (s *sink) CanWait(id event.Range) bool {
-	h := (*Host)(s)
-	return !h.slots[id].Load().serving && h.canWait(id)()
-}
+func (s *sink) CanWait(id event.Range) bool { return !s.Serving(id) && (*Host)(s).canWait(id)() }

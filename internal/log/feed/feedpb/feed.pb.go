@@ -440,7 +440,7 @@ type Progress struct {
 	Applied  []*Cursor `protobuf:"bytes,4,rep,name=applied,proto3" json:"applied,omitempty"`
 	// Verified checkpoints on this node's disk.
 	Saved []*Cursor `protobuf:"bytes,5,rep,name=saved,proto3" json:"saved,omitempty"`
-	// Ranges that are being loaded, and will then read on from there.
+	// Ranges that are being loaded, or are catching up after that, and will read on from there.
 	Loading []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
 	Room    *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
 	// As in PullResponse, for this node or the replica that feeds it, whichever is busier.
