@@ -10,7 +10,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [identity](identity.md) | What is remembered so that an event counts once |
 | [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
-| [backlog](backlog.md) | Whether to drain a cut by replay or by per-cell deltas, and how fast |
+| [backlog](backlog.md) | Whether to drain a cut by replay, by pieces or own cells first, and how fast |
 | [changing-leader](changing-leader.md) | Why a rescale paused on real machines and not on one |
 | **State and prices** | |
 | [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |
@@ -65,6 +65,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [faults](runs/faults.md) | Every long fault run, and what it found |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines |
+| [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),

@@ -1,4 +1,4 @@
-# Draining a backlog: replay, or per-cell deltas
+# Draining a backlog: by replay, at the pace that live traffic leaves
 
 ## The problem
 
@@ -175,6 +175,58 @@ and a bare loop of syncs kept a p99 under 9 ms while a gigabyte was deleted besi
 The threads cost nothing that could be measured: 280,000 events per CPU-second twice with the first three changes and them, against 285,000 and 274,000, at scale 0.1 on three cores. A process with a CPU quota, or `GOMAXPROCS`, gets none.
 
 The peak that was left after these was [reads standing in line on a busy machine](read-tail.md), as far as a later drain shows. The speed is now 3.3.
+
+## No fixed speed
+
+3.3 times real time was too slow where cores were idle, and too fast where they weren't. Since b2d3624 the rate grows or shrinks with the room that the region reports: the busiest node's cores up to four fifths,
+the ranges' lag, and the longest wait for a commit (`internal/log/shard/backlog.go`). It has a floor of 0.6 times the log's own rate, or a machine that something else keeps busy would stay partial for hours.
+The floor has a price. Six two-core machines that the full load alone kept three quarters busy drained 0.3 s a second, with acks at up to 440 ms and reads at up to 3.4 s.
+
+[The runs](runs/catch-up.md) have the rest. On 20 one-core machines at half their capacity, acks stayed under a quarter of a second through every drain. But a drain now goes at the pace of the slowest machine,
+so it took 25 to 54 s, where the fixed speed took 19 s on the same machines, and there did no harm either.
+
+## Replay, pieces, or the receiver's own cells first
+
+Three designs were built far enough to run a cut end to end (a07397d, removed in 3eed37c; `TWINSURGE_TRIAL` chooses). In both new ones the receiver first says which identities it took in the cut, and the spans that meet those go as ever.
+
+- **Replay** sends the log in order.
+- **Pieces** merges each 10 s of a shard's log by cell, and ships a checkpoint piece for each range. The pieces still pass through the receiver's log and feed, which gives them their durability and their positions.
+- **Own cells first** sends ahead the events of the cells that the receiver prices, a twentieth of a backlog.
+
+    git checkout a07397d && make build
+    TWINSURGE_TRIAL=pieces scripts/drain 3 4 120 /tmp/run --scale 0.3 --fill 1m --duration 240s --seed 2
+
+That is a cut of two minutes, 72 million events, with six nodes on four cores of a machine that ran nothing else. One run each, and every recount was right.
+
+| | replay | pieces | own cells first |
+|---|--:|--:|--:|
+| Until prices have the events of the cut | 87 s | 83 s | **5 s** |
+| Until they have every event, and nothing is partial | 87 s | 83 s | 103 s |
+| Bytes on the link, for each event of the cut | 10.5 | **4.5** | 10.7 |
+| Ack p99 in the worst 10 s, and in the median | **210, 80 ms** | 5,734, 96 ms | 1,805, 81 ms |
+| Single read p99, likewise | **90, 17 ms** | 3,021, 53 ms | 2,778, 23 ms |
+| CPU-seconds in the 100 s after the heal | 293 | 291 | 316 |
+
+**Replay stays.** Pieces saved half of the bytes, and no time: counting is only about a quarter of the CPU in a drain, and the sender now pays to pack. They also arrive in steps that a serving range can't divide.
+The trial packed afresh from the log, because a checkpoint's pieces mix the shards and can't say which identities they hold. Reusing those would save the packing, and was not built.
+Own cells first gets the cut's events into the prices at once, but only the cut's: what the twin takes during the drain still waits its turn, up to a minute here. Sending that ahead too needs a second watermark for each cell,
+and the gain is a twentieth of a cell's events. Neither trial survives an override, and the second no change of leader.
+
+The stalls of both came in the first 20 s, and may be the trials' crudeness more than the designs'. The times and the CPU are not.
+
+**So ten minutes can't be drained in one on 12 cores.** That would take 20 million events a second from the 4 cores or so that the full load leaves, or 0.2 µs each for the log and both copies, which is less than the counting alone. In the drain of
+[the full-size run](runs/catch-up.md#a-ten-minute-cut-at-the-full-load) the profile is that of live traffic: counting 28%, checkpoints 21% (a third of it prices), requests 11%, the logs 13%, the feed 5%. Nothing in it is peculiar to a backlog but 4% for combining old sheets.
+What would shorten a drain is cheaper events, or more cores.
+
+## Catching up starved the senders
+
+A region that had restarted at the full load took a seventh of its senders' events for 45 s, with two thirds of its cores idle, and 29 million were shed. Reading the code gave two causes, one after the other.
+
+- **A replay passed for an overload.** Lag counted once it was under 10 s, so intake and the merge stopped for the last 10 s of every node's replay. Now a range counts only once it serves.
+- **The senders then passed for a flood**, as all of them had a queue. A flood was cut to a quarter of its rate, again and again, while a short backlog from the twin was waiting, and the stopped merge had just made one.
+  The backlog didn't take the room, since its floor follows the log's own rate. Now the twin gets only what is beyond the intake's average of the last minutes.
+
+RETEST
 
 ## A backlog that doesn't fit
 

@@ -34,7 +34,8 @@ And serving a range before it has replayed the log: it would meet the target for
 
 ## Result
 
-RESULTS
+At the full load and a concert, on four-core machines, a fourth node carried its share after **45 s** in one region and **58 s** in the other, and a removal took **47 s**. No ack's p99 passed 55 ms.
+On two-core machines at half the load, a node's return from a power cut left nothing partial. [The runs](runs/catch-up.md) have both.
 
 ## Where a restart's time goes
 

@@ -50,6 +50,18 @@ The other choice was to start each standby as soon as it is loaded, which is wha
 Another restart, in a cut, had every range served by 34 s and yet refused a sixth of its reads for 25 s more. A fruitless search marks a loading range as vacant for half a second, and one mark stood for both its windows and its prices.
 A region that waits for its twin has no prices, so each read of a multiplier shut out the reads of windows. They now have a mark each (4affaac).
 
+## Full windows, the full reads and a cold disk
+
+Six two-core machines at half the full load, with full windows, had not served every range 115 s after a power cut. Loading had 0.3 of a core on each. Two things had the rest:
+
+- **Reads that nobody could answer**, still. Each read that waits is tried at three nodes every second or two, ten seconds' worth of them are waiting, and the machine's network takes as much again as the node.
+  Now a node that serves nothing while its region waits for it refuses reads at the door, and is the only sender of `Retry-After` with a 503. The client library takes that for the whole node, and repeats the refusal without asking.
+  It could not do so while one loading range drew the same answer.
+- **Verifying the checkpoints**, 4 GB on each node, of which the first loads need a sixth at most. It now starts after those, or after 30 s.
+
+Loading then had 58% of the CPU on those machines and 85% on four-core ones, where it had had 26%. The three nodes served their ranges after 20, 25 and 56 s, with a third less to load than before.
+The last had the machine whose host took the most, and led two logs. Its load ended at 29 s, and its replay took 27 more with both cores full, where the others' took 4. We have no profile of that. The rest is [the cost of a load](moves.md#where-a-restarts-time-goes). [The runs](runs/catch-up.md#a-region-restarts) have the figures.
+
 ## A rebuild under load
 
 A rebuilt log opens when every range has a checkpoint of its own on three disks, so it waits for the standbys. Those [gave way](giving-way.md) as soon as one node had loaded everything and was no longer warming.

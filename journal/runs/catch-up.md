@@ -1,0 +1,71 @@
+# Catching up: after a cut, a move and a restart
+
+All but the last table ran on virtual machines that share their hosts, 80 ms apart, with [`scripts/fleet`](../../scripts/fleet). A tunnel carries a machine's traffic, on its own cores, and when a machine
+was busy its host took up to a quarter of its time. [results/catch-up](results/catch-up) has the reports, and each commit is the nearest to what ran. Times are the p99 of the worst 10 s. **No recount was wrong**; the runs that have none say so.
+
+## A cut of 30 s on 20 one-core machines
+
+Four shards and 300,000 cells, from empty windows. In steps of 20 s with no reads, 98b3198 held 4M events a second and c3c671e 5M, in one run each: prices in the log have their cost.
+With the full load's reads **neither held 2M**, even with no cut: the busiest machines were full, and acks took seconds. An earlier run at e4f1492, which had acks at 5.6 s and did not drain in 100 s, had struggled before its cut in the same way.
+
+| load | commit | drained in | ack, from the heal on | shed |
+|---|---|--:|--:|--:|
+| 2M a second, no reads | 98b3198 | 36 s | 105 ms | 0 |
+| | a07397d | 34 s | 106 ms | 0 |
+| | c3c671e | 19 s | 101 ms | 0 |
+| 1M, and half of the reads | 98b3198 | 54 s | 222 ms; **2.2 s** in a stall before the cut, which we can't explain | 0 |
+| | fed893f | 25 s | 138 ms | 0 |
+| 2.5M, no reads: five eighths of capacity | 98b3198 | **73 s** | 132 ms | 0 |
+| 2M and all the reads: beyond capacity | 98b3198 | not in 30 s, when we stopped it; no recount | **over 10 s** | not counted |
+
+    scripts/fleet load cut --scale 1 --cells 300000 --reads 0 --fill 5s --scenario long-cut --cut 30s --fault-at 20s --heal-at 50s --duration 110s --start-at $T --seed 3
+
+So the target holds at half of capacity. But these machines did not bring back the 17 s that c3c671e once had; it was not run here with reads and a cut.
+Senders need four cores for 500,000 events a second and their reads. With two they fall behind, and it looks like the cluster's fault.
+
+## A ten-minute cut at the full load
+
+**Neither run ended**, so there is no time for the whole drain, and no recount.
+
+| machines | in the cut | in the drain | ack; single read |
+|---|---|---|---|
+| Six with two cores (98b3198) | half busy | full, at 0.3 s of backlog a second. We stopped it after 90 s | 440 ms; 3.4 s |
+| Six with four, each node held to two (a30ff15) | | the east used 3.7 of its 6 cores, and its busiest node was the limit. 0.5 s a second, so about **19 minutes** in all | 240 ms; 170 ms |
+
+The second went so for 210 s. Then all events were refused, by our reckoning because the only sender had used its share of a disk of 24 GB, and later the 8 GB that held the checkpoints filled.
+
+## Adding and removing, and a node's return
+
+| | measured | meanwhile |
+|---|---|---|
+| The full load and a concert, on four-core machines with 10 minutes in the windows: a fourth node in each region | 45 s and 58 s | ack 55 ms, fresh 368 ms, no pause over 0.4 s |
+| One of those four removed | 47 s | ack 55 ms, fresh 451 ms, no pause over 0.4 s |
+| Half the load on six two-core machines: a node that leads logs loses power, and is started 15 s later | | fresh 1.05 s at the loss, and 442 ms in the return; a multiplier 2.1 s old at the loss, and none over 0.8 s in the return |
+| The same at 98b3198, with full windows; no recount | | fresh 960 ms at the loss, and 522 ms in the return; acks up to 333 ms |
+
+## A region restarts
+
+The east was down for 10 s, and began with a cold page cache. The time is until status had every range served and priced.
+
+| machines and load | commit | in the windows | served after | loading's share of the CPU |
+|---|---|--:|--:|--:|
+| Four with four cores, the full load | a30ff15 | 14 minutes | **27 s** | 85% |
+| Three with two cores, half of it | 98b3198 | 15, and 3 of history | **over 115 s**; no recount | 26% |
+| | a30ff15, in a flood, with a node still returning | 14 | **85 s** (31 and 36 for two nodes) | 54 to 76% |
+| | fed893f | 10 | **56 s** (20 and 25 for two nodes) | 58% |
+
+In all four, **the east's senders were starved afterwards**, for a minute or so, and events were shed. [That had two causes](../backlog.md#catching-up-starved-the-senders), which were mended after these runs.
+
+The run of over 115 s also filled a disk of 8 GB, of which 6 had been in use: the logs can't be trimmed until every range has three fresh checkpoints, and one node then had no room to write its own. The east refused
+events, and status said why, until that node was given room. It then recovered by itself. **It would not have without.**
+
+## On one machine
+
+Scale 0.3, with six nodes on four cores and a real disk.
+
+| | drained in | ack, worst and median | single read | fresh |
+|---|--:|--:|--:|--:|
+| A cut of 2 minutes, on a machine that ran nothing else (a07397d) | 87 s | **210**, 80 ms | **90**, 17 ms | 445, 232 ms |
+| A cut of 10 minutes, on one that was crowded (a30ff15) | 360 s of it in 400 | **733**, 92 ms | **183**, 42 ms | not measured |
+
+In the first, the worst came in the 10 s after the heal; the other eight intervals held the gates. The second proves little: others ran the machine out of memory during its cut, which stopped the nodes for 20 s and shed 714,000 events.
