@@ -226,7 +226,7 @@ A region that had restarted at the full load took a seventh of its senders' even
 - **The senders then passed for a flood**, as all of them had a queue. A flood was cut to a quarter of its rate, again and again, while a short backlog from the twin was waiting, and the stopped merge had just made one.
   The backlog didn't take the room, since its floor follows the log's own rate. Now the twin gets only what is beyond the intake's average of the last minutes.
 
-RETEST
+Each has a test. Neither has been run again on separate machines.
 
 ## A backlog that doesn't fit
 
