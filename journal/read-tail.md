@@ -1,5 +1,7 @@
 # The tail of single reads
 
+The hedged reads described here [have since gone](one-way-in.md#which-tricks-still-show).
+
 ## The problem
 
 At the full load on separate machines, single reads missed their 20 ms: by 2 ms when steady, by 5 in a concert, and by 29 for half a minute of a drain. Nothing said where the time went.
