@@ -72,7 +72,7 @@ The two don't multiply: while a node answers probes, the client sends it nothing
 
 ## Which tricks still show
 
-The Go client at scale 1, two clusters at a time on 8 cores each. All rows but the last have the hedges.
+The Go client at scale 1, two clusters at a time on 8 cores each. All rows but the last have the hedges. One run of the first row had acks at 1.1 s, while the host was busy.
 
 | | cores | single read p99, ms | |
 |---|---|---|---|
@@ -98,7 +98,7 @@ For the same reason the Kafka source stays with the Go client, which packs and r
 | `c3c671e`, on 8 cores | 0.207, 0.207 |
 | `4df1249`, on 8 cores; on one | 0.222, 0.228; 0.176 |
 
-The oldest multiplier watermark in 200 reads was 0.33 to 0.42 s. Since `c3c671e`, prices have gone through the log and etcd has had a process of its own, which takes about 0.025.
+The oldest multiplier watermark in 200 reads was 0.33 to 0.42 s, for both. Since `c3c671e`, prices have gone through the log and etcd has had a process of its own, which takes about 0.025.
 
 Over half of an idle node's garbage was the feed's lists of parts, made for every range ten times a second. Side by side on one Xeon core each, making less of it took 0.191 cores to 0.163.
 Closing an idle log's time every 200 ms in place of 100 then gave 0.153. That wasn't kept: a healthy range would look as if it lagged, and an election timeout would be two missed entries.
