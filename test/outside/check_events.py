@@ -7,6 +7,7 @@ from recount import COUNTS
 from world import *
 
 STATUS = dict(invalid=400, too_old=400, too_new=400, identity_reused=409, conflict=409, too_large=413, overloaded=429, disk_full=429, unavailable=503, not_owner=503)
+MEMORY = 4 << 30  # of a node with one core
 
 
 def figures(counts):
@@ -35,6 +36,8 @@ def check_windows(record, tally, name, cell):
         for window in answer["windows"]:
             span = cell.window(end, window["seconds"])
             between(window["seconds"], recount(must & span), figures(window["counts"]) + [int(window["drivers"]), int(window["riders"])], recount(may & span))
+        least, most = cell.free(must, may, end), cell.free(may, must, end)
+        tally.check("free_drivers", least <= int(answer.get("free_drivers", -1)) <= most, t1, *where, answer.get("free_drivers"), "but from", least, "to", most)
         totals, (east, west, both) = figures(answer["totals"]), (figures(answer["shards"][origin]) for origin in (EAST, WEST, "both"))
         between("totals", cell.counts(must), totals, cell.counts(may))
         taken, sent = [cell.accepted[r](marks[r]) for r in REGIONS], [cell.sent[r](t1) for r in REGIONS]
@@ -77,8 +80,49 @@ def check_refusals(record, tally):
                 lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) in (("policy", "conflict"), ("lift", "invalid"))
                 tally.check("good_request", lawful, row["t1"], op, row["node"], row["body"])
     for row in record.answered["cells"]:
-        got = [answer["cell"] for answer in row["body"].get("cells", [row["body"]])]
+        got = [name_of(answer) for answer in row["body"].get("cells", [row["body"]])]
         tally.check("good_request", got == row["cells"], row["t1"], "asked for", row["cells"], "and got", got)
+    for row in record.answered["prices"] + record.answered["price_at"]:
+        right = name_of(row["body"]) == row["cell"] if "cell" in row else row["body"]["listed"]
+        tally.check("right_cell", right, row["t1"], row["node"], row.get("cell"), row["body"])
+    for row in record.answered["stream"]:
+        right = row["body"]["product"] == row.get("product", "") and holds(row.get("zone", row["body"]["cell"]), row["body"]["cell"])
+        tally.check("right_cell", right, row["t1"], row)
+
+
+def check_streams(record, tally):
+    """A stream answers each request once, under its id."""
+    answered = set()
+    for row in record.answered["answer"]:
+        key = row["stream"], row["id"]
+        tally.check("answered_once", key not in answered and row["got"] in (row["expected"], "refusal") and row["expected"], row["t1"], row)
+        answered.add(key)
+    for rows in record.failed.values():
+        for row in rows:
+            if row.get("timed_out") and not record.during(row["t0"], row["t1"]):
+                tally.check("stream_answers", False, row["t1"], row["op"], "at", row["node"], "was never answered")
+    tally.judged["stream_answers"] += len(answered)
+
+
+def check_greed(record, tally):
+    """While another client asks too much, it is refused and this one is not, and no node runs out."""
+    for fault in record.faults:
+        if fault["kind"] != "greedy":
+            continue
+
+        def meanwhile(rows):
+            return [row for row in rows if "t0" in row and fault["start_ms"] <= row["t0"] <= fault["end_ms"]]
+
+        for op in "send", "bulk", "cells", "prices", "cap", "history":
+            for row in meanwhile(record.answered[op] + record.failed[op]):
+                tally.check("fair", row["status"] != 429, row["t1"], op, row["node"], row["status"] == 429 and row["body"])
+        tally.check("greed_refused", any(row["status"] == 429 for row in meanwhile(record.failed["greed"])), fault["start_ms"], "nothing was refused")
+        before = {}
+        for row in meanwhile(record.answered["pulse"]):
+            if row["cpu_seconds"]:
+                restarted = row["cpu_seconds"] < before.get(row["node"], 0)
+                tally.check("bounded", not restarted and int(row["rss_bytes"]) < MEMORY and int(row["disk_free_bytes"]) > 0, row["t1"], row)
+                before[row["node"]] = row["cpu_seconds"]
 
 
 def check_end(record, tally):
@@ -87,7 +131,7 @@ def check_end(record, tally):
     for row in record.answered["cells"] + record.answered["block"]:
         if row.get("final") and all(int(answer["watermark_ms"]) > end for answer in row["body"]["cells"]):
             for answer in row["body"]["cells"]:
-                finals[answer["cell"]][row["node"]] = [answer[part] for part in ("windows", "totals", "shards")]
+                finals[name_of(answer)][row["node"]] = [answer[part] for part in ("windows", "totals", "shards", "free_drivers")]
     for name, answers in finals.items():
         reached.update(answers.keys())
         first = next(iter(answers.values()))
@@ -101,6 +145,6 @@ def check_end(record, tally):
         batches = [batch for batch in record.bulk.values() if batch.cell == number]
         for name in block:
             tally.check("stuck", len(finals[name]) == 2, end, name, "wasn't read in both regions")
-            for node, (_, totals, _) in finals[name].items():
+            for node, (_, totals, *_) in finals[name].items():
                 got = int(totals["driver_available"])
                 tally.check("bulk", sum(bool(batch.acked) for batch in batches) <= got <= len(batches), end, name, node, got, "of", len(batches))

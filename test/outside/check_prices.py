@@ -4,8 +4,8 @@ import bisect
 import itertools
 
 from check_events import check_partial
-from check_steering import DEFAULT_RULE
 from evidence import *
+from targets import target_of
 from world import *
 
 
@@ -15,11 +15,7 @@ def stamp(price):
 
 def identity(price):
     """What stays the same when a new owner gives a publication again."""
-    return price.published, price.value, price.previous, price.demand, price.supply
-
-
-def target(rule, demand, supply):
-    return max(10, min(rule.max, 10 * (demand + rule.cushion) // (supply + rule.cushion)))
+    return price.published, price.value, price.previous, price.demand, price.supply, price.inputs
 
 
 def check_order(record, tally, name):
@@ -75,34 +71,15 @@ def check_steps(record, tally, name, steering):
         if not rule:
             continue
         ceiling = min([rule.max] + steering.caps_possible(name, p.published, p.t1))
-        goal = target(rule, p.demand, p.supply)
-        goal = min(goal, steering.caps[p.cap].max) if p.cap in steering.caps else goal
+        aim = target_of(rule, p) or min(p.previous, rule.max)  # one that fails leaves the price as it is
+        goal = min(aim, steering.caps[p.cap].max) if p.cap in steering.caps else aim
         forced = p.previous > ceiling and p.value < p.previous
+        if rule.deadband and not forced:
+            tally.check("deadband", aim == 10 or abs(aim - p.previous) >= rule.deadband, p.t1, name, "target", aim, rule, p)
         toward = p.previous < p.value <= goal or goal <= p.value < p.previous or forced and ceiling <= p.value
         tally.check("step", toward and (not forced or p.value >= min(ceiling, p.previous - rule.step)), p.t1, name, "target", goal, rule, p)
         recent = [r for r in recent if p.published - r[0].published < 1000] + [(p, 0 if forced else abs(p.value - p.previous), rule.step)]
         tally.check("rate", len(recent) <= 4 and sum(r[1] for r in recent) <= max(r[2] for r in recent), p.t1, name, [(r[0].published, r[0].previous, r[0].value) for r in recent], rule, p)
-
-
-def check_inputs(record, tally, name, cell, steering):
-    made = {}
-    for p in first_sights(record.prices[name]):
-        made.setdefault(identity(p), p)
-    marks = {stamp(p): p.watermark for p in record.prices[name] if p.via == "stream" and p.t1 - p.published < 1000 and p.watermark <= p.published}
-    for p in made.values():
-        if p.published and (rule := steering.rule(name, p.policy)):
-            # Only a stream is sure to carry the watermark that a publication was made with.
-            must, may = cell.must(*[marks.get(stamp(p), 0)] * 2), cell.may(p.t1)
-            for kind, got in (REQUEST, p.demand), (AVAILABLE, p.supply):
-                least, most = (cell.weighed(events, kind, rule.weights, p.published - 1000, p.published + 1000) for events in (must, may))
-                tally.check("inputs", min(least) <= got <= max(most), p.t1, name, KINDS[kind], least, most, p)
-    # A price that has stood for over a second has no step left to take.
-    resting = {p.watermark // 1000: p for p in record.prices[name] if name in PLAIN and p.via == "prices" and not p.partial and p.watermark > p.published + 1250}
-    for p in resting.values():
-        must, may = cell.must(p.watermark, p.watermark), cell.may(p.t1)
-        low_demand, low_supply, high_demand, high_supply = (cell.weighed(events, kind, DEFAULT_RULE.weights, p.watermark, p.t1 + SKEW_MS) for events in (must, may) for kind in (REQUEST, AVAILABLE))
-        least, most = target(DEFAULT_RULE, min(low_demand), max(high_supply)), target(DEFAULT_RULE, max(high_demand), min(low_supply))
-        tally.check("still_right", least <= p.value <= most, p.t1, name, "the target is from", least, "to", most, p)
 
 
 def check_history(record, tally, name):
@@ -112,6 +89,10 @@ def check_history(record, tally, name):
             made.setdefault(identity(p), p)
     losses = [f for f in record.faults if f["kind"] == "region_loss"]
     kept = [p for p in made.values() if not any(f["region"] == p.owner and f["start_ms"] - 3000 < p.published < f["start_ms"] + 1000 for f in losses)]
+    scanned = set(map(identity, record.scanned[name]))
+    for p in kept:
+        if p.published < record.run["t1"]:
+            tally.check("history_scan", identity(p) in scanned, p.published, name, "the scan lacks", p)
     finals = {}
     for row in record.answered["history"]:
         if row["cell"] == name:

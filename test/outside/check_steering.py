@@ -1,20 +1,17 @@
 """Caps and the policy."""
 
-import collections
 import dataclasses
 import math
 
 from evidence import *
+from targets import DEFAULT_RULE
 from world import *
-
-Rule = collections.namedtuple("Rule", "max step weights cushion")
-DEFAULT_RULE = Rule(50, 5, (3, 2, 1), 30)
 
 
 @dataclasses.dataclass
 class Cap:
     max: int
-    areas: list
+    scope: dict
     sent: float
     may_end: float  # when a lift was first sent, or the cap runs out
     gone: float  # by when neither region may go by it
@@ -27,7 +24,7 @@ class Steering:
         self.caps = {}
         for row in sorted(record.answered["cap"] + record.failed["cap"], key=lambda row: row["t0"]):
             asked, until = row["cap"], row["cap"].get("until_ms", math.inf)
-            cap = self.caps.setdefault(asked["id"], Cap(tenths(asked["max"]), asked["areas"], row["t0"], until - SKEW_MS, record.settled(until)))
+            cap = self.caps.setdefault(asked["id"], Cap(tenths(asked["max"]), asked, row["t0"], until - SKEW_MS, record.settled(until)))
             if row["status"] == 200 and record.owed(row):
                 cap.acks.append(row)
         for row in record.answered["lift"] + record.failed["lift"]:
@@ -41,28 +38,39 @@ class Steering:
         listed = [policy for row in record.answered["policies"] for policy in row["body"]["policies"]] + [row["body"] for row in record.answered["policy"]]
         self.policies = {int(policy["version"]): asked[policy["request_id"]] for policy in listed if policy["request_id"] in asked}
         self.policy_acks = [row for row in record.answered["policy"] if record.owed(row)]
+        self.commits = [(int(ack["body"]["commit_ms"]), int(ack["body"]["version"])) for ack in self.policy_acks]
+        self.rules = {}
 
     def rule(self, cell, version):
+        if (cell, version) not in self.rules:
+            self.rules[cell, version] = self.match(cell, version)
+        return self.rules[cell, version]
+
+    def rules_possible(self, cell, watermark, by):
+        least = max((version for commit, version in self.commits if commit <= watermark), default=0)
+        return {self.rule(cell, version) for version in [least] + [version for version, row in self.policies.items() if version > least and row["t0"] <= by]}
+
+    def match(self, cell, version):
         if version and version not in self.policies:
             return None
         for rule in self.policies[version]["policy"]["rules"] if version else ():
-            if covers(rule["areas"], cell):
-                return DEFAULT_RULE._replace(**{name: tenths(value) if name in ("max", "step") else value for name, value in rule.items() if name != "areas"})
+            if covers(rule, cell):
+                forms = dict(max=tenths, step=tenths, deadband=tenths, weights=tuple, cushion=int, target=str, smoothing=float)
+                return DEFAULT_RULE._replace(**{name: form(rule[name]) for name, form in forms.items() if name in rule})
         return DEFAULT_RULE
 
     def cap_covers(self, name, cell):
-        return name in self.caps and covers(self.caps[name].areas, cell)
+        return name in self.caps and covers(self.caps[name].scope, cell)
 
     def caps_possible(self, cell, start, stop):
-        return [cap.max for cap in self.caps.values() if cap.sent <= stop and start <= cap.gone and covers(cap.areas, cell)]
+        return [cap.max for cap in self.caps.values() if cap.sent <= stop and start <= cap.gone and covers(cap.scope, cell)]
 
 
 def check_obeyed(record, tally, name, steering):
     if name not in STEERED:
         return
-    caps = [cap for cap in steering.caps.values() if covers(cap.areas, name)]
+    caps = [cap for cap in steering.caps.values() if covers(cap.scope, name)]
     maxima = [(version, row["t0"], steering.rule(name, version).max) for version, row in steering.policies.items()]
-    policies = [(int(ack["body"]["commit_ms"]), int(ack["body"]["version"])) for ack in steering.policy_acks]
     for p in record.prices[name]:
         if p.via not in ("prices", "stream"):
             continue
@@ -72,7 +80,7 @@ def check_obeyed(record, tally, name, steering):
                     tally.check("cap", p.value <= cap.max, p.t1, name, ack["body"], p)
                 if p.via == "prices" and p.owner == ack["region"] and p.t0 > ack["t1"] + 2000:
                     tally.check("cap_in_time", p.value <= cap.max, p.t1, name, ack["body"], p)
-        if least := max((version for commit, version in policies if commit <= p.watermark), default=0):
+        if least := max((version for commit, version in steering.commits if commit <= p.watermark), default=0):
             highest = max((most for version, sent, most in maxima if version >= least and sent <= p.t1), default=0)
             # A publication that is dated after its watermark was made from those very inputs.
             fresh = p.via == "stream" and p.watermark <= p.published
@@ -94,7 +102,7 @@ def check_kept(record, tally, steering):
         for name, cap in steering.caps.items():
             if cap.acks:
                 got = listed.get(name)
-                same = got and (tenths(got["max"]), sorted(got["areas"])) == (cap.max, sorted(cap.areas)) and got["set_by"]
+                same = got and (tenths(got["max"]), sorted(got["areas"]), got["product"]) == (cap.max, sorted(cap.scope["areas"]), cap.scope.get("product", "")) and got["set_by"]
                 tally.check("steering_kept", same and (int(got["lifted_ms"]) or not cap.lifted), end, node, name, "lifted:", cap.lifted, got)
     for node, listed in policies.items():
         versions = [int(policy["version"]) for policy in listed]

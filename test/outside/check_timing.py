@@ -4,8 +4,9 @@ from check_prices import first_sights
 from evidence import *
 from world import *
 
-RESCALE, CUT, ONE_NODE = {"rescale"}, {"cut", "one_way_cut", "flapping_cut", "severed"}, {"kill", "freeze", "wipe", "rollback", "flip", "power_loss"}
+RESCALE, CUT, ONE_NODE = {"rescale"}, {"cut", "one_way_cut", "flapping_cut", "severed"}, {"kill", "freeze", "wipe", "rollback", "flip", "power_loss", "other_settings"}
 HARMLESS = RESCALE | {"witness_kill"}
+CROWDING = {"greedy"}  # the others go on, though perhaps less fresh
 
 
 def check_gaps(record, tally, what, where, times, node_limit=None):
@@ -13,13 +14,13 @@ def check_gaps(record, tally, what, where, times, node_limit=None):
     times = [start] + sorted(t for t in times if start < t < stop) + [stop]
     for a, b in zip(times, times[1:]):
         kinds = record.kinds(a, b)
-        if kinds <= HARMLESS | CUT:
+        if kinds <= HARMLESS | CUT | CROWDING:
             tally.check("paused", b - a <= 5000, a, "no", what, where, "for", round(b - a), "ms")
         elif node_limit and kinds <= ONE_NODE:
             tally.check("failover", b - a <= node_limit, a, "no", what, where, "for", round(b - a), "ms")
         else:
             continue
-        tally.measure("gap in %s, %s" % (what, "rescale" if kinds & RESCALE else "cut" if kinds & CUT else "a node down" if kinds & ONE_NODE else "calm"), b - a)
+        tally.measure("gap in %s, %s" % (what, "rescale" if kinds & RESCALE else "cut" if kinds & CUT else "a node down" if kinds & ONE_NODE else "greed" if kinds & CROWDING else "calm"), b - a)
 
 
 def check_service(record, tally):

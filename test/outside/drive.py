@@ -20,7 +20,7 @@ from world import *
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 ANY_CLUSTER = """kill freeze wipe rollback flip zone_move cut one_way_cut flapping_cut rescale region_kill region_freeze stale_majority blackout region_loss
-    cut_and_kill move_and_kill move_and_cut rescale_and_kill""".split()
+    cut_and_kill move_and_kill move_and_cut rescale_and_kill greedy""".split()
 WITH_WITNESS = "isolate witness_kill".split()
 
 
@@ -182,6 +182,9 @@ class Driver:
         with self.meanwhile(self.run, "cluster", "remove", old["name"]), contextlib.suppress(ProcessLookupError):
             os.kill(old["pid"], signal.SIGKILL)
 
+    def greedy(self, region):
+        subprocess.run([sys.executable, HERE + "/greedy.py", self.directory + "/record", "--from", "127.0.0.2", *[node["url"] for node in self.nodes(region)]], check=True)
+
     def take_over(self, region):
         with self.noted("silent" if self.witness else "dead", region):
             time.sleep(3)
@@ -247,7 +250,7 @@ def main():
     driver, record = Driver(args.bin, args.dir, args.witness), args.dir + "/record"
     os.makedirs(record)
     print("seed", args.seed, flush=True)
-    driver.run("cluster", "up", "--detach", *["--witness"] * args.witness, "--", "--zone-home", ",".join("%s=%s" % home for home in HOMES.items()))
+    driver.run("cluster", "up", "--detach", *["--witness"] * args.witness, "--", *NODE_FLAGS)
     stuck = False
     try:
         driver.mend()

@@ -14,7 +14,7 @@ SKEW_MS = 250  # how far apart the promises let clocks be
 SETTLE_MS = 3000  # from the end of a fault, when status was healthy, until calm is owed
 
 # One sight of a multiplier, which is in tenths. `via` is the op of the row that it came in.
-Price = collections.namedtuple("Price", "epoch version t0 t1 via node region value previous demand supply owner owner_node published watermark partial policy cap")
+Price = collections.namedtuple("Price", "epoch version t0 t1 via node region value previous demand supply owner owner_node published watermark partial policy cap inputs")
 
 
 def rows_of(directory):
@@ -41,7 +41,7 @@ def tenths(multiplier):
 def price_of(row, m):
     return Price(int(m["epoch"]), int(m["version"]), row["t0"], row["t1"], row["op"], row["node"], row["region"], tenths(m["multiplier"]), tenths(m["previous"]),
                  int(m["demand"]), int(m["supply"]), m["owner_region"], m["owner_node"], int(m["published_ms"]), int(m["watermark_ms"]), m["partial"],
-                 int(m["policy_version"]), m["cap"])
+                 int(m["policy_version"]), m["cap"], tuple(sorted((m.get("inputs") or {}).items())))
 
 
 def lower(least, key, value):
@@ -77,6 +77,7 @@ class Evidence:
         self.failed = collections.defaultdict(list)
         self.reads = collections.defaultdict(list)  # (row, answer) by cell
         self.prices = collections.defaultdict(list)  # by cell
+        self.scanned = collections.defaultdict(list)  # by cell
         self.heard = {region: [] for region in REGIONS}  # (when, the region's watermark at its twin)
         for row in rows:
             (self.answered if row["status"] == 200 else self.failed)[row["op"]].append(row)
@@ -92,12 +93,16 @@ class Evidence:
         op, body = row["op"], row.get("body")
         if op == "cells":
             for answer in body["cells"] if "cells" in body else [body]:
-                self.reads[answer["cell"]].append((row, answer))
+                self.reads[name_of(answer)].append((row, answer))
                 self.heard[twin(row["region"])].append((row["t1"], int(answer["watermarks"][twin(row["region"])])))
         elif op in ("prices", "stream", "history", "price_at"):
             for m in body.get("multipliers", body.get("publications", [body])):
-                self.prices[m["cell"]].append(price_of(row, m))
-            body.pop("multipliers", None)
+                self.prices[name_of(m)].append(price_of(row, m))
+            if "multipliers" in body:
+                body["listed"] = sorted(map(name_of, body.pop("multipliers") + body["refused"])) == sorted(WATCHED)
+        elif op == "scan":
+            for entry in body["records"]:
+                self.scanned[name_of(entry["multiplier"])].append(price_of(row, entry["multiplier"]))
 
     def identities(self, op, events_of):
         events = {}

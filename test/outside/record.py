@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Loads a cluster over HTTP, and writes every request and answer to DIR/*.jsonl.
+"""Loads a cluster over HTTP and gRPC streams, and writes every request and answer to DIR/*.jsonl.
 
 It runs until SIGTERM or for --seconds. Then it resends whatever has no answer, and reads everything once more at every node.
 """
@@ -16,9 +16,11 @@ import threading
 import time
 import urllib.parse
 
+from targets import FORMULAS
 from world import *
 
 TIMEOUT_S = 15  # longer than most freezes, so that what a node says on waking is recorded
+RANGES = 128
 PATIENCE_S = 180  # for the cluster to settle at the end
 EPOCH = time.time() - time.monotonic()
 
@@ -29,6 +31,8 @@ def now():
 
 
 class Client:
+    """Speaks HTTP."""
+
     def __init__(self, directory, name):
         self.file = open(os.path.join(directory, name + ".jsonl"), "w")
         self.lock = threading.Lock()
@@ -42,8 +46,15 @@ class Client:
 
     def call(self, op, node, method, path, body=None, timeout=TIMEOUT_S, **notes):
         """Makes one attempt, and records it unless op is None. A status of 0 means that no answer came."""
-        connections = vars(self.local)
         row = dict(op=op, node=node["name"], region=node["region"], t0=now(), status=0, **notes)
+        self.exchange(row, node, method, path, body, timeout)
+        row["t1"] = now()
+        if op:
+            self.write(row)
+        return row
+
+    def exchange(self, row, node, method, path, body, timeout):
+        connections = vars(self.local)
         try:
             if node["url"] not in connections:
                 connections[node["url"]] = connect(node, timeout)
@@ -60,18 +71,26 @@ class Client:
                 row["body"] = {"text": text[:200].decode(errors="replace")}
         except (OSError, http.client.HTTPException):
             connections.pop(node["url"]).close()
-        row["t1"] = now()
-        if op:
-            self.write(row)
-        return row
+
+
+class StreamClient(Client):
+    """Puts the same requests on gRPC streams, which its threads share."""
+
+    def __init__(self, directory, name):
+        import streams  # gRPC can't be used across a fork
+        super().__init__(directory, name)
+        self.streams = streams.Streams(lambda node, **notes: self.write(dict(op="answer", node=node["name"], t1=now(), status=200, **notes)))
+
+    def exchange(self, row, node, method, path, body, timeout):
+        row.update(self.streams.exchange(node, path, body, timeout), streamed=True)
 
 
 def connect(node, timeout):
     return http.client.HTTPConnection(urllib.parse.urlsplit(node["url"]).netloc, timeout=timeout)
 
 
-def spawn(work, *args):
-    thread = threading.Thread(target=work, args=args, daemon=True)
+def spawn(work, *args, **options):
+    thread = threading.Thread(target=work, args=args, kwargs=options, daemon=True)
     thread.start()
     return thread
 
@@ -109,7 +128,7 @@ class Load:
 
     def send(self, region, source, seq, events):
         body = {"batches": [{"source": source, "first_seq": str(seq), "events": [
-            dict(time_ms=t, cell=cell, kind=KINDS[kind], actor=str(actor), fare_cents=fare) for t, cell, kind, actor, fare in events]}]}
+            dict(time_ms=t, cell=place(cell), product=product(cell), kind=KINDS[kind], actor=str(actor), fare_cents=fare) for t, cell, kind, actor, fare in events]}]}
         self.insist(region, lambda node: self.client.call("send", node, "POST", "/v1/events", body, 4, source=source, seq=seq, events=events))
 
     def sender(self, region):
@@ -118,6 +137,8 @@ class Load:
             events = [ordinary_event() for _ in range(random.randint(1, 8))]
             if random.random() < 0.1:
                 events += surge()
+            if random.random() < 0.2:
+                events += close_pings()
             self.send(region, source, seq + len(sent), events)
             sent += events
             if random.random() < 0.15:
@@ -141,7 +162,7 @@ class Load:
 
     def capper(self, region):
         while not self.stop.wait(random.uniform(1, 5)):
-            cap = dict(id="%016x" % (random.getrandbits(63) | 1), max=random.choice((1.0, 1.2, 1.5)), areas=random.sample(STEERED_AREAS, 2))
+            cap = dict(id="%016x" % (random.getrandbits(63) | 1), max=random.choice((1.0, 1.2, 1.5)), **scope())
             if random.random() < 0.3:
                 cap["until_ms"] = int(now()) + 6000
             row = self.insist(region, lambda node: self.client.call("cap", node, "POST", "/v1/caps", cap, 4, cap=cap))
@@ -156,8 +177,12 @@ class Load:
             if seen["status"] != 200:
                 continue
             for _ in range(2):  # the second has a stale if_version
-                rules = [dict(areas=random.sample(STEERED_AREAS, 2), max=random.choice((1.4, 2.0, 4.0)), step=random.choice((0.2, 0.5, 1.0))),
-                         dict(areas=random.sample(STEERED_AREAS, 2), weights=random.choice(([1, 1, 2], [4, 0, 1])), cushion=random.choice((10, 50)))]
+                rules = [dict(scope(), max=random.choice((1.4, 2.0, 4.0)), step=random.choice((0.2, 0.5, 1.0))),
+                         dict(scope(), weights=random.choice(([1, 1, 2], [4, 0, 1])), cushion=random.choice((10, 50))),
+                         dict(scope(), target=random.choice(list(FORMULAS)), max=random.choice((3.0, 5.0)))]
+                random.shuffle(rules)
+                for rule in rules:
+                    rule.update(deadband=random.choice((0, 0, 0.2, 0.4)), smoothing=random.choice((0, 0, 0.25, 0.5, 1)))
                 policy = dict(if_version=seen["body"]["version"], request_id=str(random.getrandbits(63) | 1), rules=rules)
                 self.client.call("policy", node, "PUT", "/v1/policy", policy, 4, policy=policy)
 
@@ -170,6 +195,9 @@ class Load:
             def events(*events, source=source):
                 return "POST", "/v1/events", {"batches": [{"source": source, "first_seq": 1, "events": events}]}
 
+            def policy(**rule):
+                return "PUT", "/v1/policy", {"rules": [dict(rule, areas=STEERED_AREAS)]}
+
             without = random.choice(("time_ms", "kind", "actor"))
             reason, names, request = random.choice((
                 ("too_old", "events[1]", events(good, dict(good, time_ms=t - 3_700_000))),
@@ -180,31 +208,62 @@ class Load:
                 ("invalid", "source", events(good, source="s" * 129)),
                 ("invalid", "colour", ("GET", "/v1/cells/%s?colour=1" % REFUSED)),
                 ("too_large", "", ("POST", "/v1/cells:read", {"cells": [REFUSED] * 1001})),
+                ("invalid", "events[1]", events(good, dict(good, product="bus"))),
+                ("invalid", "product", ("GET", "/v1/cells/%s/multiplier?product=bus" % REFUSED)),
+                ("invalid", "product", ("POST", "/v1/caps", dict(max=1.0, product="bus"))),
+                ("invalid", "max", policy(max=1.25)),
+                ("invalid", "smoothing", policy(smoothing=1.5)),
+                ("invalid", "target", policy(target=random.choice(("riders_60 + 1", "riders_61", "1.0" + " + riders_60" * 200)))),
                 ("identity_reused", "", events(good)),
+                ("identity_reused", "", events(dict(good, cell=SCRATCH, product="xl"))),
             ))
+            if isinstance(self.client, StreamClient) and (request[1] not in ("/v1/events", "/v1/cells:read") or "'fare'" in str(request)):
+                continue  # a stream has no way to say these
             if reason != "identity_reused" or self.client.call(None, node, *events(dict(good, cell=SCRATCH)), timeout=4)["status"] == 200:
                 self.client.call("bad", node, *request, timeout=4, expect=reason, names=names)
 
 
+def scope():
+    return dict(areas=random.sample(STEERED_AREAS, 2), **random.choice(({}, {}, {}, dict(product="xl"), dict(product="default"))))
+
+
 def ordinary_event():
-    cell, kind = random.choice(WATCHED), random.randrange(4)
+    cell, kind = random.choice(BUSY_CELLS), random.randrange(4)
     late = random.choice((0,) * 12 + (random.randrange(70_000), random.randrange(1_200_000), -random.randrange(20_000)))
     actor = random.getrandbits(random.choice((9, 64))) if cell in CROWDED else random.randrange(8)
     fare = random.choice((1, 1999, 2**32 - 1)) if kind == TRIP else 0
     return [int(now()) - late, cell, kind, actor, fare]
 
 
+def close_pings():
+    """Two pings of one driver, at one time or a millisecond apart, on the edge of a second."""
+    cell, actor, second = random.choice(BUSY_CELLS), random.randrange(12), int(now()) // 1000 * 1000 - random.randrange(3) * 1000
+    return [[second - random.randrange(2), cell, random.choice((AVAILABLE, BUSY)), actor, 0] for _ in range(2)]
+
+
 def surge():
     """Riders who are about to leave the longest window. They lift a price for seconds, so prices never come to rest."""
-    cell, t = random.choice(WATCHED), int(now())
+    cell, t = random.choice(BUSY_CELLS), int(now())
     return [[t - random.randrange(893_000, 897_000), cell, REQUEST, random.randrange(100, 400), 0] for _ in range(random.randint(20, 120))]
+
+
+def path_of(cell, rest="", **options):
+    if product(cell):
+        options["product"] = product(cell)
+    return "/v1/cells/%s%s?%s" % (place(cell), rest, urllib.parse.urlencode(options))
+
+
+def many(cells, **options):
+    if any(map(product, cells)):
+        options["products"] = list(map(product, cells))
+    return dict(cells=list(map(place, cells)), **options)
 
 
 def read_cells(client, node, cells, **options):
     if len(cells) == 1:
-        client.call("cells", node, "GET", "/v1/cells/%s?%s" % (cells[0], urllib.parse.urlencode(options)), cells=cells, **options)
+        client.call("cells", node, "GET", path_of(cells[0], **options), cells=cells, **options)
     else:
-        client.call("cells", node, "POST", "/v1/cells:read", dict(cells=cells, **options), cells=cells, **options)
+        client.call("cells", node, "POST", "/v1/cells:read", many(cells, **options), cells=cells, **options)
 
 
 def read_windows(client, node, stop):
@@ -220,22 +279,21 @@ def read_with_options(client, node, stop):
         read_cells(client, node, random.sample(WATCHED, random.choice((1, 3))), **option)
 
 
-def read_prices(client, node, stop):
-    while not stop.wait(0.3):
-        client.call("prices", node, "POST", "/v1/multipliers:read", dict(cells=WATCHED, patience_ms=500))
+def read_prices(client, node, stop, every=0.3):
+    while not stop.wait(every):
+        client.call("prices", node, "POST", "/v1/multipliers:read", many(WATCHED, patience_ms=500))
 
 
-def read_price(client, node, stop):
-    while not stop.wait(0.04):
+def read_price(client, node, stop, every=0.04):
+    while not stop.wait(every):
         # All nodes ask for one cell at a time, so that their answers are close together.
-        cell = WATCHED[int(now() / 700) * 7 % len(WATCHED)]
-        if client.call("prices", node, "GET", "/v1/cells/%s/multiplier" % cell)["status"] != 200:
+        cell = WATCHED[int(now() / 700) * 11 % len(WATCHED)]
+        if client.call("prices", node, "GET", path_of(cell, "/multiplier"), cell=cell)["status"] != 200:
             stop.wait(0.2)
 
 
 def history(client, node, cell, start, end, **notes):
-    path = "/v1/cells/%s/multipliers?from_ms=%d&to_ms=%d" % (cell, start, end)
-    return client.call("history", node, "GET", path, cell=cell, from_ms=start, to_ms=end, **notes)
+    return client.call("history", node, "GET", path_of(cell, "/multipliers", from_ms=start, to_ms=end), cell=cell, from_ms=start, to_ms=end, **notes)
 
 
 def read_history(client, node, stop):
@@ -245,19 +303,44 @@ def read_history(client, node, stop):
         at = random.randint(random.choice((began, max(began, t - 5000))), t)
         if history(client, node, cell, max(began, at - 15_000), at)["status"] == 404:
             return
-        client.call("price_at", node, "GET", "/v1/cells/%s/multiplier?at_ms=%d" % (cell, at), cell=cell, at_ms=at)
+        client.call("price_at", node, "GET", path_of(cell, "/multiplier", at_ms=at), cell=cell, at_ms=at)
 
 
-def watch(client, node, stop, zone):
-    watched = set(WATCHED)
+def scan(client, nodes, stop, cursors):
+    """Follows the history of every range, going on from its cursor at any node."""
+    for number in itertools.cycle(cursors):
+        if stop.wait(0.03):
+            return
+        turn_page(client, pick(nodes), cursors, number)
+
+
+def turn_page(client, node, cursors, number):
+    row = client.call("scan", node, "GET", "/v1/ranges/%d/multipliers?%s" % (number, urllib.parse.urlencode(dict(cursor=cursors[number]))), timeout=4, range=number)
+    if row["status"] == 200:
+        cursors[number] = row["body"]["cursor"]
+    return row
+
+
+def take_pulse(client, node, stop):
+    while not stop.wait(1):
+        row = client.call(None, node, "GET", "/v1/status", timeout=4)
+        if row["status"] == 200:
+            status = row.pop("body")
+            own = next((n for n in status["nodes"] if n["name"] == node["name"]), {})
+            client.write(dict(row, op="pulse", verdict=status["verdict"], problems=[p["what"] for p in status["problems"]],
+                              **{name: own.get(name) for name in ("cpu_seconds", "rss_bytes", "disk_free_bytes", "refused_clients")}))
+
+
+def watch(client, node, stop, **options):
+    watched = set(map(place, WATCHED))
     while not stop.wait(0.3):
         connection, opened = connect(node, 30), now()
         try:
-            connection.request("GET", "/v1/multipliers:watch?zone=" + zone)
+            connection.request("GET", "/v1/multipliers:watch?" + urllib.parse.urlencode(options))
             for line in connection.getresponse():
                 body = json.loads(line)
                 if body.get("cell") in watched:
-                    client.write(dict(op="stream", node=node["name"], region=node["region"], t0=opened, t1=now(), status=200, body=body))
+                    client.write(dict(op="stream", node=node["name"], region=node["region"], t0=opened, t1=now(), status=200, body=body, **options))
         except (OSError, ValueError, http.client.HTTPException):
             pass
         connection.close()
@@ -266,10 +349,25 @@ def watch(client, node, stop, zone):
 def run_readers(directory, node, stop):
     client = Client(directory, "read-" + node["name"])
     for zone in HOMES:
-        spawn(watch, client, node, stop, zone)
-    for thread in [spawn(reader, client, node, stop) for reader in (read_windows, read_with_options, read_prices, read_price, read_history)]:
+        spawn(watch, client, node, stop, zone=zone)
+    for name in PRODUCTS:
+        spawn(watch, client, node, stop, product=name)
+    for thread in [spawn(reader, client, node, stop) for reader in (read_windows, read_with_options, read_prices, read_price, read_history, take_pulse)]:
         thread.join()
     client.lock.acquire()  # so that no stream is left with half a line written
+
+
+def run_stream_readers(directory, node, stop):
+    client = StreamClient(directory, "stream-" + node["name"])
+    for thread in spawn(read_with_options, client, node, stop), spawn(read_price, client, node, stop, 0.1), spawn(read_prices, client, node, stop, 2):
+        thread.join()
+    client.lock.acquire()
+
+
+def run_stream_senders(directory, nodes, stop):
+    load = Load(StreamClient(directory, "stream-load"), nodes, stop)
+    finish(load, [spawn(load.sender, region) for region in REGIONS * 2] + [spawn(load.offender)])
+    load.client.lock.acquire()
 
 
 def run_bulk(directory, nodes, stop, region, rate):
@@ -287,7 +385,7 @@ def finish(load, threads):
         thread.join()
 
 
-def read_everything(client, nodes, began):
+def read_everything(client, nodes, began, cursors):
     ended = int(now())
     end, deadline = (ended // 1000 + 1) * 1000, ended + PATIENCE_S * 1000
     time.sleep(3)
@@ -303,8 +401,7 @@ def read_everything(client, nodes, began):
 
     def read(node):
         for op, cells in [("cells", WATCHED + [REFUSED])] + [("block", block) for block in BLOCKS if node is first[node["region"]]]:
-            body = dict(cells=cells, window_end_ms=end)
-            until_level(lambda: client.call(op, node, "POST", "/v1/cells:read", body, final=True, **body))
+            until_level(lambda: client.call(op, node, "POST", "/v1/cells:read", many(cells, window_end_ms=end), final=True, cells=cells, window_end_ms=end))
         until_level(lambda: client.call("caps", node, "GET", "/v1/caps?all=true", final=True))
         until_level(lambda: client.call("policies", node, "GET", "/v1/policy/versions", final=True))
         if node is first[node["region"]]:
@@ -316,6 +413,12 @@ def read_everything(client, nodes, began):
     first = {node["region"]: node for node in nodes}
     for thread in [spawn(read, node) for node in nodes]:
         thread.join()
+    for number in cursors:
+        while now() < deadline:
+            row = turn_page(client, pick(nodes), cursors, number)
+            if row["status"] == 200 and not row["body"]["more"] and int(row["body"]["watermark_ms"]) > end:
+                break
+            time.sleep(0.1)
     client.write(dict(op="run", t0=began, t1=ended, status=200, nodes=nodes, end=end))
 
 
@@ -356,22 +459,29 @@ def main():
         processes.append(multiprocessing.get_context("fork").Process(target=work, args=(args.dir, *rest)))
         processes[-1].start()
 
-    for node in nodes:
+    def read_at(node):
         fork(run_readers, node, stop)
+        fork(run_stream_readers, node, stop)
+
+    for node in nodes:
+        read_at(node)
+    fork(run_stream_senders, nodes, stop)
     load = Load(client, nodes, stop)
     for region in REGIONS:
         fork(run_bulk, nodes, stop, region, args.rate / 2)
     threads = [spawn(work, region) for region in REGIONS for work in [load.sender] * 4 + [load.capper, load.policy_maker]] + [spawn(load.offender)]
+    cursors = dict.fromkeys(range(RANGES), "")
+    threads.append(spawn(scan, client, nodes, stop, cursors))
     while not stop.wait(1) and now() - began < args.seconds * 1000:
         for node in members(client, nodes):
             if node not in nodes:
                 nodes.append(node)
-                fork(run_readers, node, stop)
+                read_at(node)
     stop.set()
     finish(load, threads)
     for process in processes:
         process.join()
-    read_everything(client, members(client, nodes), began)
+    read_everything(client, members(client, nodes), began, cursors)
 
 
 if __name__ == "__main__":

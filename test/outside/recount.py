@@ -26,6 +26,10 @@ class Event:
     accepted: dict = dataclasses.field(default_factory=dict)
 
 
+def ends(start, stop):
+    return range(math.floor(start / 1000) * 1000, math.ceil(stop / 1000) * 1000 + 1, 1000)
+
+
 class UpTo:
     """Gives the set of the events whose key is at most some value."""
 
@@ -61,6 +65,7 @@ class Cell:
         self.acked = {r: UpTo(bits, lambda e: e.acked.get(r)) for r in REGIONS}
         self.accepted = {r: UpTo(bits, lambda e: e.accepted.get(r)) for r in REGIONS}
         self.windows = {}
+        self.pings = sorted((e.time, e.kind, e.actor, bit) for bit, e in bits if e.kind in (AVAILABLE, BUSY))
 
     def must(self, east_watermark, west_watermark):
         return self.acked[EAST](east_watermark) | self.acked[WEST](west_watermark)
@@ -79,7 +84,27 @@ class Cell:
     def distinct(self, events, kind):
         return ((events & self.kinds[kind]) + self.kinds[kind] & self.spare[kind]).bit_count()
 
+    def free(self, available, busy, end):
+        """The free drivers, by the available pings of one set and the busy pings of another."""
+        latest = {}
+        for _, kind, actor, bit in self.pings[bisect.bisect_left(self.pings, (end - PING_LIFE_MS,)):bisect.bisect_left(self.pings, (end,))]:
+            if (busy if kind == BUSY else available) >> bit & 1:
+                latest[actor] = kind  # at one time, BUSY sorts last
+        return sum(kind == AVAILABLE for kind in latest.values())
+
+    def variable(self, name, must, may, start, stop):
+        """The least and the most that a formula may have read from start to stop."""
+        what, _, seconds = name.partition("_")
+
+        def count(events, others, end):
+            if what == "free":
+                return self.free(events, others, end)
+            events &= self.window(end, int(seconds))
+            kind = dict(riders=REQUEST, drivers=AVAILABLE, requests=REQUEST, trips=TRIP)[what]
+            return self.distinct(events, kind) if what in ("riders", "drivers") else (events & self.kinds[kind]).bit_count()
+
+        return min(count(must, may, end) for end in ends(start, stop)), max(count(may, must, end) for end in ends(start, stop))
+
     def weighed(self, events, kind, weights, start, stop):
         """Demand or supply, for each whole second from start to stop at which the windows may have ended."""
-        ends = range(math.floor(start / 1000) * 1000, math.ceil(stop / 1000) * 1000 + 1, 1000)
-        return [sum(weight * self.distinct(events & self.window(end, seconds), kind) for weight, seconds in zip(weights, WINDOWS)) for end in ends]
+        return [sum(weight * self.distinct(events & self.window(end, seconds), kind) for weight, seconds in zip(weights, WINDOWS)) for end in ends(start, stop)]

@@ -3,10 +3,12 @@
 
 import argparse
 import collections
+import functools
 import multiprocessing
 import sys
 
 import check_events
+import check_inputs
 import check_prices
 import check_steering
 import check_timing
@@ -16,18 +18,20 @@ from world import *
 
 SAFETY = """lost invented bulk shard_sum window_end watermark partial min_watermark ack refusal error_form good_request diverged stuck
     two_owners two_values went_back stream_order across_cut previous takeover_price step rate inputs still_right named
-    cap policy policy_conflict steering_same steering_kept history_order history_whole history_same history_at""".split()
-TIMING = "fresh paused failover cap_in_time takeover_in_time moved home".split()
+    cap policy policy_conflict steering_same steering_kept history_order history_whole history_same history_at history_scan
+    free_drivers right_cell receipt variables neighbours deadband answered_once fair greed_refused bounded""".split()
+TIMING = "fresh paused failover cap_in_time takeover_in_time moved home stream_answers".split()
 
 
 def judge_cell(name):
-    record, steering = shared
-    tally, cell = Tally(), Cell(record.events[name])
+    record, steering, cells = shared
+    tally, cell = Tally(), cells(name)
     check_events.check_windows(record, tally, name, cell)
     if name in WATCHED:
         check_prices.check_order(record, tally, name)
         check_prices.check_steps(record, tally, name, steering)
-        check_prices.check_inputs(record, tally, name, cell, steering)
+        check_inputs.check_publications(record, tally, name, cells, steering)
+        check_inputs.check_rest(record, tally, name, cells, steering)
         check_prices.check_history(record, tally, name)
         check_steering.check_obeyed(record, tally, name, steering)
         check_timing.check_cell_timing(record, tally, name)
@@ -37,12 +41,14 @@ def judge_cell(name):
 def judge(record, cells=(*WATCHED, REFUSED)):
     global shared  # the pool's processes inherit it, which saves a copy for each
     tally, steering = Tally(), check_steering.Steering(record)
-    shared = record, steering
+    shared = record, steering, functools.cache(lambda name: Cell(record.events[name]))
     with multiprocessing.get_context("fork").Pool(4) as pool:
         for part in pool.imap(judge_cell, cells):
             tally.add(part)
     check_events.check_acks(record, tally)
     check_events.check_refusals(record, tally)
+    check_events.check_streams(record, tally)
+    check_events.check_greed(record, tally)
     check_events.check_end(record, tally)
     check_steering.check_kept(record, tally, steering)
     check_timing.check_service(record, tally)

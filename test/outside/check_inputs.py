@@ -1,0 +1,72 @@
+"""Prices against the events that they were made from."""
+
+from check_prices import first_sights, identity, stamp
+from evidence import *
+from targets import *
+from world import *
+
+NEIGHBOURS_LAG_MS = 2000  # they come "about half a second" late
+UNHINDERED = {"cut", "one_way_cut", "flapping_cut", "severed", "witness_kill", "rescale", "zone_move"}  # every range keeps a holder
+
+
+def mean_span(record, name, cells, steering, watermark, start, stop):
+    """The least and the most that the mean of the neighbours' own targets may have been."""
+    watermark, start = watermark - NEIGHBOURS_LAG_MS, start - NEIGHBOURS_LAG_MS
+    spans = []
+    for other in neighbours(name):
+        cell = cells(other)
+        if record.kinds(start, stop) <= UNHINDERED:
+            possible = [own_span(rule, cell, cell.must(watermark, watermark), cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, watermark, stop)]
+        else:
+            possible = [(10, 50)]
+        spans.append((min(least for least, _ in possible), max(most for _, most in possible)))
+    spans += [(10, 10)] * (6 - len(spans))
+    return [sum(side) / 6 for side in zip(*spans)]
+
+
+def check_publications(record, tally, name, cells, steering):
+    cell, made = cells(name), {}
+    for p in first_sights(record.prices[name]):
+        made.setdefault(identity(p), p)
+    # Only a prompt stream and the history are sure to carry the watermark that a publication was made with.
+    marks = {stamp(p): p.watermark for p in record.prices[name] if (p.via == "history" or p.via == "stream" and p.t1 - p.published < 1000) and p.watermark <= p.published}
+    for p in made.values():
+        if not p.published or not (rule := steering.rule(name, p.policy)):
+            continue
+        mark, start, stop = marks.get(stamp(p), 0), p.published - 1000, p.published + 1000
+        must, may = cell.must(mark, mark), cell.may(p.t1)
+        for kind, got in (REQUEST, p.demand), (AVAILABLE, p.supply):
+            least, most = (cell.weighed(events, kind, rule.weights, start, stop) for events in (must, may))
+            tally.check("inputs", min(least) <= got <= max(most), p.t1, name, KINDS[kind], least, most, p)
+
+        inputs = dict(p.inputs)
+        values = {variable: inputs.get(variable, -1) for variable in variables(rule)}
+        for variable, got in values.items():
+            least, most = cell.variable(variable, must, may, start, stop)
+            tally.check("variables", least <= got <= most, p.t1, name, variable, "is from", least, "to", most, p)
+        expected = dict(values)
+        if (rule.target or rule.smoothing) and -1 not in values.values() and (own := own_target(rule, p.demand, p.supply, values)):
+            expected["own_target"] = own / 10
+        if rule.smoothing:
+            got = expected["neighbours_target"] = inputs.get("neighbours_target", -1)
+            least, most = mean_span(record, name, cells, steering, mark, start, stop)
+            tally.check("neighbours", least - 1e-6 <= 10 * got <= most + 1e-6, p.t1, name, "the mean is from", least, "to", most, p)
+        tally.check("receipt", inputs == expected, p.t1, name, "expected", expected, rule, p)
+
+
+def check_rest(record, tally, name, cells, steering):
+    """A price that has stood for over a second has no step left to take."""
+    cell = cells(name)
+    resting = {p.watermark // 1000: p for p in record.prices[name] if p.via == "prices" and not p.partial and p.watermark > p.published + 1250}
+    for p in resting.values():
+        start, stop = p.watermark, p.t1 + SKEW_MS
+        lows, highs = steering.caps_possible(name, start, stop), []
+        for rule in steering.rules_possible(name, start, stop):
+            span = own_span(rule, cell, cell.must(start, start), cell.may(p.t1), start, stop)
+            if span and rule.smoothing:
+                span = [smoothed(rule, own, mean) for own, mean in zip(span, mean_span(record, name, cells, steering, start, start, stop))]
+            least, most = span or (10, rule.max)
+            slack = max(0, rule.deadband - 1)
+            lows.append(least - slack)
+            highs.append(most + slack if most > 10 else 10)
+        tally.check("still_right", min(lows) <= p.value <= max(highs), p.t1, name, "the target is from", min(lows), "to", max(highs), p)
