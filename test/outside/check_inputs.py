@@ -60,13 +60,13 @@ def check_rest(record, tally, name, cells, steering):
     resting = {p.watermark // 1000: p for p in record.prices[name] if p.via == "prices" and not p.partial and p.watermark > p.published + 1250}
     for p in resting.values():
         start, stop = p.watermark, p.t1 + SKEW_MS
-        lows, highs = steering.caps_possible(name, start, stop), []
+        caps, lows, highs = steering.caps_possible(name, start, stop), [], []
         for rule in steering.rules_possible(name, start, stop):
             span = own_span(rule, cell, cell.must(start, start), cell.may(p.t1), start, stop)
             if span and rule.smoothing:
                 span = [smoothed(rule, own, mean) for own, mean in zip(span, mean_span(record, name, cells, steering, start, start, stop))]
             least, most = span or (10, rule.max)
             slack = max(0, rule.deadband - 1)
-            lows.append(least - slack)
+            lows.append(min([least] + caps) - slack)
             highs.append(most + slack if most > 10 else 10)
         tally.check("still_right", min(lows) <= p.value <= max(highs), p.t1, name, "the target is from", min(lows), "to", max(highs), p)

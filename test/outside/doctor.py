@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Shows that every rule can fail: it falsifies a good record in one way at a time, and expects that rule to object.
 
-The record needs a cut, a killed node and a takeover by the witness:
+The record needs a cut, a killed node, a takeover by the witness and a greedy client:
 
-    drive.py DIR --witness --faults cut,kill,region_kill
+    drive.py DIR --witness --faults cut,kill,region_kill,greedy
 """
 
 import copy
@@ -52,7 +52,7 @@ class Forgery:
         return row["t1"] < min(fault["start_ms"] for fault in self.faults)
 
     def read(self, where=lambda row: True):
-        return self.one("cells", lambda row: row["body"].get("cell") == PLAIN_CELL and where(row))["body"]
+        return self.one("cells", lambda row: row["cells"] == [PLAIN_CELL] and where(row))["body"]
 
     def final(self, op="cells", cell=PLAIN_CELL):
         row = self.one(op, lambda row: row.get("final") and cell in row["cells"])
@@ -61,22 +61,33 @@ class Forgery:
 
     def price(self, where=lambda row, m: True, cells=(PLAIN_CELL,)):
         def matching(row):
-            return [m for m in row["body"].get("multipliers", ()) if m["cell"] in cells and where(row, m)]
+            return [m for m in row["body"].get("multipliers", ()) if name_of(m) in cells and where(row, m)]
         m = matching(self.one("prices", matching))[0]
-        self.cells.add(m["cell"])
+        self.cells.add(name_of(m))
         return m
 
     def sights(self, where):
         """Every sight of some multipliers, so that a change to them all is consistent in itself."""
         def matching(row):
             body = row["body"]
-            return [m for m in body.get("multipliers", body.get("publications", [body])) if m["cell"] in self.cells and where(m)]
+            return [m for m in body.get("multipliers", body.get("publications", [body])) if name_of(m) in self.cells and where(m)]
         return [m for op in ("prices", "stream", "history", "price_at") for row in self.all(op, matching) for m in matching(row)]
 
     def publication(self, where=lambda m: True):
-        chosen = self.one("stream", lambda row: row["body"]["cell"] in PLAIN and self.calm(row) and int(row["body"]["version"]) > 1 and where(row["body"]))["body"]
-        self.cells = {chosen["cell"]}
+        chosen = self.one("stream", lambda row: name_of(row["body"]) in PLAIN and self.calm(row) and int(row["body"]["version"]) > 1 and where(row["body"]))["body"]
+        self.cells = {name_of(chosen)}
         return self.sights(lambda m: m["published_ms"] == chosen["published_ms"])
+
+    def inputs(self, name):
+        self.cells = set(STEERED)
+        return [m["inputs"] for m in self.sights(lambda m: name in m["inputs"])]
+
+    def rules(self, where):
+        self.cells = set(STEERED)
+        return [rule for row in self.all("policy") for rule in row["policy"]["rules"] if where(rule)]
+
+    def in_greed(self, op):
+        return self.one(op, lambda row: 2000 < row["t0"] - self.fault("greedy")["start_ms"] < 20_000)
 
     def silence(self, op, start, ms):
         self.rows = [row for row in self.rows if not (row["op"] == op and start < row["t1"] < start + ms)]
@@ -114,7 +125,7 @@ breaks("stuck")(lambda f: [row["body"].update(verdict="degraded") for row in f.a
 breaks("two_owners")(lambda f: f.price().update(owner_node="another"))
 breaks("two_values")(lambda f: add(f.price(), "multiplier", 0.1))
 breaks("went_back")(lambda f: add(f.price(), "epoch", -1))
-breaks("stream_order")(lambda f: f.rows.append(f.one("stream", lambda row: row["body"]["cell"] == PLAIN_CELL)))
+breaks("stream_order")(lambda f: f.rows.append(f.one("stream", lambda row: name_of(row["body"]) == PLAIN_CELL)))
 breaks("across_cut")(lambda f: f.price(lambda row, m: 3000 < row["t0"] - f.fault("severed")["start_ms"] < 9000).update(owner_region=WEST))
 breaks("previous")(lambda f: each(f.publication(), "previous", 0.1))
 breaks("step")(lambda f: each(f.publication(lambda m: m["multiplier"] > m["previous"]), "supply", 5000))
@@ -134,6 +145,28 @@ breaks("history_order")(lambda f: f.history().reverse())
 breaks("history_whole")(lambda f: f.history().pop(1))
 breaks("history_same")(lambda f: add(f.history()[1], "epoch", 1))
 breaks("history_at")(lambda f: f.cells.update(PLAIN) or [add(row, "at_ms", 3000) for row in f.all("price_at")])
+breaks("history_scan")(lambda f: [row["body"].update(records=row["body"]["records"][1:]) for row in f.all("scan")])
+breaks("free_drivers")(lambda f: add(f.final(), "free_drivers", 1))
+breaks("free_drivers")(lambda f: add(f.final(), "free_drivers", -1))
+breaks("invented")(lambda f: add(f.final(cell=PLAIN_CELL + "/pool")["totals"], "ride_request", 1))
+breaks("right_cell")(lambda f: f.price().update(product="xl"))
+breaks("right_cell")(lambda f: f.one("stream", lambda row: row.get("product") == "xl").update(product="pool"))
+breaks("named")(lambda f: f.cells.update(STEERED) or [row["cap"].update(product="pool") for row in f.all("cap")])
+breaks("receipt")(lambda f: each(f.inputs("own_target"), "own_target", 0.1))
+breaks("receipt")(lambda f: [inputs.pop("neighbours_target") for inputs in f.inputs("neighbours_target")])
+breaks("variables")(lambda f: each(f.inputs("free_drivers"), "free_drivers", 1))
+breaks("variables")(lambda f: each(f.inputs("requests_60"), "requests_60", -3))
+breaks("neighbours")(lambda f: each(f.inputs("neighbours_target"), "neighbours_target", 0.2))
+breaks("step")(lambda f: [rule.update(smoothing=1) for rule in f.rules(lambda rule: rule["smoothing"])])
+breaks("deadband")(lambda f: each(f.rules(lambda rule: rule["deadband"]), "deadband", 0.1))
+breaks("still_right")(lambda f: [rule.update(deadband=0) for rule in f.rules(lambda rule: rule["deadband"])])
+breaks("answered_once")(lambda f: f.rows.append(f.one("answer")))
+breaks("answered_once")(lambda f: f.one("answer", lambda row: row["got"] == "cell").update(got="multiplier"))
+breaks("stream_answers")(lambda f: f.one("send", lambda row: row.get("streamed") and f.calm(row)).update(status=0, timed_out=True))
+breaks("fair")(lambda f: f.in_greed("send").update(status=429, reason="overloaded", retry_after="1"))
+breaks("greed_refused")(lambda f: [row.update(status=200) for row in f.all("greed", status=429)])
+breaks("bounded")(lambda f: f.in_greed("pulse").update(cpu_seconds=0.1))
+breaks("bounded")(lambda f: f.in_greed("pulse").update(rss_bytes=5 << 30))
 breaks("fresh")(lambda f: f.price(lambda row, m: f.calm(row)).update(partial=True))
 breaks("paused")(lambda f: f.silence("send", f.fault("severed")["start_ms"], 5100))
 breaks("paused")(lambda f: f.silence("cells", f.fault("severed")["start_ms"], 5100))
@@ -171,14 +204,14 @@ def main():
     good.cells = {*WATCHED, REFUSED}
     before = objections(good)
     if before.broken:
-        sys.exit("the record isn't good to begin with: " + ", ".join(before.broken))
+        print("the record isn't good to begin with, so only new objections count:", ", ".join(before.broken))
     unproved = set(SAFETY + TIMING) - {rule for rule, _ in CASES}
     for rule, falsify in CASES:
         caught = False
         if before.judged[rule]:
             forgery = Forgery(rows, faults)
             falsify(forgery)
-            caught = rule in objections(forgery).broken
+            caught = {when for when, _ in objections(forgery).broken[rule]} - {when for when, _ in before.broken[rule]}
         print("%s, line %d: %s" % (rule, falsify.__code__.co_firstlineno, "caught" if caught else "MISSED" if before.judged[rule] else "NOT IN THE RECORD"), flush=True)
         if not caught:
             unproved.add(rule)

@@ -24,6 +24,14 @@ ANY_CLUSTER = """kill freeze wipe rollback flip zone_move cut one_way_cut flappi
 WITH_WITNESS = "isolate witness_kill".split()
 
 
+def flip_bits(data_dir):
+    paths = [os.path.join(folder, name) for folder, _, names in os.walk(data_dir) for name in names if folder != data_dir]
+    for path in random.sample([p for p in paths if os.path.getsize(p)], 6):
+        with open(path, "r+b") as file:
+            at = random.randrange(min(os.path.getsize(path), 1 << 18))
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 16]), at)
+
+
 class Driver:
     """Each method that ANY_CLUSTER or WITH_WITNESS names causes one fault in a region, and undoes it."""
 
@@ -110,11 +118,7 @@ class Driver:
     def flip(self, region):
         node = self.one(region)
         with self.dead([node]):
-            paths = [os.path.join(folder, name) for folder, _, names in os.walk(node["data_dir"]) for name in names if folder != node["data_dir"]]
-            for path in random.sample([p for p in paths if os.path.getsize(p)], 6):
-                with open(path, "r+b") as file:
-                    at = random.randrange(min(os.path.getsize(path), 1 << 18))
-                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 16]), at)
+            flip_bits(node["data_dir"])
 
     def stale_majority(self, region):
         """Only a and b acknowledge. Then c and an old copy of b are a majority that knows nothing of that."""

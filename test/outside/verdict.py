@@ -4,6 +4,7 @@
 import argparse
 import collections
 import functools
+import gc
 import multiprocessing
 import sys
 
@@ -42,7 +43,8 @@ def judge(record, cells=(*WATCHED, REFUSED)):
     global shared  # the pool's processes inherit it, which saves a copy for each
     tally, steering = Tally(), check_steering.Steering(record)
     shared = record, steering, functools.cache(lambda name: Cell(record.events[name]))
-    with multiprocessing.get_context("fork").Pool(4) as pool:
+    gc.freeze()
+    with multiprocessing.get_context("fork").Pool(8) as pool:
         for part in pool.imap(judge_cell, cells):
             tally.add(part)
     check_events.check_acks(record, tally)
@@ -61,6 +63,7 @@ def main():
     parser.add_argument("--witness", action="store_true", help="the cluster had one")
     parser.add_argument("--examples", type=int, default=2, help="to print for each rule and fault")
     args = parser.parse_args()
+    gc.disable()  # a record is millions of objects, and no garbage
     record = Evidence(rows_of(args.dir), faults_of(args.dir), args.witness)
     tally = judge(record)
     acked = sum(bool(e.acked) for events in record.events.values() for e in events) + sum(len(BLOCKS[0]) for e in record.bulk.values() if e.acked)
