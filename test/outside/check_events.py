@@ -1,6 +1,7 @@
 """Acks, refusals, windows and watermarks."""
 
 import collections
+import math
 
 from evidence import *
 from recount import COUNTS
@@ -78,7 +79,8 @@ def check_refusals(record, tally):
                 tally.check("error_form", STATUS.get(row["reason"]) == row["status"] and whole, row["t1"], op, row["node"], row["status"], row["reason"], row["body"])
                 # A region doesn't know a cap that has yet to cross the link.
                 lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) in (("policy", "conflict"), ("lift", "invalid"))
-                tally.check("good_request", lawful, row["t1"], op, row["node"], row["body"])
+                ran_out = op == "cap" and "until_ms" in row["body"].get("message", "") and row["cap"].get("until_ms", math.inf) <= row["t1"] + SKEW_MS
+                tally.check("good_request", lawful or ran_out, row["t1"], op, row["node"], row["body"])
     for row in record.answered["cells"]:
         got = [name_of(answer) for answer in row["body"].get("cells", [row["body"]])]
         tally.check("good_request", got == row["cells"], row["t1"], "asked for", row["cells"], "and got", got)

@@ -4,6 +4,7 @@
 The record needs a cut, a killed node, a takeover by the witness and a greedy client:
 
     drive.py DIR --witness --faults cut,kill,region_kill,greedy
+    doctor.py DIR/record [RULE...]
 """
 
 import copy
@@ -191,7 +192,7 @@ def survivor_starts_afresh(f):
 
 
 def main():
-    if len(sys.argv) != 2:
+    if len(sys.argv) < 2:
         sys.exit(__doc__)
     rows, faults = list(rows_of(sys.argv[1])), faults_of(sys.argv[1])
 
@@ -207,6 +208,8 @@ def main():
         print("the record isn't good to begin with, so only new objections count:", ", ".join(before.broken))
     unproved = set(SAFETY + TIMING) - {rule for rule, _ in CASES}
     for rule, falsify in CASES:
+        if sys.argv[2:] and rule not in sys.argv[2:]:
+            continue
         caught = False
         if before.judged[rule]:
             forgery = Forgery(rows, faults)

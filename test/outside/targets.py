@@ -34,7 +34,7 @@ def own_target(rule, demand, supply, values):
         return 10
     try:
         return within(rule, 10 * FORMULAS[rule.target](**values))
-    except ZeroDivisionError:
+    except (ZeroDivisionError, ValueError):
         return None
 
 
