@@ -23,6 +23,8 @@ const (
 	leastWindow = 32
 	// The window gives modestFactor shares to a client that another has outdone over about arrivalMemory requests.
 	modestFactor, arrivalMemory = 16, 1000
+	// In that comparison, bytesPerRequest of memory count as one more request.
+	bytesPerRequest = 64 << 10
 
 	// Requests that end in a refusal may use about one part in refusalShare of the CPU.
 	refusalShare = 20
@@ -58,7 +60,7 @@ type Controller struct {
 	inside          map[Flow]int   // requests in progress
 	total           int            // their sum
 	window          int            // how many there may be; zero for any number
-	arrivals        Fair[struct{}] // each by how many its flow had in progress; counted only while there is a window
+	arrivals        Fair[struct{}] // each by its flow's load; counted only while there is a window
 	backgroundSlots int
 	starved         int // samples in a row
 	debts           map[Flow]debt
@@ -95,12 +97,17 @@ func (c *Controller) Enter(f Flow, now time.Time) *refusal.Error {
 
 // fits reports whether there is room in the window, or else in the flow's share of it.
 func (c *Controller) fits(f Flow) bool {
-	c.arrivals.Charge(f.Client, int64(1+c.inside[f]), int64(arrivalMemory*c.window))
+	c.arrivals.Charge(f.Client, 1+c.load(f), int64(arrivalMemory*c.window))
 	window := c.window
 	if c.arrivals.Modest(f.Client) {
 		window *= modestFactor
 	}
 	return c.total < window || c.inside[f]*len(c.inside) < window
+}
+
+// load is how much a flow has in progress. A few large requests can be more work than many small ones.
+func (c *Controller) load(f Flow) int64 {
+	return int64(c.inside[f]) + c.Memory.heldBy(f.Client)/bytesPerRequest
 }
 
 // Handshake waits for a permit to compute a TLS handshake, and returns once it has begun. A few
@@ -139,7 +146,7 @@ func (c *Controller) Observe(delay time.Duration) {
 	case c.starved >= starvedSamples && c.window == 0:
 		c.window, c.arrivals = max(c.total/2, leastWindow), Fair[struct{}]{}
 		for f, n := range c.inside { // as if their arrivals had been counted
-			c.arrivals.Charge(f.Client, int64(n*(n+1)/2), math.MaxInt64)
+			c.arrivals.Charge(f.Client, int64(n)*(1+c.load(f))/2, math.MaxInt64)
 		}
 	case c.starved >= starvedSamples:
 		c.window = max(min(c.total, c.window)/2, leastWindow)

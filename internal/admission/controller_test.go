@@ -124,3 +124,23 @@ func TestTheListOfTheRefusedIsShortAndKeepsTheWorst(t *testing.T) {
 		t.Errorf("later, listed %v", list)
 	}
 }
+
+func TestAFewLargeRequestsDoNotShutOutManySmallOnes(t *testing.T) {
+	c, now := New(1, 256<<20), time.Now()
+	for range leastWindow / 2 {
+		c.Enter(flooder, now)
+		c.Memory.Take(flooder.Client, 1<<20)
+		c.Enter(writer, now)
+	}
+	for range starvedSamples {
+		c.Observe(time.Second)
+	}
+	for range leastWindow / 2 {
+		if refused := c.Enter(writer, now); refused != nil {
+			t.Fatal(refused)
+		}
+	}
+	if c.Enter(flooder, now) == nil {
+		t.Error("another large one was let in")
+	}
+}
