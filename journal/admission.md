@@ -55,6 +55,56 @@ A flooder's new connections are known only by address, so an ordinary client at 
 The attack with 64 senders of equal events has 0 of 250 reads partial. `paused-owner` at scale 0.1 on three cores was steady again in 10 s, with 8.6 GiB of 12.8.
 On the normal path, eight runs each at scale 0.25 gave 302,000 events a CPU-second before and 293,000 after, each ±12,000. A profile puts all of admission at about 1% of a node.
 
+## The second round
+
+On quiet cores two of those three still missed, and so did the review's `flood` on two cores: 52 to 76 of 250 reads were partial, in three runs of three.
+
+| cause | change |
+|---|---|
+| The flooded region kept its own lag under 500 ms while its twin fell 3 s behind. `twinLimit` waited for 2 s, and had by then learnt the flood as ordinary. | A receipt carries the lag of the twin's ranges. A flood that is already being held gives way to that, down to twice the ordinary rate, and is not learnt. |
+| With refusals held for 800 ms, 4,000 connections still asked 5,000 times a second, and kept the cores 97% busy. | Refusals get a twentieth of the CPU, not a tenth, and are held for up to 2 s. |
+| A cold shard's first step was 3 MB/s: 2M events in two seconds, most of them for new cells. | Beside another client the step is about a fifth of that, and grows. |
+| Now and then an ordinary write was refused in the first second. We think that it had more requests in progress than the flooder, whose were a thousand times as large. | Memory counts in who is modest. |
+
+One run of 30 s each, on quiet cores. Where it says "at most", the flooder had all its 4,000 connections waiting.
+
+| the flooder offers, a second | it gets | ordinary: refused | ack p99, before | now | partial reads, before | now |
+|---|--:|--:|--:|--:|--:|--:|
+| JSON: at most 2.7M events, of 10M | 940,000 | 0 | 600 ms | 305 ms | 0 | 0 |
+| One event a request: at most 18,000 | 16,000 | 0 | 264 ms | 234 ms | 0 | 0 |
+| 15M packed events, to both regions (before: 20M) | 1.4M | 0 | 737 ms | 307 ms | 34 of 1,200 | 0 |
+| 25M packed events | 800,000 | 0 | | 256 ms | | 0 |
+
+`flood` held in five runs of five, and for 85 s, in which the flooder got 2.8M events/s where it had got 2.1M to 2.7M. Every other attack holds, also with cells of resolution 9 and only known fields.
+
+**What falls short.**
+
+- **The first two seconds of a flood to both regions.** Acks then take up to 0.7 to 1.2 s, while a fifth of the CPU goes to handshakes, half of them between nodes. Two runs on busy cores, before the last
+  change above, missed for the whole 30 s: 578 ms with 1 read partial, and 2.2 s with 162 partial and a write refused. Banning sooner, an eightieth of the CPU for refusals, and fewer large calls to each peer
+  took a third off at best, and each would also slow a lone sender in an overload. None was kept.
+- **A large sender that starts from nothing beside another client gets going slowly**: about 30 s to the capacity, if it ignores `Retry-After`.
+- `paused-owner` at scale 0.1 on four quiet cores met its gate: checkpoints 13.4 s, 5.9 GiB, steady in 10 s. On four busy cores it did not. A checkpoint reached 16.4 s as the overload began,
+  and one late interval had acks of 205 ms.
+
+**A false alarm.** A small `bench` left "has used up its share of request memory" in `status`. Its recount scans 32 ranges at once, and each scan was charged for its limit of 10,000 rows: 10 MB for a page of a hundred.
+It is now charged for the rows found.
+
+## How many mechanisms
+
+A review counted 23. Of those 15 are left, and two are new, for things that nothing had bounded: [the budgets of stores](budgets.md) and the table of connections.
+
+| | left | gone |
+|---|---|---|
+| Client | The lane's window, the buffer's bound, the gap between stuck requests | Stragglers |
+| Node | The controller, the cache of refusals | Vacancy. The doorman, byte budget, lines and damper became the controller's window, budget, queue and debts |
+| Shard | The throttle, `twinLimit`, the twin's ration, the backlog's rate | |
+| Replica | The bound on unsaved events, the number of loaders | |
+| Background | Its priority, slower polling under load | The trickle, the replay's speed, the checkpoints' pacer |
+| Runtime | The governor, the collector's steering | |
+
+Three more were tried without. With no cache of the throttle's refusals, an overloaded log was asked 200 times instead of 24 at most. With no ration, a flood in the twin left the ranges 16 to 53 s behind, and our own senders refused.
+No test misses the gap between stuck requests, and the node's debts may well have made it needless. It stays until the collapse that it answered is a test.
+
 ## Wrong guesses
 
 - **That fair shares would be enough.** With only those, the ordinary client was no longer refused, but the throttle still ran the region at a lag of 700 ms with every core busy: ack p99 1.6 s, and 132 of 1,201 reads partial.
@@ -65,4 +115,5 @@ On the normal path, eight runs each at scale 0.25 gave 302,000 events a CPU-seco
 - **That half of the cores is a safe bound on recounts.** On a machine with a load average of 190, they took what little a node had, and 38 of 50 ordinary writes failed. Their slots now follow the same signal as the window.
 - **That slow accepting could just go.** Four thousand handshakes at once stopped the nodes for 5 s, and logs lost their leaders.
 - **That 64 idle connections to a peer were plenty.** Under a flood of small forwarded writes, dialling the rest again and again took a quarter of the CPU.
+- **That reading bodies to throw them away was the cost of a JSON flood.** It was 5% of the CPU.
 - **That the flooder and the measuring client could share a process.** Seconds of what looked like the nodes' delay were the flooder's own handshakes.
