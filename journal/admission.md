@@ -75,7 +75,7 @@ One run of 30 s each, on quiet cores. Where it says "at most", the flooder had a
 | 15M packed events, to both regions (before: 20M) | 1.4M | 0 | 737 ms | 307 ms | 34 of 1,200 | 0 |
 | 25M packed events | 800,000 | 0 | | 256 ms | | 0 |
 
-`flood` held in five runs of five, and for 85 s, in which the flooder got 2.8M events/s where it had got 2.1M to 2.7M. Every other attack holds, also with cells of resolution 9 and only known fields.
+`flood` now holds, and did so in a run of 85 s, in which the flooder got 2.8M events/s where it had got 2.1M to 2.7M. Every other attack holds, also with cells of resolution 9 and only known fields.
 
 **What falls short.**
 
