@@ -62,3 +62,7 @@ The last is the one to try next. The target also needs the logs' and the schedul
 
 **Steering the collector stays.** It is for memory, and shows once there are many identities. Two clusters side by side took a new source for every ten events, at scale 0.07 for 140 s,
 which leaves about as many bytes of identities as an hour of the full load. Steered, they held 3.5 GB, and without it 4.6. Both used 0.86 of a core.
+
+**Raw socket calls stay.** They [don't show at scale 1](one-way-in.md), where a node is seldom idle, nor without reads, where there are few calls. They were deleted for that in `d064cf1`.
+But at scale 0.3 with reads, a program that used them in half of all seconds, scattered over two minutes, took 1.88 cores in those and 2.02 in the rest. A second run gave 1.91 and 2.03.
+The median seconds differed by 11% and 3%.

@@ -79,12 +79,13 @@ The Go client at scale 1, two clusters at a time on 8 cores each. All rows but t
 | As it was | 6.61, 5.94, 6.12, 6.21 | 16, 20, 16, 23 | |
 | Calls over HTTP/1.1, in place of express | 7.12, 6.25 | 37, 26 | |
 | The public streams, in place of express | 6.14, 6.13 | 16, 20 | express stays |
-| Go's own socket calls, in place of raw ones | 5.78, 6.27 | 18, 16 | the raw ones went |
+| Go's own socket calls, in place of raw ones | 5.78, 6.27 | 18, 16 | the raw ones went, and came back |
 | No hedged reads | 5.60, 5.77, 5.90, 6.01 | 21, 16, 12, 15 | they went |
 
 **Hedges** cost 6% and shortened no tail. They had been made for [hosts that stall](read-tail.md), which no gate asks us to hide. A frozen node now holds a read for 300 ms, until it is suspected.
 
-**Raw socket calls** showed nowhere else either. On the Xeon at scale 0.1 without reads, four runs each took 0.640 cores on average with them and 0.645 without; idle, 0.207 and 0.210.
+**Raw socket calls** didn't show on the Xeon at scale 0.1 without reads either: four runs each took 0.640 cores on average with them and 0.645 without; idle, 0.207 and 0.210.
+But [they do at scale 0.3 with reads](cost-of-an-event.md#the-tricks-that-gained-little).
 
 **Express** doesn't show against the streams at the full load, but it does below. On the Xeon, scale 0.1 took 0.97 and 0.96 cores against 0.99 and 1.02, side by side; scale 0.3 took 1.86 and 1.84 against 2.15 and 2.36, in turn.
 Nodes also forward reads by it, and giving up a call closes its connection, where a stream would need its own way to notice a cut. The trial's stream client had none. It is a close call.

@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
@@ -216,7 +217,7 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	}
 	server := n.Server()
 	defer server.Close()
-	go server.Serve(listener)
+	go server.Serve(socket.Listener{Listener: listener})
 	res, err := http.Get("http://" + listener.Addr().String() + "/v1/multipliers:watch")
 	if err != nil {
 		t.Fatal(err)

@@ -34,6 +34,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -231,7 +232,7 @@ func (n *node) serve(ctx context.Context) error {
 }
 
 func serveOn(server *http.Server, listener net.Listener) error {
-	if server.TLSConfig != nil {
+	if listener = (socket.Listener{Listener: listener}); server.TLSConfig != nil {
 		return server.ServeTLS(listener, "", "")
 	}
 	return server.Serve(listener)
@@ -277,7 +278,7 @@ func (n *node) send(from, to actor.Addr, msg proto.Message) {
 func (n *node) dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	dialer := net.Dialer{Control: mesh.GiveUpWhenStalled}
 	conn, err := n.faults.Dial(dialer.DialContext)(ctx, network, addr)
-	if err == nil && n.acrossWAN(addr) {
+	if conn = socket.Wrap(conn); err == nil && n.acrossWAN(addr) {
 		return n.wan.watch(conn), nil
 	}
 	return conn, err

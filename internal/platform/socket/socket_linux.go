@@ -2,11 +2,32 @@ package socket
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
+	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// maxQuietBytes is the most that one call copies unwatched. The collector can't stop it meanwhile.
+const maxQuietBytes = 128 << 10
+
+type conn struct {
+	*net.TCPConn
+	raw syscall.RawConn
+}
+
+// Wrap returns a connection that behaves like c, which may be nil or of any kind.
+func Wrap(c net.Conn) net.Conn {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return &conn{tcp, raw}
+		}
+	}
+	return c
+}
 
 // LimitUnsent makes writes to c wait while about that many bytes have yet to leave, if c is
 // TCP, or TLS over it. Bytes on their way don't count, so a distant reader is no slower for it.
@@ -19,4 +40,59 @@ func LimitUnsent(c net.Conn, bytes int) {
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 		}
 	}
+}
+
+func (c *conn) Read(p []byte) (n int, err error) {
+	if len(p) == 0 || len(p) > maxQuietBytes {
+		return c.TCPConn.Read(p)
+	}
+	var errno syscall.Errno
+	err = c.raw.Read(func(fd uintptr) bool {
+		n, errno = transfer(unix.SYS_RECVFROM, fd, p)
+		return errno != unix.EAGAIN
+	})
+	if err = c.failure("read", err, errno); err == nil && n == 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (n int, err error) {
+	if len(p) > maxQuietBytes {
+		return c.TCPConn.Write(p)
+	}
+	var errno syscall.Errno
+	err = c.raw.Write(func(fd uintptr) bool {
+		for errno = 0; n < len(p) && errno == 0; {
+			var sent int
+			sent, errno = transfer(unix.SYS_SENDTO, fd, p[n:])
+			n += sent
+		}
+		return errno != unix.EAGAIN
+	})
+	return n, c.failure("write", err, errno)
+}
+
+func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// failure gives an error the shape that package net would, which net/http looks into.
+func (c *conn) failure(op string, err error, errno syscall.Errno) error {
+	if waiting, ok := err.(*net.OpError); ok {
+		err = waiting.Err
+	} else if err == nil && errno != 0 {
+		err = os.NewSyscallError(op, errno)
+	}
+	if err == nil {
+		return nil
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }

@@ -1,5 +1,3 @@
-// Package socket turns an HTTP connection into a plain one, for the protocols that
-// share a port with HTTP, and keeps a stream's send queue short.
 package socket
 
 import (
