@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
@@ -22,6 +23,7 @@ type orders []*order
 
 type order struct {
 	*shardpb.Order
+	came       time.Duration
 	proposedAt event.Millis // the commit time of its entry, or zero
 	committed  bool
 }
@@ -34,7 +36,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.fence.claimedSince(l.orders[i].proposedAt))
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
-		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg})
+		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg, came: l.env.Uptime()})
 	}
 	l.env.Send(from, outcome)
 }
@@ -61,15 +63,16 @@ func (l *leader) objection(msg *shardpb.Order) string {
 
 // ripe holds a zone back until the twin could price it at once. It may not before it
 // has merged our last price, so after a cut or an outage nobody would for a long time.
-// A takeover's term is the time of day, so it waits while that is in doubt.
 func (l *leader) ripe(msg *shardpb.Order) bool {
-	switch msg.What.(type) {
-	case *shardpb.Order_HandOver:
-		return l.settled(msg) || l.twinCanPrice()
-	case *shardpb.Order_TakeOver:
-		return !l.group.TimeHeldBack()
-	}
-	return true
+	_, handsOver := msg.What.(*shardpb.Order_HandOver)
+	return !handsOver || l.settled(msg) || l.twinCanPrice()
+}
+
+// due holds back an order whose terms are the time of day, while that is in doubt, and until
+// it is past any that the twin can have taken, unheard, in the last moment before it died.
+func (l *leader) due(o *order) bool {
+	byClock := o.GetTakeOver() || o.GetRebuildTwin()
+	return !byClock || !l.group.TimeHeldBack() && l.env.Uptime()-o.came >= zone.TermEvery+timing.Skew
 }
 
 func (l *leader) twinCanPrice() bool {
@@ -88,7 +91,7 @@ func (l *leader) settled(msg *shardpb.Order) bool {
 // carryOut puts the new orders in an entry.
 func (l *leader) carryOut(p *proposal) {
 	for _, o := range l.orders {
-		if o.proposedAt != 0 {
+		if o.proposedAt != 0 || !l.due(o) {
 			continue
 		}
 		o.proposedAt, p.after = event.Millis(p.Closed), append(p.after, func() { o.committed = true })

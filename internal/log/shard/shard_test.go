@@ -82,7 +82,10 @@ func TestARebuiltRegionReportsTheClashesOfItsTwin(t *testing.T) {
 	}
 	survivor := w.leader(east)
 	w.await("the east to miss its twin", time.Minute, func() bool { return survivor.discord == twinLost })
-	w.Tell(survivor.env.Self(), &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
+	for range timing.Failover / timing.Heartbeat { // as the Dispatcher does, since the leader may change
+		w.Tell(w.leader(east).env.Self(), &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
+		w.Run(timing.Heartbeat)
+	}
 	for _, n := range w.nodes[west] {
 		w.await("the identities", time.Minute, func() bool { return n.ledger.pairing.GetPhase() == shardpb.Phase_PHASE_SHADOWING })
 		if n.ledger.clashes != 1 || n.ledger.lastClash != survivor.ledger.lastClash {
@@ -394,6 +397,26 @@ func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
 	}
 	if right, got := termAfter(0), termAfter(-time.Hour); got < right {
 		t.Fatalf("the term is %d, and with right clocks %d", got, right)
+	}
+}
+
+// A term is the second in which it is taken, so two takeovers in one second could come out in either order.
+func TestATakeoverOutranksOneThatTheTwinMadeAMomentBefore(t *testing.T) {
+	for phase := range time.Duration(10) {
+		for _, first := range []event.Region{east, west} {
+			w := newTwins(t, 1)
+			w.cut = true
+			w.Run(time.Minute + phase*200*time.Millisecond)
+			takeOver := func(r event.Region) zone.Term {
+				l := w.leader(r)
+				w.Tell(l.env.Self(), &shardpb.Order{Id: 1, What: &shardpb.Order_TakeOver{TakeOver: true}})
+				w.RunUntil(timing.Failover, func() bool { return len(l.ledger.ownership.Zones().Terms) > 0 })
+				return zone.Term(l.ledger.ownership.Zones().Terms[0])
+			}
+			if earlier, later := takeOver(first), takeOver(first.Twin()); later <= earlier {
+				t.Fatalf("the %v took term %d, and then its twin %d", first, earlier, later)
+			}
+		}
 	}
 }
 

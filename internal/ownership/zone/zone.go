@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -109,6 +110,9 @@ func (t Table) Renew(home func(event.Cell) event.Region, now event.Millis) Table
 	}
 	return renewed
 }
+
+// TermEvery is how long it takes until Seize and Renew give a higher term by the clock alone.
+const TermEvery = time.Second
 
 // beyond returns a term no lower than any in the table. A region that is dead may
 // have taken terms that nobody heard of, and only a clock can order those, so it
