@@ -158,7 +158,7 @@ func (c *Cut) writeLog(put putFunc) error {
 	defer runtime.KeepAlive(c)
 	for log := c.log.chunks; len(log) > 0; {
 		chunks := 0
-		for entries := 0; chunks < len(log) && entries+len(log[chunks]) <= piece.MaxEvents; chunks++ {
+		for entries := 0; chunks < len(log) && entries+len(log[chunks]) <= piece.MaxEntries; chunks++ {
 			entries += len(log[chunks])
 		}
 		meta := c.nextMeta()

@@ -25,7 +25,7 @@ type encoder struct {
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
-// encodeLog combines at most piece.MaxEvents entries by cell.
+// encodeLog combines at most piece.MaxEntries entries by cell.
 func encodeLog(log [][]logEntry, ids []event.Cell, meta piece.Meta) *piece.Writer {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)

@@ -2,6 +2,7 @@ package window
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"sync"
@@ -106,7 +107,7 @@ func TestLongLogIsSplitIntoPieces(t *testing.T) {
 	for i := range batch {
 		batch[i] = event.Event{Time: testStart.Millis(), Cell: testCell(1), Kind: event.TripCompleted, FareCents: 1<<32 - 1}
 	}
-	const n = piece.MaxEvents/2 + 1<<16
+	const n = piece.MaxEntries/2 + 1<<16
 	for range n / len(batch) {
 		r.Apply(batch)
 	}
@@ -114,6 +115,29 @@ func TestLongLogIsSplitIntoPieces(t *testing.T) {
 	got := mustRead(t, mustLoad(t, checkpoint, disk), testCell(1), testStart+1).Windows[0]
 	if len(checkpoint) != 2 || got.ByKind[event.TripCompleted] != n || got.FareCents != n*(1<<32-1) {
 		t.Errorf("%d pieces hold %+v", len(checkpoint), got)
+	}
+}
+
+func TestACheckpointHoldsAnyNumberOfRepeats(t *testing.T) {
+	for _, times := range []uint32{1 << 20, math.MaxUint32} {
+		disk := newMemoryDisk()
+		r := mustLoad(t, nil, disk)
+		r.Advance(testStart, testStart)
+		e := event.Event{Time: testStart.Millis(), Cell: testCell(1), Kind: event.RideRequest}
+		const parts = 5
+		for range parts {
+			r.Apply([]event.Event{e})
+			r.ApplyRepeats([]event.Repeat{{Of: e, Times: times}})
+		}
+		loaded := mustLoad(t, mustSave(t, r, disk), disk)
+		for _, r := range []*Range{r, loaded} {
+			for _, end := range []event.Second{testStart + 1, testStart + 30} {
+				r.Advance(end+10*(end-testStart-1), end)
+				if got := mustRead(t, r, e.Cell, end).Windows[0].ByKind[e.Kind]; got != parts*(uint64(times)+1) {
+					t.Errorf("%d parts with %d repeats each count as %d", parts, times, got)
+				}
+			}
+		}
 	}
 }
 

@@ -147,7 +147,7 @@ func (r *bitReader) counts(c *Counts) {
 // length reads the number of things that follow, each of at least one bit.
 func (r *bitReader) length() int {
 	n := r.number()
-	if r.bad = r.bad || n > min(8*uint64(len(r.bytes)), MaxEvents); r.bad {
+	if r.bad = r.bad || n > min(8*uint64(len(r.bytes)), MaxEntries); r.bad {
 		return 0
 	}
 	return int(n)

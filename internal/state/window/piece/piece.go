@@ -15,9 +15,9 @@ const (
 	version    = 1
 	blockBytes = 4 << 10 // a block ends with the record that takes it past this
 
-	// MaxEvents bounds what the Seconds of one piece add up to, so that a few
-	// bytes can't claim much memory. Each 2³² cents of fares counts as an event.
-	MaxEvents = 1 << 21
+	// MaxEntries bounds what one piece is made from, so that a few bytes can't claim much memory.
+	// An entry is an event, a fare or an event's repeats, and so adds less than 2³² to one count.
+	MaxEntries = 1 << 21
 
 	// MaxRun is the most by which a Run's Last may follow its First.
 	MaxRun = 60

@@ -34,7 +34,7 @@ type Reader struct {
 	rest     []byte // of the open block
 	cell     event.Cell
 	body     []byte // of the current record; nil before the first and after the last
-	events   uint64 // decoded so far; see MaxEvents
+	entries  uint64 // the fewest that can have made what is decoded so far; see MaxEntries
 }
 
 // Open reads the index of a piece of that size. The cursor is before the first record.
@@ -182,7 +182,7 @@ func (r *Reader) Decode(into *Record) bool {
 			r.readPings(&bits, into)
 		}
 	}
-	return bits.ok() && r.events <= MaxEvents || r.fail(ErrMalformed)
+	return bits.ok() && r.entries <= MaxEntries || r.fail(ErrMalformed)
 }
 
 func (r *Reader) readSeconds(bits *bitReader, into *Record) {
@@ -194,10 +194,9 @@ func (r *Reader) readSeconds(bits *bitReader, into *Record) {
 			s.At += 1 + event.Second(min(step, math.MaxUint32))
 		}
 		bits.counts(&s.Counts)
-		for _, n := range s.Counts[:Fare] {
-			r.events += min(n, MaxEvents+1)
+		for _, n := range s.Counts {
+			r.entries += n >> 32
 		}
-		r.events += s.Counts[Fare] >> 32
 		if bits.bad = bits.bad || s.At < r.meta.Earliest || s.At > r.meta.Latest; bits.bad {
 			return
 		}
