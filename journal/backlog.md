@@ -226,7 +226,15 @@ A region that had restarted at the full load took a seventh of its senders' even
 - **The senders then passed for a flood**, as all of them had a queue. A flood was cut to a quarter of its rate, again and again, while a short backlog from the twin was waiting, and the stopped merge had just made one.
   The backlog didn't take the room, since its floor follows the log's own rate. Now the twin gets only what is beyond the intake's average of the last minutes.
 
-Each has a test. Neither has been run again on separate machines.
+Each has a test, but neither has been run again on separate machines. On one, with `bench --scale 0.3 --fill 6m --scenario kill-region --fault-for 10s`, the senders sharing the nodes' cores, and one run each:
+
+| | served after | acks over 1 s for | worst ack p99 | shed |
+|---|--:|--:|--:|--:|
+| Before, on 6 cores | 35 s | 35 s | 10.9 s | 49,650 |
+| After | 17 s | 13 s | 5.1 s | 0 |
+| After, on 10 | 8 s | 5 s | 1.4 s | 0 |
+
+The machine was crowded, and in the second run's worst 10 s the senders' own timers were 3.5 s late.
 
 ## A backlog that doesn't fit
 
