@@ -45,7 +45,7 @@ func TestASenderThatNeverWaitsIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 		}
 		c.Refuse(flooder, errFull, waste, now)
 	}
-	if computed > (10*time.Second+longestHold+longestBan)/refusalShare || computed < time.Second/2 {
+	if computed > 650*time.Millisecond || computed < time.Second/2 {
 		t.Errorf("its requests computed for %v in 10 s", computed)
 	}
 	for _, other := range []Flow{writer, {flooder.Client, Read}} {

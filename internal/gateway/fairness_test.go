@@ -85,15 +85,17 @@ func (u unfinished) Read([]byte) (int, error) {
 }
 
 func TestASlowWritersBodiesDoNotStopAnothers(t *testing.T) {
-	inMadeUpTime(t, func(t *testing.T) {
-		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 8 << 20 }).nodes[0][1]
-		defer crowd(t, 200, func(ctx context.Context, i int) { // ever smaller, to fill what is left
-			time.Sleep(time.Duration(i) * longestRefusal)
-			n.from(ctx, greedy, "/v1/events", io.MultiReader(strings.NewReader(strings.Repeat(" ", 1<<20>>(i/8))), unfinished{ctx}))
-		})()
-		time.Sleep(200 * longestRefusal)
-		n.wantOnlyGreedyRefused(t, "request memory")
-	})
+	for _, gap := range []time.Duration{0, longestRefusal} {
+		inMadeUpTime(t, func(t *testing.T) {
+			n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = 8 << 20 }).nodes[0][1]
+			defer crowd(t, 200, func(ctx context.Context, i int) { // ever smaller, to fill what is left
+				time.Sleep(time.Duration(i) * gap)
+				n.from(ctx, greedy, "/v1/events", io.MultiReader(strings.NewReader(strings.Repeat(" ", 1<<20>>(i/8))), unfinished{ctx}))
+			})()
+			time.Sleep(200 * gap)
+			n.wantOnlyGreedyRefused(t, "request memory")
+		})
+	}
 }
 
 // crowdedPast is a state in which testCell's past takes long to recount.
@@ -112,7 +114,7 @@ func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
 	for name, at := range map[string]int{"at a replica": 1, "forwarded": 0} {
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
-				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 1<<30) }).nodes[0][at]
+				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 256<<20) }).nodes[0][at]
 				end := (testNow.Second() - 10).Millis()
 				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(slices.Repeat([]string{testCell.String()}, maxCells), `","`), end)
 				defer time.Sleep(recountPatience + time.Second) // until what was forwarded has given up

@@ -40,7 +40,7 @@ func (n *nemesis) order(ctx context.Context, region, path string) error {
 // would otherwise be the last copy.
 func (n *nemesis) regionLoss() (func() error, error) {
 	n.say("  of %s", n.region)
-	n.declare(func(c *record.Conditions) { c.Lost = n.region })
+	n.declare(func(c *record.Conditions) { c.Lost, c.Wiped = n.region, n.region })
 	nodes := n.nodesOf(n.region)
 	if err := n.wipeOnceShipped(nodes...); err != nil {
 		return n.starter(nodes...), err

@@ -35,7 +35,7 @@ func (r *run) observe(ctx context.Context) error {
 	if err := r.load.CheckUnused(ctx); err != nil {
 		return err
 	}
-	r.recorder.Add(record.Entry{Conditions: &record.Conditions{At: record.Now(), Mode: record.Faulty, Lost: record.Either, Note: "unknown"}})
+	r.recorder.Add(record.Entry{Conditions: &record.Conditions{At: record.Now(), Mode: record.Faulty, Lost: record.Either, Wiped: record.Either, Note: "unknown"}})
 	r.say("the load is on")
 	r.underLoad(ctx, func(ctx context.Context) {
 		everyone := given

@@ -7,7 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
-// lossSpan is how long before a region is declared lost or overridden its last publications may have been made.
+// lossSpan is how long before a region is declared wiped or overridden its last publications may have been made.
 const lossSpan = 10 * time.Second
 
 // checkHistory holds a cell's history, read at the end, to every multiplier that was given out and to the other region's.
@@ -47,7 +47,9 @@ func (c *Checker) checkHistory(call *record.Call) {
 // mayBeLost reports whether a publication may have been only on disks that were then destroyed.
 func (c *Checker) mayBeLost(s sighting) bool {
 	published := min(record.FromMS(s.PublishedMS), s.at)
-	return !c.timeline.throughout(published, published.Add(lossSpan), func(c record.Conditions) bool { return c.Lost == "" && c.Overridden == "" })
+	return !c.timeline.throughout(published, published.Add(lossSpan), func(c record.Conditions) bool {
+		return c.Wiped != s.OwnerRegion && c.Wiped != record.Either && c.Overridden != s.OwnerRegion
+	})
 }
 
 // checkHistoriesCover requires both regions to have given a whole history of every cell that was asked for.

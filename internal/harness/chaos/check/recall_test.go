@@ -19,6 +19,14 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		{"untouched", kept, func(*story, histories) {}},
 		{"a value is in neither", HistoryLacks, dropFirst},
 		{"a value was lost with its region", kept, func(s *story, h histories) {
+			s.under(record.Conditions{Mode: record.Faulty, Lost: "east", Wiped: "east"})
+			dropFirst(s, h)
+		}},
+		{"a value was lost with the other region", HistoryLacks, func(s *story, h histories) {
+			s.under(record.Conditions{Mode: record.Faulty, Lost: "west", Wiped: "west"})
+			dropFirst(s, h)
+		}},
+		{"a value was lost in a takeover, though its region came back", HistoryLacks, func(s *story, h histories) {
 			s.under(record.Conditions{Mode: record.Faulty, Lost: "east"})
 			dropFirst(s, h)
 		}},

@@ -92,6 +92,8 @@ type Conditions struct {
 	Overridden string `json:"overridden,omitempty"`
 	// Lost names a region that is being taken over or rebuilt, so that its last publications may be missed.
 	Lost string `json:"lost,omitempty"`
+	// Wiped names a region whose disks are all destroyed, and its last publications with them.
+	Wiped string `json:"wiped,omitempty"`
 	// Note names the faults, for people.
 	Note string `json:"note,omitempty"`
 }
