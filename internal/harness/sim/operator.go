@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -37,6 +38,9 @@ func (r *run) attend() {
 					missing = append(missing, name)
 				}
 			}
+		}
+		if g.bad != nil && g.bad.Running() {
+			g.alone = slices.ContainsFunc(g.bad.shards(), func(s *apiv1.ShardStatus) bool { return slices.Equal(s.Voters, []string{g.bad.Name}) })
 		}
 		g.attendRebuild()
 		if lost {

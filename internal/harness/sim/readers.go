@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -33,7 +34,9 @@ func (r *run) readSomething() {
 func (r *run) readPrice(n *server, cell event.Cell) bool {
 	got, err := n.Prices.Multiplier(cell)
 	if err == nil {
-		r.Reached["multiplier read"]++
+		if r.Reached["multiplier read"]++; r.Reached["log: "+shard.HandingBack] > 0 {
+			r.prices.HandBack()
+		}
 		r.fail(r.prices.Saw(n.id, got, r.Elapsed()))
 	}
 	return err == nil

@@ -202,6 +202,7 @@ type diskBudget struct {
 	bad        *server
 	losses     int
 	hidden     bool // the bad disk has damage that its process may not have met
+	alone      bool // an override has left the bad disk as a log's only one
 	wholeSince time.Duration
 	badUntil   time.Duration
 }
@@ -214,6 +215,9 @@ func (g *region) spoil() *server {
 	}
 	if g.bad.gone {
 		return nil
+	}
+	if g.alone && g.forfeited {
+		g.forfeit() // what it has acknowledged since is nowhere else
 	}
 	g.losses, g.wholeSince = g.losses+1, g.run.Elapsed()
 	return g.bad
@@ -236,6 +240,6 @@ func (g *region) checkRecovery() {
 		return
 	}
 	if !g.hidden || g.bad.gone || g.bad.restart == g.losses {
-		g.bad, g.hidden = nil, false
+		g.bad, g.hidden, g.alone = nil, false, false
 	}
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
+// HandingBack is logged when zones that were taken over by the witness's leave go home.
+const HandingBack = "handing the other region's zones back"
+
 // renewSupport starts the leader's dealings afresh if the logs are no longer the same pair,
 // since what the witness said of one pair binds it to nothing for the next.
 func (l *leader) renewSupport() {
@@ -56,7 +59,7 @@ func (l *leader) decideSupport(p *proposal, now time.Duration) {
 	if change.Borrow {
 		l.env.Logger().Warn("taking over the other region's zones, as neither this log nor the witness hears it")
 	} else if l.fence.leases.Borrowed() && support.HeldDown(now) && l.twinCanPrice() {
-		l.env.Logger().Info("handing the other region's zones back")
+		l.env.Logger().Info(HandingBack)
 		change.HandOver = append(change.HandOver, uint64(zone.AllOf(l.ledger.region.Twin())))
 	}
 	if proto.Size(change) == 0 {

@@ -24,6 +24,7 @@ type Prices struct {
 	step      rule.Tenths
 	overrides []span
 	moves     uint64 // of zones, ever ordered
+	homings   uint64 // one, once zones have been sent home unordered
 	last      map[event.Cell]sighted
 	owners    map[cellEpoch]string
 	values    map[cellVersion]rule.Tenths
@@ -83,6 +84,9 @@ func (p *Prices) Abandon(from, to time.Duration) {
 
 // Move says that a zone has been ordered to move.
 func (p *Prices) Move() { p.moves++ }
+
+// HandBack says that a region is sending zones home after a witness's takeover.
+func (p *Prices) HandBack() { p.homings = 1 }
 
 // Saw judges what one life of a node gave out.
 func (p *Prices) Saw(owner string, got board.Publication, at time.Duration) error {
@@ -152,7 +156,7 @@ func (p *Prices) before(id chainID) (found *chain) {
 func (p *Prices) overridden(last, got *sighted) bool {
 	raised := uint64(got.Epoch>>32 - last.Epoch>>32)
 	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool {
-		return s.from <= got.at && (raised > p.moves+1 || last.at <= s.to && (raised > 0 || s.sameZone))
+		return s.from <= got.at && (raised > p.moves+p.homings || last.at <= s.to && (raised > 0 || s.sameZone))
 	})
 }
 

@@ -21,7 +21,8 @@ func TestOnlyAnOverrideExcusesAReset(t *testing.T) {
 		"a takeover that shows late":     {func(p *Prices) { p.Override(s, 2*s) }, lease.EpochOf(111, 1), nil},
 		"an abandonment":                 {func(p *Prices) { p.Abandon(9*s, 12*s) }, lease.EpochOf(100, 2), nil},
 		"a new holder during a takeover": {func(p *Prices) { p.Override(9*s, 12*s) }, lease.EpochOf(100, 2), errReset},
-		"going home after a takeover":    {func(p *Prices) { p.Override(s, 2*s) }, lease.EpochOf(101, 1), errReset},
+		"going home after a takeover":    {func(p *Prices) { p.Override(s, 2*s); p.HandBack() }, lease.EpochOf(101, 1), errReset},
+		"a move after a takeover":        {func(p *Prices) { p.Override(s, 2*s); p.Move() }, lease.EpochOf(101, 1), errReset},
 	} {
 		p, surging := NewPrices(5), board.Publication{Epoch: lease.EpochOf(100, 1)}
 		surging.Version, surging.Published, surging.Previous, surging.Value = 9, 10_000, 19, 20
