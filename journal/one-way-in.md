@@ -5,7 +5,7 @@ The targets were 1.5 times the Go client's server CPU for plain gRPC, twice for 
 
 What was built (`4bef35f`): streams in the public schema; events packed as they are parsed; and all requests for one leader, replica or owner forwarded in shared calls.
 
-Unless said otherwise, the runs are of `4df1249` with switches (`b2d5b57`, on the branch `ways-in-trial`; its `trial.sh` has every command), on a 32-core EPYC that ran nothing else.
+Unless said otherwise, the runs are of `4df1249` with switches ([this patch](one-way-in-trial.patch), whose `trial.sh` has every command), on a 32-core EPYC that ran nothing else.
 They last 15 s after `--fill 5s`, with a real disk. Every recount was right. A run with full windows was tried at scale 0.3, but its fill did not end in the four minutes that it had.
 
 ## What a plain client costs
@@ -46,7 +46,7 @@ Go's HTTP/2 server hands each one between five goroutines, and grpc-go's client 
 
 | option | |
 |---|---|
-| Poll busy sockets every 2 ms, in place of the runtime (`c1b6a28`) | 5 to 9% at scale 1, nothing at 0.3, and no gate came nearer. Not worth 300 lines of `epoll` |
+| Poll busy sockets every 2 ms, in place of the runtime | 5 to 9% at scale 1, nothing at 0.3, and no gate came nearer. Not worth 300 lines of `epoll` |
 | Hold back the answers to pings | Not built. The most that it could save is the fixed window's 8%, which a client can have by an option |
 | Hold plain writes for the 50 ms beat | Not built. The first row bounds its gain at 5%, for 30 ms on the ack |
 | grpc-go's server | Not built. It was [a sixth cheaper for a message](api-transport.md#the-transport), and needs a port of its own |
@@ -58,7 +58,7 @@ The client's race and the gateway's search did the same job, each with its own w
 The client's race, its probes, its hedges and express's second try over HTTP are gone. The engine alone saved no lines; with the hedges, it is about 90 fewer.
 
 The plan was that **only the outermost caller retries**. Within the client that holds, but for a read whose shared call failed, which is asked once more by itself.
-It was also built for the gateway (`ONCE` in `fceed73`), which then asks each node once for a Go client. Side by side at scale 0.1, on four cores of a busy Xeon, in ms:
+It was also built for the gateway (`ONCE` in the patch), which then asks each node once for a Go client. Side by side at scale 0.1, on four cores of a busy Xeon, in ms:
 
 | | the gateway keeps searching | only the client retries |
 |---|---|---|
