@@ -112,3 +112,29 @@ Each was read by someone who had not written it, with two questions: was the old
 | 8a81b7a, filler in `TestOnlyTheClientWithTheMostIdentitiesIsRefused` | The staging was wrong, as an idle log needn't trim. As strict: it fails if a snapshot loses its charges. |
 | The test of endless cells | It is new, and bounds the cells that are taken. Read, not run. |
 | The gateway's overload tests moved to `admission` | Each has a successor there. The test of capacity has the same numbers. Read, not run. |
+
+### Since e4f1492
+
+Reading the new code found one bug that every check had missed. A range's [repeats](hot-cell.md) could add up to more events than a piece's reader allowed, so a hot
+range wrote checkpoints that passed for sound and could never be loaded (d1e8286). The simulator's repeats are far too few to reach that limit, and `chaos` sends none.
+
+| change | verdict |
+|---|---|
+| The checks of the history, read for the first time | Looser than the guide: any takeover excused a gap, in either region's publications. Now only the destruction of the owner's own disks does. Runs of `takeover`, `region_loss`, `abandon`, `region_death` and `region_isolation` pass, with 75,000 publications. Only the outside check asks for their order. |
+| Odd seeds give 14 of a zone's 32 places to products | As strict. All the older planted bugs are still caught, with seed 1. |
+| `price_inputs`, `price_step` and `price_stale` know formulas, deadbands and smoothing | The same for a cell that has none of them. Weak for smoothing: a run recounted from 1 to 125 publications' neighbours, and **two planted bugs were not caught**, "a cell isn't woken by its neighbours" and "a checkpoint leaves out the neighbours' targets". The simulator's scenarios catch the first, and the board's test the second. |
+| f277dcd, a term that rose by one counts as a takeover | The old rule was wrong: it allowed for a hand-back that had not happened. A move and a hand-back are judged as before. |
+| f277dcd, spoiling a log's only disk forfeits its acks | The old rule was wrong, as the runbook says that they are on that disk alone. It applies only to a region that an override has forfeited already. |
+| 98b3198, `TestASlowWritersBodiesDoNotStopAnothers` spaces its requests | Not wrong. That fills the memory better, but lost the burst. It now does both. |
+| 98b3198, `TestOneClientsPastReadsDoNotHoldUpAnothers` | Stricter in its crowd, but it had four times the memory, which it doesn't need. That is undone. |
+| `TestASenderThatNeverWaitsIsRefusedBeforeItsBodyIsRead` | Stricter, but its limit followed the code's constants. Now it says 650 ms. |
+| Other tests take their spans from `timing` | The same numbers, but for the twin's silence (667 ms, not 600) and how near the clock a range starts (250 ms, not 300), which follow the code. |
+| 2f2e759, a wrongful takeover may also show as `not priced` | As strict for the system: the script and its assertions are the same, and it only fails sooner. |
+| 97a4f15, a script for a deposed holder's step | The same check, but random seeds are no longer claimed to reach it. |
+| The tests of hedged reads | They went with their code. A frozen replica must still be passed over within 9 s. |
+| `TestAFrozenReplicaIsPassedOverUntilItWakes` | Stricter: suspicion has 51 ms, where it had no set time. |
+| `TestARegionThatIsLoadingSpendsLittleOnRefusingReads` | It tested a rule that has changed. It now checks both cases, with the same bound. |
+| `TestLittleOfAStreamWaitsInTheKernel`, the coordinator's ports, and the repeated order in `TestARebuiltRegionReportsTheClashesOfItsTwin` | As strict: only the staging changed, and a real order is repeated too. |
+| The outside check accepts the refusal of a cap that ran out while it was resent | The old one was wrong. It excuses only a refusal that names `until_ms`, once that has passed. Read, not run. |
+| The outside check's `inputs` and `still_right` | Stricter: they take in steered cells, and the history's watermarks. Read, not run. |
+| Exact answers, the deployment files, and the Python and Kafka clusters | They gained fields, the witness and a product. As strict. |
