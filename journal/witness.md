@@ -37,7 +37,7 @@ A period is 1.5 leases, 3 s: long enough that in calm no lease is shortened, and
 A region asks for its exemption after half a period. Sooner would make every election in the twin a moment at which a death needs an operator. Later would widen the time in which two faults count as one.
 
 On one machine, 80 ms apart and under `chaos`'s load, the twin priced every cell 3.4 to 3.8 s after a region was killed, frozen or isolated (17 takeovers).
-6,500 simulated seeds with a witness, 2,349 of them with a fence, had no wrong answer, and nor had 20 minutes of `chaos --witness`. It has not run on separate machines.
+6,500 simulated seeds with a witness, 2,349 of them with a fence, had no wrong answer, and nor had 20 minutes of `chaos --witness`. [On 360 machines](runs/scaling.md#at-2m-events-a-second) a region that lost power was priced within 5 s.
 
 The first `chaos` run blamed a frozen region that woke and streamed its last publication, which had never crossed. The checker dated a change of epoch by when it first saw the publication before it,
 and a stream may trail by any amount. It now dates it from the last read that the old owner answered.

@@ -1,12 +1,105 @@
 # Scaling out
 
-**Most of this page is about 100 one-core machines**; [one later run](#360-machines) had 360. The 100 ran with five more to send and check. It carried 16M and 17M events a second, eight times the full load. 1,000 machines were asked for and could not be had, so
-everything else [beyond 100](#beyond-that-not-on-real-machines) is simulated, or processes on one machine.
+The largest real cluster had **360 one-core machines**. 1,000 could not be afforded, so everything [beyond that](#beyond-that-not-on-real-machines) is simulated.
+The machines share their hosts with other tenants, and differ in speed by a factor of two or more. Every figure for 360 is from one run.
+
+| target | measured | |
+|---|---|---|
+| 40M events a second on about 400 machines | 40M, with the watermark at most 1.86 s old, in the third of three runs. The first two, before [a fix](#rising-load), held 20M | held, once and narrowly |
+| 100M on 1,000 | not run | **untested** |
+| Half of 33 cores at 2M a second | 21 | **missed** |
+| A region loses power, and is priced within 10 s | within 5 s; no cell went over 3.0 s without a multiplier | held |
+| A rack loses power: no window partial, no multiplier missing over 3 s | none partial; 2.3 s | held |
+| No answer partial in calm | no window; 106 of 86,464 multipliers | **missed** |
+
+## 360 machines
+
+180 servers a region in nine domains of 20, 80 ms apart, and a witness 40 ms from each. Eight four-core senders, one checker, 256 ranges and 300,000 cells. The only reads are the probes', the checker's and the watch's.
+The code is d1e8286 unless that is said. Both regions were healthy within about 20 s of a start. [results/scaling/360](results/scaling/360) has the reports. **No recount was wrong**, over 8.4 billion events.
+
+    export HOST=... NUMBER=... SERVERS=180 SENDERS=8 DOMAINS=9 WITNESS=... STORE=... LOGS=...
+    scripts/fleet witness
+    scripts/fleet serve --shards 40 --ranges 256                  # each server
+    scripts/fleet ready
+    scripts/fleet load steps --scale 5 --cells 300000 --sources 3600 --reads 0 --fill 5s --settle 5s \
+      --steps 1,2,3,4 --duration 80s --seed 24 --start-at $T      # each sender
+    scripts/fleet watch steps 80 --profile-every 20               # the checker, from $T
+    twinsurge bench merge steps.*.gz
+
+For faults the load is `--scale 1 --sources 800 --crowd`, and the checker also runs `scripts/fleet check`. To start afresh, stop every node before starting any: one start that overlapped the last cluster had only 178 nodes join.
+
+### Rising load
+
+Steps of 20 s from empty windows. A bold row is the last that held.
+
+| shards | offered | taken | oldest watermark | fresh p99 | ack p99 | cores |
+|---|---|---|---|---|---|---|
+| 32 | **20M/s** | 20.0M/s | 1.39 s | 0.67 s | 81 ms | 50 |
+| | 30M/s | 29.9M/s | 2.6 s | 9.7 s | 541 ms | 55 |
+| | 40M/s | 25.5M/s | 10.5 s | 61 s | shed | 49 |
+| 52 | **20M/s** | 20.0M/s | 1.19 s | 0.68 s | 80 ms | 63 |
+| | 30M/s | 29.8M/s | 6.2 s | 60 s | 35 s | 70 |
+| | 40M/s | 28.3M/s | 9.3 s | 53 s | shed | 68 |
+| 40, with the fix | 10M/s | 10.0M/s | 1.12 s | 0.66 s | 76 ms | 39 |
+| | 20M/s | 20.0M/s | 1.02 s | 0.67 s | 78 ms | 47 |
+| | 30M/s | 30.0M/s | 0.93 s | 0.74 s | 81 ms | 54 |
+| | **40M/s** | 40.0M/s | 1.86 s | 0.84 s | 146 ms | 64 |
+
+**The hottest cell is no longer the limit.** With [its events combined](../hot-cell.md), a node that had it alone counted 3.3M a second on 0.31 of a core. One shard alone, on 20 such machines, held 3M a second.
+
+**What gave out was the pacing**, with the mean machine about a third busy. In both failed runs a single log's ranges lagged by 1.1 to 1.7 s, in the first beside a machine that was full. Its leader took that for an overload and rationed the twin's events.
+They fell 3 s behind and so became a backlog, which gets nothing while any range lags by 250 ms. One log stayed 5 s behind for over 20 s, on a machine a third busy, and every watermark with it.
+The busiest nodes' profiles were flat: 29% answering pulls, and 11% syncing the log. After the first run's last step of 70M, a few logs took only a trickle for 90 s, though the region was idle.
+
+Those limits were chosen for ranges that pull every 100 ms. With rounds of 400 ms and hundreds of machines, some replica is always that slow. So from 100 nodes a leader now disregards the first 600 ms of lag (1dddd4a; the run had the same allowance on d1e8286).
+
+**How sure that is.** The third run changed the shards as well as the code, and the machines' speed drifts, so the fix's share is not known. There was no budget to repeat it or to go past 40M, and recovery from an overload was not tried again.
+40M is near the limit: the watch, which reads more cells, found no window partial but saw one 2.3 s old on its arrival across the link, and multipliers up to 2.6 s old.
+
+### At 2M events a second
+
+With 32 shards. In calm, after the first 10 s, probed windows were at most 0.7 s old, fresh p99 was 0.63 s and ack p99 75 ms. **The nodes used 21 cores** in both runs, after 25 in the first 10 s; with the concert and the checker, 22 to 27.
+The earlier 33 was taken with a concert. The cost with 40 shards was not measured, and will be higher.
+
+| with the concert and the checker | nodes a region | cores each | messages a second |
+|---|---|---|---|
+| A log's leader | 32 | 0.105 | 470 |
+| A log's follower | 64 | 0.074 | 310 |
+| Ranges | 83 | 0.040 | 225 |
+
+So the logs are seven tenths of it: each commits 20 times a second on three disks, however few its events. Only fewer logs or fewer commits would halve the cost, and the first would give up the 40M.
+
+| fault | what clients saw | `chaos` beside it |
+|---|---|---|
+| A domain of 20 machines without power for 20 s. It held only logs' followers | No window partial; no gap in multipliers | 339,206 reads over this and the next, no violation |
+| The west's 180 without power for 25 s | The east priced every cell within 5 s of the order to cut the power; the longest gap was 3.0 s. The west was level 22 s after its restart | |
+| A domain of 20 without power for 15 s. It held 10 leaders, 30 leases and a coordinator | No window partial; the oldest 1.6 s. The longest gap in a multiplier was 2.3 s, and 774 were partial in those two seconds | 200,696 reads, no violation |
+
+The first rack was too easy by chance, so the machines were renamed and it was done again. Three things were seen and not fixed:
+
+- **Zones went home about 4 s too soon.** The west priced them from windows up to 22 s old, marked partial, while its last logs were still draining.
+- **Multipliers are sometimes partial in calm**: 106 of 86,464 in the 80 s before the west was lost, about half of them as the checker started.
+- **Leaders bunch.** One domain had 18 of a region's 32, since only replicas are spread over domains.
+
+## 200 processes
+
+Eight eight-core machines, 80 ms apart, at scale 0.1. No answer was wrong.
+
+| commit | what | result |
+|---|---|---|
+| 86b1b9f | Calm | Multipliers at most 928 ms old |
+| | 1,000 streams that come and go | At most 110 MiB more on a node; multipliers at most 1,286 ms old; stream p99 573 ms |
+| | 6 nodes added, and 6 removed | At most 1,254 ms old, and none partial; the longest pause 890 ms; removals took 5 to 8 s |
+| bfcdf82 | A quarter of the west loses power | No read of windows partial; a multiplier missing for at most 1.92 s |
+| | The east loses power | Priced by the twin in about 3 to 4.4 s, and home 16 s after the restart. `chaos` beside it found no violation |
+
+## 100 machines
+
+These runs, and the others on real machines below, are of the first release. The 100 had five more machines to send and check.
 
 | target | measured | |
 |---|---|---|
 | From 20 to 100 machines, 3.5 times the throughput | 3.9 times: 16M and 17M a second, against 4M, 4M, 4.5M and 4.5M on four clusters of 20. The worst of the first against the best of the second is 3.55 | held, [narrowly](#how-sure-the-ratio-is) |
-| 1,000 machines carry 2M events a second; the goal is 20M | not run | **untested** |
 | About 1,000 messages a second at the busiest node | 518 at 17M a second on 100 machines; at most 965 during faults | held |
 | Every promise while machines fail | on 100 machines, no wrong answer, and a watermark at most 1.45 s old outside the cut | held |
 | Pauses of about 1 s in a rescale | 0.71 s in one run, and 1.33 s in the other | **missed once** |
@@ -104,7 +197,7 @@ An earlier run of 270 s at commit 6d5c751: 2M events a second and a concert, wit
 | Four nodes removed | 0.8 s |
 | The regions cut for 25 s | drained about 15 s after the heal; acks paused for up to 3.3 s meanwhile |
 
-## 360 machines
+## 360 machines in the first release
 
 One run at c3c671e: 180 one-core machines a region, with 58 shards, 256 ranges and no `--domain`. The recount of 5.9 billion events was right, and so were 160,000 checked reads. Its reports were not kept here.
 
@@ -134,8 +227,7 @@ On six two-core machines at 1M a second such a return made up to 14% of multipli
 ## What would break at 10,000
 
 - Every range node pulls from every shard, at a pace that keeps each node under 1,000 messages a second. From about 900 range nodes a region, that pace alone makes the watermark 2 s old. It needs a tier of relays.
-- A node that gathers a watch holds a stream from every range node, and a stream of all zones brings it a message a second from each.
-- The hottest cell. It has 7% of this load, and each of its replicas counts it on one core; its events are not combined before they fan out.
+- The hottest cell, if its events are of distinct people. Each of its replicas counts those on one core.
 - The slowest machine. The more there are, the likelier one is short of CPU at any moment, and the planner takes 10 to 30 s to answer that.
 - Status, which lists every node and range.
 - The limits of 4,096 ranges and 64 shards, and a plan that every node holds whole.
