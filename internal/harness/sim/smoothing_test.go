@@ -126,6 +126,25 @@ func TestSmoothingAtTheEdgeOfARegion(t *testing.T) {
 	})
 }
 
+// The first step under the policy used to take every neighbour as 1.0.
+func TestTurningSmoothingOnMovesNoPriceAmidAnEvenSurge(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
+		centre, _ := r.border()
+		for _, cell := range around(centre, 1) {
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(10 * ms)
+		}
+		r.pass(15 * time.Second)
+		before := east.awaitPrice(centre)
+		east.smooth()
+		r.pass(10 * time.Second)
+		r.fail(r.unsmoothed(around(centre, 2)))
+		if got := east.awaitPrice(centre); got.Quote != before.Quote {
+			r.fail(fmt.Errorf("%+v came after %+v", got, before))
+		}
+	})
+}
+
 // tameClocks leaves out the fault after which a range's present need not be the reader's.
 func tameClocks(s *shape) {
 	s.wildClocks, s.faults = false, slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == "many clocks jump" })

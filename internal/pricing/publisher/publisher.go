@@ -65,6 +65,9 @@ type Publisher struct {
 	candidacy   lease.Candidacy // as last sent
 	candidacyAt time.Duration
 
+	books   atomic.Pointer[books]
+	through atomic.Int64 // of the current book
+
 	failures atomic.Uint64 // of formulas
 
 	// These are kept for their memory.
@@ -75,7 +78,9 @@ type Publisher struct {
 
 // New returns a Publisher that starts with its first view.
 func New(env actor.Env, cfg Config) *Publisher {
-	return &Publisher{Config: cfg, env: env, region: env.Self().Region}
+	p := &Publisher{Config: cfg, env: env, region: env.Self().Region}
+	p.books.Store(new(books))
+	return p
 }
 
 // Receive implements actor.Actor.

@@ -45,6 +45,9 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	in := inputs(terms.Rule, locked.Windows(), c)
 	own, neighbours := terms.Own(&in), ring.Neighbours(cell)
 	target, heldBy := terms.Target(own, neighbours)
+	if rightUpTo, waits := p.unheard(cell, book, terms); waits {
+		out.Watermark = min(out.Watermark, rightUpTo)
+	}
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), book.Version
 		out.Receipt = terms.Receipt(&in, own, neighbours)

@@ -21,7 +21,9 @@ import (
 // same prices and under the same seq, and the leader lets in whichever comes first.
 func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, d *draft) {
 	book, through := p.Rules.Current()
-	if tenure.Term == 0 || book == nil || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
+	if book == nil {
+		return
+	} else if p.noteBook(book, through); tenure.Term == 0 || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
 	}
 	s := &p.step
@@ -126,7 +128,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				off = p.announce(r, a, &ring)
 			}
 			if a.owned {
-				off = r.approach(s, windows, a, ring.Neighbours(a.Cell), now) || off
+				off = p.approach(s, r, windows, a, ring.Neighbours(a.Cell), now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
 				r.repeat(windows, a.Change)
@@ -139,20 +141,25 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 }
 
 // approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.
-func (r *priced) approach(s *board.Step, windows *window.Range, a *aim, neighbours rule.Mean, now event.Millis) (off bool) {
+func (p *Publisher) approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, now event.Millis) (off bool) {
 	q := r.Quote(a.Cell)
 	target, heldBy := a.terms.Target(a.own, neighbours)
 	goal := a.terms.Goal(q.Value, target)
 	if goal == q.Value {
 		return false
 	}
+	by := a.terms.Rule
+	if rightUpTo, waits := p.unheard(a.Cell, r.premises.book, a.terms); waits { // though a ceiling acts at once
+		goal, heldBy, s.Watermark = min(q.Value, a.terms.Ceiling), 0, min(s.Watermark, rightUpTo)
+		by = &rule.Rule{Formula: by.Formula}
+	}
 	if next, moved := q.Toward(goal, a.terms, now); moved {
 		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), r.premises.book.Version
 		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
 			next.Cap = a.terms.Cap
 		}
-		in := inputs(a.terms.Rule, windows, a.Change)
-		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: a.terms.Receipt(&in, a.own, neighbours)})
+		in := inputs(by, windows, a.Change)
+		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: by.Receipt(&in, a.own, neighbours)})
 	}
 	return true
 }

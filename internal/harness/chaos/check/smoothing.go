@@ -2,7 +2,6 @@ package check
 
 import (
 	"math"
-	"slices"
 
 	"github.com/uber/h3-go/v4"
 
@@ -31,6 +30,9 @@ func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
 	case record.FreeTarget:
 		want.FreeDrivers = in.FreeDrivers
 	}
+	if dropped := got.Multiplier < got.Previous && (got.Cap != "" || tenths(got.Multiplier) == t.max); dropped && in.NeighboursTarget == 0 {
+		t.smoothing = 0 // a ceiling doesn't wait for the neighbours to be heard
+	}
 	if t.formula != "" || t.smoothing != 0 {
 		want.OwnTarget = float64(own) / 10
 	}
@@ -49,7 +51,6 @@ func (c *Checker) neighbours(got record.Multiplier, v vantage, from, to record.T
 	}
 	watermarkMS := max(v.watermarks[0]-partialAge.Milliseconds(), 0)
 	policies := c.steering.allowed(to, func(h *change) bool { return h.ack != nil && h.commitMS <= watermarkMS })
-	unannounced := slices.ContainsFunc(policies, func(p *policyState) bool { return p.termsOf(got.Cell).smoothing == 0 })
 	cell, product := record.Split(got.Cell)
 	for _, neighbour := range h3.Cell(h3.IndexFromString(cell)).GridDiskDistances(1)[1] {
 		if got.Cell = record.Join(neighbour.String(), product); c.ledger.cells[got.Cell] == nil {
@@ -60,9 +61,6 @@ func (c *Checker) neighbours(got record.Multiplier, v vantage, from, to record.T
 		for _, p := range policies {
 			one := p.termsOf(got.Cell).ownWithin(f)
 			own = bounds[int64]{min(own.least, one.least), max(own.most, one.most)}
-		}
-		if unannounced {
-			own.least = floorPrice
 		}
 		sum = bounds[int64]{sum.least + own.least, sum.most + own.most}
 	}

@@ -79,21 +79,20 @@ func (l *Load) addRicherRules(policy *record.Policy, holds map[string][]string) 
 	}
 }
 
-// addSmoothing gives it to some of the richer rules, and mostly to the rest of the first zone, where it so outlasts many policies.
+// addSmoothing gives it to some of the richer rules. The first zone has the same in every policy,
+// or its targets would be withdrawn and announced so often that a lost one would never show.
 func (l *Load) addSmoothing(policy *record.Policy, holds map[string][]string) {
 	random, weights := rand.New(rand.NewPCG(policy.RequestID, 1)), []float64{0.25, 0.45, 0.7, 1}
 	for i := range policy.Rules {
 		if r := &policy.Rules[i]; (r.Target != "" || r.Deadband != 0) && random.IntN(2) == 0 {
 			r.Smoothing = pick(random, weights)
 		}
-	}
-	if zone := l.city.zones[0]; random.IntN(8) != 0 {
-		rest := record.Rule{Areas: []string{zone.Name}, Smoothing: pick(random, weights), Deadband: pick(random, []float64{0, 0, 0.3})}
-		if l.FreeDrivers && random.IntN(4) == 0 {
-			rest.Target = record.FreeTarget
+		if r := &policy.Rules[i]; r.Target == record.FreeTarget && r.Smoothing != 0 {
+			r.Deadband = 0.3
 		}
-		policy.Rules, holds[zone.Name] = append(policy.Rules, rest), zone.Cells
 	}
+	zone := l.city.zones[0]
+	policy.Rules, holds[zone.Name] = slices.Insert(policy.Rules, 0, record.Rule{Areas: []string{zone.Name}, Smoothing: weights[l.Seed/2%4]}), zone.Cells
 }
 
 // drawAreas returns a few, from a whole zone down to one cell, and notes which cells they hold.
