@@ -35,6 +35,9 @@ so that a default quote is no larger and the collector has nothing new to walk.
 ## What the checks found
 
 - 200 simulated storms had two failures, both with the fault that makes many clocks jump, which the test had meant to leave out. A range's present then differs from the reader's. With it left out, 600 passed.
+- **Turning smoothing on made a surge dip**, since the first step took neighbours that had yet to be announced as 1.0. The outside check found it; `chaos` had been written to excuse it, and no longer does.
+  A newly smoothed price now waits for two rounds of the feed and half a second. Announcing always would need no wait, but would tax the default.
+- **`chaos` missed two planted bugs**, as its policies came and went too fast. With one zone smoothed throughout it catches a cell that its neighbours don't wake. It still misses rings left out of a checkpoint, which a script in the simulator catches.
 - The first profile had CEL at 18% of all CPU, and sorting a map of rings for each checkpoint at 12%. A formula now remembers its results by their inputs, which are small numbers that come again and again (2.5%),
   and rings lie in the board's kind of table, which is copied and prefetched.
 

@@ -75,6 +75,8 @@ var Bugs = []Bug{
 		" && f.leases.Timely(o.Proposal, event.Millis(p.Closed))", "", "late price:"},
 	{"a checkpoint leaves the prices out", "state/replica/running.go",
 		"append(windows, prices...)", "append(windows, prices[:0]...)", "price reset:"},
+	{"a checkpoint leaves out the neighbours' targets", "pricing/board/save.go",
+		"pb.Rings = rings()", "_ = rings", "price went astray:"},
 	{"a quote forgets its earlier moves", "pricing/board/rows.go",
 		"q.earlier[i] = 0; ticks&1 != 0 {\n\t\t\t\t\tq.earlier[i] = rule.Tenths(in.unsigned())", "q.earlier[i] = 0; ticks&1 != 0 {\n\t\t\t\t\tin.unsigned()", "price moved too fast:"},
 	{"a zone overtakes its last price", "log/shard/pairing.go",

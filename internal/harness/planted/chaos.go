@@ -54,8 +54,6 @@ var ChaosBugs = []ChaosBug{
 		"Notice{neighbour, side, n.Word}", "Notice{neighbour, min(side, 3), n.Word}", "price_inputs"}, "cut"},
 	{Bug{"a cell isn't woken by its neighbours", "pricing/publisher/smoothing.go",
 		"after != before {", "after != before && false {", "price_stale"}, "cut"},
-	{Bug{"a checkpoint leaves out the neighbours' targets", "pricing/board/save.go",
-		"pb.Rings = rings()", "_ = rings", "price_inputs"}, "kill"},
 	{Bug{"the history drops a publication's inputs", "pricing/history/segment.go",
 		"fn(&r)", `r.Receipt = ""; fn(&r)`, "history_lacks"}, "kill"},
 	{Bug{"a target is ignored", "settings/register/terms.go",

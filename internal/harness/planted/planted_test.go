@@ -24,6 +24,7 @@ var scenarios = map[string]string{
 	"a log starts over before its twin has all of it":             "ARebuildInPlaceLosesNothing",
 	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",
 	"a lease trusts the monotonic clock alone":                    "ALeaseEndsWhileItsMachineIsSuspended",
+	"a checkpoint leaves out the neighbours' targets":             "ASmoothedPriceRestsThroughARestart",
 	"the log takes a deposed holder's step":                       "AFormerHoldersStepsAreFencedOff",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 

@@ -145,6 +145,25 @@ func TestTurningSmoothingOnMovesNoPriceAmidAnEvenSurge(t *testing.T) {
 	})
 }
 
+func TestASmoothedPriceRestsThroughARestart(t *testing.T) {
+	scenario(t, 1, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
+		silent, surging := r.border()
+		east.smooth()
+		r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
+		r.pass(2*r.shape.checkpointEvery + 10*time.Second)
+		before := east.awaitPrice(silent)
+		for _, n := range east.nodes {
+			n.Kill()
+			n.start()
+			r.await(r.unhealthy)
+		}
+		r.pass(5 * time.Second)
+		if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 13 {
+			r.fail(fmt.Errorf("price went astray: %+v came after %+v", got, before))
+		}
+	})
+}
+
 // tameClocks leaves out the fault after which a range's present need not be the reader's.
 func tameClocks(s *shape) {
 	s.wildClocks, s.faults = false, slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == "many clocks jump" })
