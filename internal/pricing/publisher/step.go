@@ -148,18 +148,17 @@ func (p *Publisher) approach(s *board.Step, r *priced, windows *window.Range, a 
 	if goal == q.Value {
 		return false
 	}
-	by := a.terms.Rule
 	if rightUpTo, waits := p.unheard(a.Cell, r.premises.book, a.terms); waits { // though a ceiling acts at once
-		goal, heldBy, s.Watermark = min(q.Value, a.terms.Ceiling), 0, min(s.Watermark, rightUpTo)
-		by = &rule.Rule{Formula: by.Formula}
+		goal, heldBy, neighbours = min(q.Value, a.terms.Ceiling), 0, rule.Unheard
+		s.Watermark = min(s.Watermark, rightUpTo)
 	}
 	if next, moved := q.Toward(goal, a.terms, now); moved {
 		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), r.premises.book.Version
 		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
 			next.Cap = a.terms.Cap
 		}
-		in := inputs(by, windows, a.Change)
-		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: by.Receipt(&in, a.own, neighbours)})
+		in := inputs(a.terms.Rule, windows, a.Change)
+		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: a.terms.Receipt(&in, a.own, neighbours)})
 	}
 	return true
 }
