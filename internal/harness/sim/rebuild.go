@@ -42,7 +42,11 @@ func (g *region) forfeit() {
 func (g *region) attendRebuild() {
 	r, status := g.run, g.status()
 	some := func(match func(*apiv1.ShardStatus) bool) bool { return slices.ContainsFunc(status.GetShards(), match) }
-	if len(status.GetDifferingRanges()) > 0 || some(func(s *apiv1.ShardStatus) bool { return len(s.Forgetful) > 0 }) {
+	forgetful := some(func(s *apiv1.ShardStatus) bool { return len(s.Forgetful) > 0 })
+	if forgetful {
+		r.Reached["a log has forgotten events"] = 1
+	}
+	if len(status.GetDifferingRanges()) > 0 || forgetful {
 		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited && !r.shape.wildClocks {
 			r.fail(fmt.Errorf("false alarm: the %v says that the regions differ: %v", g.id, status.Shards))
 		}

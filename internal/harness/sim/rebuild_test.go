@@ -41,7 +41,7 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 			scenario(t, 2, func(s *shape) { s.nodes, s.sendEvery = nodes, 40*ms }, func(r *run, east, _ *region) {
 				east.abandonBehind(while)
 				r.await(func() error {
-					if r.Reached["region started over"] == 0 {
+					if r.Reached["region started over"] == 0 || r.Reached["a log has forgotten events"] == 0 { // the digests alone may not tell
 						return errors.New("status has not asked for a rebuild")
 					}
 					return nil
