@@ -138,3 +138,4 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | The outside check accepts the refusal of a cap that ran out while it was resent | The old one was wrong. It excuses only a refusal that names `until_ms`, once that has passed. Read, not run. |
 | The outside check's `inputs` and `still_right` | Stricter: they take in steered cells, and the history's watermarks. Read, not run. |
 | Exact answers, the deployment files, and the Python and Kafka clusters | They gained fields, the witness and a product. As strict. |
+| Two of the simulator's 43 planted bugs were no longer caught | Both had been caught by luck, which changes of timing took away. The digests covered for a log that didn't notice what it had forgotten, so that scenario now wants the log's own word. A zone that overtakes its last price slipped through 1,000 seeds, and now has a script. |

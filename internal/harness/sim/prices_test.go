@@ -466,3 +466,26 @@ func TestAHolderThatIsFarBehindGivesWayToOneThatHasJustRestarted(t *testing.T) {
 		}
 	})
 }
+
+// The link drops out for moments, so the news of a move may come before the shipment with the last prices.
+func TestAZoneTravelsBehindItsLastPrice(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
+		for move := range 12 {
+			from := r.regions[(int(g.id)+move)%2]
+			from.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, func() {})
+			heal := cutOneWay(from, 0)
+			for tick := range 1000 {
+				if r.pass(5 * ms); r.Chance(0.02) {
+					r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
+				}
+				if tick == 20+10*move {
+					heal()
+				}
+				for _, n := range r.nodes() {
+					r.readPrice(n, cell)
+				}
+			}
+			r.await(r.ordersUnfinished)
+		}
+	})
+}
