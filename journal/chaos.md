@@ -122,7 +122,7 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 |---|---|
 | The checks of the history, read for the first time | Looser than the guide: any takeover excused a gap, in either region's publications. Now only the destruction of the owner's own disks does. Runs of `takeover`, `region_loss`, `abandon`, `region_death` and `region_isolation` pass, with 75,000 publications. Only the outside check asks for their order. |
 | Odd seeds give 14 of a zone's 32 places to products | As strict. All the older planted bugs are still caught, with seed 1. |
-| `price_inputs`, `price_step` and `price_stale` know formulas, deadbands and smoothing | The same for a cell that has none of them. Weak for smoothing: a run recounted from 1 to 125 publications' neighbours, and **two planted bugs were not caught**, "a cell isn't woken by its neighbours" and "a checkpoint leaves out the neighbours' targets". The simulator's scenarios catch the first, and the board's test the second. |
+| `price_inputs`, `price_step` and `price_stale` know formulas, deadbands and smoothing | The same for a cell that has none of them. At first weak for smoothing: a run recounted from 1 to 125 publications' neighbours, and two planted bugs were not caught. Since the first zone has one lasting rule, "a cell isn't woken by its neighbours" is, though by a single read. "A checkpoint leaves out the neighbours' targets" is left to a script in the simulator. Drawn rules now act in the other zones only; the four other bugs in rules that were run again are still caught. |
 | f277dcd, a term that rose by one counts as a takeover | The old rule was wrong: it allowed for a hand-back that had not happened. A move and a hand-back are judged as before. |
 | f277dcd, spoiling a log's only disk forfeits its acks | The old rule was wrong, as the runbook says that they are on that disk alone. It applies only to a region that an override has forfeited already. |
 | 98b3198, `TestASlowWritersBodiesDoNotStopAnothers` spaces its requests | Not wrong. That fills the memory better, but lost the burst. It now does both. |
@@ -139,3 +139,5 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | The outside check's `inputs` and `still_right` | Stricter: they take in steered cells, and the history's watermarks. Read, not run. |
 | Exact answers, the deployment files, and the Python and Kafka clusters | They gained fields, the witness and a product. As strict. |
 | Two of the simulator's 43 planted bugs were no longer caught | Both had been caught by luck, which changes of timing took away. The digests covered for a log that didn't notice what it had forgotten, so that scenario now wants the log's own word. A zone that overtakes its last price slipped through 1,000 seeds, and now has a script. |
+| cf94847, a drop to a ceiling may lack `neighbours_target` | It follows the system, and excuses only a fall to exactly a cap or `max`. Otherwise stricter in `chaos`, which no longer excuses the dip when smoothing is turned on. |
+| The storm with smoothing leaves out the jump of many clocks | Sound: it wants the cluster to settle, which no run owes after that fault. Seeds 134 and 194, which had failed with it, pass with it now, so their cause was not confirmed. |
