@@ -63,6 +63,8 @@ var Bugs = []Bug{
 	{"a lease trusts the monotonic clock alone", "ownership/lease/holder.go",
 		" && m.wall < end.wall", "", "went back:"},
 
+	{"a lease trusts a clock that was set back", "ownership/lease/holder.go",
+		" && m.wall >= end.from", "", "went back:"},
 	{"a new holder starts every price at 1.0", "pricing/publisher/publisher.go",
 		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price reset:"},
 	{"a new holder doesn't read as far as its grant", "ownership/lease/holder.go",

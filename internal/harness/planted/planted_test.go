@@ -27,6 +27,7 @@ var scenarios = map[string]string{
 	"a lease trusts the monotonic clock alone":                    "ALeaseEndsWhileItsMachineIsSuspended",
 	"a checkpoint leaves out the neighbours' targets":             "ASmoothedPriceRestsThroughARestart",
 	"the log takes a deposed holder's step":                       "AFormerHoldersStepsAreFencedOff",
+	"a lease trusts a clock that was set back":                    "ALeaseEndsIfTheClockIsSetBackDuringASuspension",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 
 	"a lease outlasts the region's support":         "ASilentRegionIsTakenOverAndGetsItsZonesBack",

@@ -109,6 +109,8 @@ func (r *run) excusePrices(order *shardpb.Order) {
 	until := r.Elapsed() + orderTimeout + r.shape.weather.StraggleFor + r.shape.cluster.Lease
 	if order.GetAbandon() != nil {
 		r.prices.Abandon(r.Elapsed(), until+abandonLasts)
+	} else if order.GetTakeOver() {
+		r.prices.Takeover(r.Elapsed(), until, r.Now())
 	} else {
 		r.prices.Override(r.Elapsed(), until)
 	}

@@ -283,6 +283,23 @@ func TestALeaseEndsWhileItsMachineIsSuspended(t *testing.T) {
 	})
 }
 
+// Neither clock then shows how long it was away.
+func TestALeaseEndsIfTheClockIsSetBackDuringASuspension(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
+		holder := g.find(g.plan.Ranges[id].Replicas[0])
+		holder.ClockError += time.Hour
+		r.pass(15 * time.Second)
+		holder.Suspend(5 * time.Second)
+		holder.ClockError -= time.Hour
+		for range 600 {
+			r.pass(10 * ms)
+			for _, n := range g.nodes {
+				n.do(func() { r.readPrice(n, cell) })
+			}
+		}
+	})
+}
+
 // The taker never had the prices that its twin published in the cut. Those cross the link afterwards,
 // and the twin still has them when the zone comes home.
 func TestAZoneComesHomeAfterATakeoverWithTheTakersPrices(t *testing.T) {

@@ -102,15 +102,19 @@ func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluste
 type moment struct {
 	uptime time.Duration
 	wall   event.Millis
+	from   event.Millis // the time of day that an end was counted from
 }
 
-func (h *Holder) now() moment { return moment{h.env.Uptime(), h.wall()} }
+func (h *Holder) now() moment { return moment{uptime: h.env.Uptime(), wall: h.wall()} }
 
 func (m moment) add(d time.Duration) moment {
-	return moment{m.uptime + d, m.wall + event.Millis(d.Milliseconds())}
+	return moment{m.uptime + d, m.wall + event.Millis(d.Milliseconds()), m.wall}
 }
 
-func (m moment) before(end moment) bool { return m.uptime < end.uptime && m.wall < end.wall }
+// before is also false once the time of day has been set back, since it then can't show a suspension.
+func (m moment) before(end moment) bool {
+	return m.uptime < end.uptime && m.wall < end.wall && m.wall >= end.from
+}
 
 // Receive implements actor.Actor.
 func (h *Holder) Receive(from actor.Addr, msg any) {

@@ -200,7 +200,7 @@ func (s *Support) Left(committed *lease.Table, now time.Duration) time.Duration 
 	if ask == nil {
 		return 0
 	}
-	used := max(now-time.Duration(ask.Number), time.Duration(int64(s.Wall())-ask.WallMs)*time.Millisecond)
+	used := max(now-time.Duration(ask.Number), time.Duration(int64(s.Wall())-ask.WallMs).Abs()*time.Millisecond)
 	return max(s.Period-s.Period/marginPerPeriod-used, 0)
 }
 

@@ -39,7 +39,8 @@ type sighted struct {
 
 type span struct {
 	from, to time.Duration
-	sameZone bool // it excuses a change of owner that leaves the zone's term as it was
+	term     uint64 // of a zone, by the clock at from; zero if unknown
+	sameZone bool   // it excuses a change of owner that leaves the zone's term as it was
 }
 
 type cellEpoch struct {
@@ -74,18 +75,24 @@ func NewPrices(step rule.Tenths) *Prices {
 // Override says that a takeover or a rebuild may take effect between those
 // times. A change of a zone's term across that span may miss publications.
 func (p *Prices) Override(from, to time.Duration) {
-	p.overrides = append(p.overrides, span{from, to, false})
+	p.overrides = append(p.overrides, span{from: from, to: to})
+}
+
+// Takeover is an Override whose term is the seconds since 2026, from now on.
+func (p *Prices) Takeover(from, to time.Duration, now event.Millis) {
+	since := time.UnixMilli(int64(now)).Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))
+	p.overrides = append(p.overrides, span{from: from, to: to, term: uint64(since / time.Second)})
 }
 
 // Abandon says that a log may lose entries between those times. Any change of epoch across that span may miss publications.
 func (p *Prices) Abandon(from, to time.Duration) {
-	p.overrides = append(p.overrides, span{from, to, true})
+	p.overrides = append(p.overrides, span{from: from, to: to, sameZone: true})
 }
 
 // Move says that a zone has been ordered to move.
 func (p *Prices) Move() { p.moves++ }
 
-// HandBack says that a region is sending zones home after a witness's takeover.
+// HandBack says that a region is sending zones home after a witness's takeover. Or else the term leaps from before the order's time to after it.
 func (p *Prices) HandBack() { p.homings = 1 }
 
 // Saw judges what one life of a node gave out.
@@ -156,7 +163,8 @@ func (p *Prices) before(id chainID) (found *chain) {
 func (p *Prices) overridden(last, got *sighted) bool {
 	raised := uint64(got.Epoch>>32 - last.Epoch>>32)
 	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool {
-		return s.from <= got.at && (raised > p.moves+p.homings || last.at <= s.to && (raised > 0 || s.sameZone))
+		leaps := raised > 1 && uint64(last.Epoch>>32) < s.term && uint64(got.Epoch>>32) >= s.term
+		return s.from <= got.at && (leaps || raised > p.moves+p.homings || last.at <= s.to && (raised > 0 || s.sameZone))
 	})
 }
 
