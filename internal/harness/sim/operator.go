@@ -206,6 +206,9 @@ func abandonData(g *region, _ time.Duration) func() {
 	if a == nil {
 		return nil
 	}
+	if !g.twin().established { // it has started over meanwhile, so A has the only copy of what both had shown
+		return a.hold()
+	}
 	g.forfeit()
 	a.givenUp = true
 	release := a.hold()
