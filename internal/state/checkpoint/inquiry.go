@@ -231,7 +231,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 		h.source = best.from
 	}
 	switch {
-	case found && h.improvedBy(best.Manifest) && !h.setBackBy(best):
+	case found && h.improvedBy(best.Manifest):
 		others := slices.DeleteFunc(q.answered, func(peer actor.Addr) bool { return peer == best.from })
 		c.startTransfer(h, best.Manifest, slices.Insert(others, 0, best.from))
 	case h.role == Replica:
@@ -246,7 +246,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 // cut at different times and so share few pieces; preferring the fewest bytes
 // to fetch is what keeps a keeper with one of them.
 func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
-	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) })
+	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) || h.setBackBy(o) })
 	abroad := func(o offer) bool { return o.from.Region != c.env.Self().Region }
 	if slices.ContainsFunc(offers, func(o offer) bool { return !abroad(o) }) {
 		offers = slices.DeleteFunc(offers, abroad)

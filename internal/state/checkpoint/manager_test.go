@@ -322,6 +322,28 @@ func TestARebuildLoadsNoCheckpointFromBeforeItsStart(t *testing.T) {
 	}
 }
 
+// The keeper's offer was too old to take, and yet kept the twin's from being considered.
+func TestARebuildPassesOverAKeepersCheckpointOfTheOldLog(t *testing.T) {
+	east := steadyRig(t, 1)
+	west := newRig(t, east.World, event.West, "abc")
+	west.view.Twin, west.protected, west.incarnation = east.view.Local, false, 1
+	west.place("abc")
+	west.settle(3 * interval)
+	for _, n := range west.nodes {
+		n.kill()
+	}
+	west.Run(2 * interval)
+	west.rebuilding, west.incarnation = true, 2
+	for r := range west.trimmed {
+		west.trimmed[r] = east.Now() + 10_000
+	}
+	for _, name := range []string{"a", "b"} { // each has fetched the twin's as a head start
+		west.node(name).restartOn(east.node(name).disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	west.node("c").start()
+	west.settle(4 * interval)
+}
+
 func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
