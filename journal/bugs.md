@@ -52,6 +52,9 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/checkpoint | A rebuild loaded checkpoints from before its log's start, found them stranded, and loaded those ranges again. | watching a rebuild under load | 1a286e8 |
 | state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
 | log/feed, state/replica | The logs were not kept for a range that was loading. A load of over 40 s was stranded and begun again, so a removal under load might never end. | a 15-minute `concert` at the full load | b62ff96 |
+| state/window | A range whose repeats came to more than 2M events in one checkpoint wrote one that passed verification but could never be loaded, and the log was trimmed behind it. | review | d1e8286 |
+| log/quorum | An operator's word to abandon a node still stood after that node had rejoined. When another then lost its disk, the third elected itself without asking it, and acknowledged events were lost. | simulator, seed 2319 | `TestAnAbandonedReplicaThatHasRejoinedIsWaitedForAgain` |
+| state/checkpoint | In a rebuild, a keeper's checkpoint of the old log was too early to replace what the replicas had fetched, yet hid the twin's newer ones from them. The rebuild never ended. | simulator, seeds 633 and 86615 | `TestARebuildPassesOverAKeepersCheckpointOfTheOldLog` |
 
 ## Prices
 

@@ -16,15 +16,22 @@ import (
 // word is what an operator has lately said that the log may do without.
 type word struct {
 	abandoned  []string
+	known      roster   // the members as of the word
 	planned    []string // where the log is, by the plan of the node that took the word
 	abandonEnd time.Duration
 	giveUpEnd  time.Duration
 }
 
 // Abandon lets the next election do without those nodes, on an operator's word.
-// Entries that only they hold are lost.
+// Entries that only they hold are lost. A node that rejoins the log is no longer abandoned.
 func (g *Group) Abandon(nodes, planned []string) {
 	g.abandoned, g.planned, g.abandonEnd = nodes, planned, g.env.Uptime()+timing.Restart
+	g.known = slices.Concat(g.recentRosters()...)
+}
+
+// rejoined reports whether a node has become a member anew since the word was given.
+func (w *word) rejoined(node string, recent []roster) bool {
+	return slices.ContainsFunc(slices.Concat(recent...), func(m member) bool { return m.node == node && w.known.find(m.id) == nil })
 }
 
 // AbandonLostEntries lets the next election do without entries that no elector
@@ -48,7 +55,9 @@ func (g *Group) noteCaller(node string) {
 // So is every recent caller, since all the plans at hand may be as old as the roster.
 func (g *Group) excuse(c *campaign) {
 	now := g.env.Uptime()
-	abandoned := func(node string) bool { return now < g.abandonEnd && slices.Contains(g.abandoned, node) }
+	abandoned := func(node string) bool {
+		return now < g.abandonEnd && slices.Contains(g.abandoned, node) && !g.rejoined(node, c.rosters)
+	}
 	if c.mayGiveUp = now < g.giveUpEnd; !c.mayGiveUp && !slices.ContainsFunc(c.electors, abandoned) {
 		return
 	}

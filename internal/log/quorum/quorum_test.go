@@ -165,6 +165,29 @@ func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 	})
 }
 
+// The word used to stand for its full time, so the next election did without a
+// node that had rejoined, and without what it had acknowledged since.
+func TestAnAbandonedReplicaThatHasRejoinedIsWaitedForAgain(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.strandMajority()
+		w.b.Abandon([]string{"a"}, nil)
+		w.c.Abandon([]string{"a"}, nil)
+		w.write("after")
+		w.start(w.a)
+		w.wantEverywhere("first", "after")
+		w.Run(time.Second)
+		w.cutPower(w.a, w.c)
+		w.c.disk = vfs.NewCrashableMem()
+		w.start(w.c)
+		w.Run(2 * time.Second) // for b to notice, if it led
+		if w.RunUntil(30*time.Second, func() bool { return w.leader() != nil }) {
+			w.t.Fatal("b and c elected a leader")
+		}
+		w.start(w.a)
+		w.wantEverywhere("first", "after")
+	})
+}
+
 // A roster of two nodes is never "everyone": see NO_SEAT in models/restart.pml.
 func TestTwoVotersLeftByAnOverrideOutliveOneRestartButNotTwo(t *testing.T) {
 	eachSeed(t, func(w *trio) {
