@@ -82,6 +82,9 @@ type Config struct {
 	// RememberedCells bounds the cells whose last multiplier version is kept.
 	// Beyond it order still holds, but a watch costs reads. The default is 1,048,576.
 	RememberedCells int
+	// Retrying, if set, is told why a write failed each time that it will be
+	// tried again. It must be quick, and safe for concurrent use.
+	Retrying func(error)
 }
 
 func (cfg Config) withDefaults() Config {

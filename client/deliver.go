@@ -26,6 +26,9 @@ func (c *Client) deliver(pieces []piece, b backoff) {
 		pause, again := b.after(err)
 		if again {
 			c.setback.Store(&setback{err, time.Now().Add(pause)})
+			if c.cfg.Retrying != nil {
+				c.cfg.Retrying(err)
+			}
 		}
 		switch {
 		case again && c.sleep(c.life, pause) != nil:

@@ -3,7 +3,7 @@ package node
 import (
 	"io/fs"
 	"net"
-	"path/filepath"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,7 +98,7 @@ func (m *diskMeter) used(dir string, now time.Duration) uint64 {
 
 func (m *diskMeter) measure(dir string) {
 	var bytes int64
-	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+	fs.WalkDir(os.DirFS(dir), ".", func(_ string, entry fs.DirEntry, err error) error { // dir may be a symbolic link
 		if err == nil && !entry.IsDir() {
 			if info, err := entry.Info(); err == nil {
 				bytes += info.Size()

@@ -38,7 +38,7 @@ func newAnalysis(r *Record) *analysis {
 }
 
 func (a *analysis) report() *Report {
-	r := &Report{Load: a.Load, Figures: a.figures(0, len(a.Slots)), EpochChanges: a.EpochChanges, FillPerS: math.Round(a.FillRate), Failures: a.Failures}
+	r := &Report{Load: a.Load, Figures: a.figures(0, len(a.Slots)), EpochChanges: a.EpochChanges, FillPerS: math.Round(a.FillRate), Failures: a.Failures, Refusals: a.Refusals}
 	r.Cells = a.Load.spec(time.Time{}).Cells
 	r.AddS, r.RemoveS, r.RestartS = a.Add.Seconds(), a.Remove.Seconds(), a.Restart.Seconds()
 	r.SenderCores = ratio(a.SenderCPU, r.Seconds)

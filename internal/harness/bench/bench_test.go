@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -89,6 +90,16 @@ func TestOneLostEventIsFound(t *testing.T) {
 	f.start(t)
 	if r := merge(t, runParts(t, f.config("standard"))); r.Wrong == 0 || r.Err() == nil {
 		t.Errorf("got %+v", r)
+	}
+}
+
+func TestTheReportSaysOnceWhySendsWereRefused(t *testing.T) {
+	t.Parallel()
+	f := &fake{refuse: 5}
+	f.start(t)
+	r := merge(t, runParts(t, f.config("standard")))
+	if n := len(r.Refusals); r.Err() != nil || n == 0 || n > 2 || !strings.Contains(r.Refusals[0], "ms behind") {
+		t.Errorf("got %q, and %v", r.Refusals, r.Err())
 	}
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -21,6 +22,7 @@ type fake struct {
 	apiv1connect.UnimplementedAdminHandler
 	url    string
 	delay  time.Duration // before an event shows
+	refuse int           // so many sends, once it has some events
 	forget int           // unless zero, the event with this number is acknowledged and lost
 
 	mu    sync.Mutex
@@ -63,6 +65,10 @@ func (f *fake) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesReques
 func (f *fake) Send(_ context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.refuse > 0 && len(f.known) > 100 {
+		f.refuse--
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the log is %d ms behind", f.refuse))
+	}
 	for _, b := range req.Msg.Batches {
 		events, _ := event.DecodeBlock(nil, b.Packed)
 		for i, e := range events {

@@ -42,6 +42,7 @@ type Record struct {
 	EpochChanges int      // that the audit saw
 	Violations   []string // wrong answers found on the way
 	Failures     []string // things that kept the run from going as planned
+	Refusals     []string // the first send that each region refused for each reason
 
 	Claims *[2]recount.Claims // the final answers; part 0 takes them
 }
@@ -128,4 +129,5 @@ func (r *Record) absorb(part *Record) {
 	r.EpochChanges += part.EpochChanges
 	r.Violations = append(r.Violations, part.Violations...)
 	r.Failures = append(r.Failures, part.Failures...)
+	r.Refusals = append(r.Refusals, part.Refusals...)
 }

@@ -64,6 +64,7 @@ type Report struct {
 	Wrong         int      `json:"wrong"`
 	WrongAnswers  []string `json:"wrong_answers,omitempty"`
 	Failures      []string `json:"failures,omitempty"`
+	Refusals      []string `json:"refusals,omitempty"`
 
 	Gates       []Gate    `json:"gates"`
 	ByStep      []Figures `json:"by_step,omitempty"`

@@ -50,6 +50,7 @@ type run struct {
 	doubting    atomic.Int64  // watchers that have yet to see their region level again
 	phase       atomic.Value  // in words
 	unsettled   sync.Once     // reports the first batch that failed
+	refusals    sync.Map      // the kinds that have been reported
 	latestBurst atomic.Uint64 // its cell
 	processes   processes
 
@@ -133,7 +134,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 		defer cancel()
 		if err == nil {
 			c, err = client.Dial(limited, client.Config{URLs: r.URLs[region], Region: region.String(), Pinned: pinned,
-				Token: r.Token, TLS: r.TLS, MaxBufferedEvents: max(1<<16, 1<<21/r.Clients)})
+				Token: r.Token, TLS: r.TLS, MaxBufferedEvents: max(1<<16, 1<<21/r.Clients), Retrying: r.noteRefusal(region)})
 		}
 		if err == nil {
 			context.AfterFunc(ctx, c.Close)

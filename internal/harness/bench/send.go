@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"time"
 
@@ -161,6 +162,18 @@ func (r *run) send(ctx context.Context, c way, b client.Batch, done func(error))
 		finish(client.Ack{}, err)
 	}
 }
+
+// noteRefusal returns a function that reports the first send in a region that is refused for each reason.
+func (r *run) noteRefusal(region event.Region) func(error) {
+	return func(err error) {
+		if _, known := r.refusals.LoadOrStore(region.String()+particulars.ReplaceAllString(err.Error(), ""), true); !known {
+			r.list(&r.record.Refusals, "REFUSED: ", "a send in the %v, at %s UTC: %v", []any{region, time.Now().UTC().Format(time.TimeOnly), err})
+		}
+	}
+}
+
+// particulars is the end of a message, from where it may differ between refusals for one reason.
+var particulars = regexp.MustCompile(`\d.*`)
 
 func (r *run) settle(events int, err error) {
 	if err != nil {

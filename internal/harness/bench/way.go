@@ -28,7 +28,7 @@ func (r *run) wayIn(ctx context.Context, region event.Region, c *client.Client) 
 		return library{c}
 	}
 	return plain.New(ctx, plain.Config{Protocol: protocol, URLs: r.URLs[region], First: int(r.dialled[region].Add(1)), Token: r.Token, TLS: r.TLS,
-		Products: r.products()})
+		Products: r.products(), Retrying: r.noteRefusal(region)})
 }
 
 // library is the way through the Go client.

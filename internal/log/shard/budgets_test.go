@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -211,4 +212,54 @@ func TestOnlyTheClientThatFillsTheDiskInACutIsRefused(t *testing.T) {
 	w.fill(east, "greedy", "disk", func(i int) []event.Span { return []event.Span{span(fmt.Sprint(i), 0, 10_000)} })
 	w.Run(time.Second)
 	w.wantTaken(east, "modest", span("m", 0, 10_000))
+}
+
+// noise returns a span of 16 KiB, which packing can't shrink.
+func (w *twins) noise(source string) event.Span {
+	events := make([]event.Event, 2048)
+	for i := range events {
+		events[i] = event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: w.Rand.Uint64()}
+	}
+	return event.NewSpan(source, 0, events)
+}
+
+// newCutTwins gives each log so many bytes for its events, and cuts the link.
+func newCutTwins(t *testing.T, room int64) *twins {
+	w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve = 1 << 20 })
+	for _, n := range slices.Concat(w.nodes[:]...) {
+		n.FS = sizedDisk{n.FS, new(w.tuning.DiskReserve + room)}
+	}
+	w.cut = true
+	return w
+}
+
+// A log holds both backlogs until the drain ends, but room for the twin's need be kept only until it has been merged.
+func TestADrainThatFitsOnTheDiskRefusesNobody(t *testing.T) {
+	const batches, clients = 300, 20 // enough that none is at its share
+	w, sent := newCutTwins(t, batches*16<<10*5/2), 0
+	send := func(region event.Region) {
+		sent++
+		w.wantTaken(region, admission.Client(fmt.Sprint(sent%clients)), w.noise(fmt.Sprint(sent)))
+	}
+	for range batches {
+		send(east)
+		send(west)
+		w.Run(100 * time.Millisecond)
+	}
+	w.cut = false
+	for healed := w.leader(west).ledger.closed; w.leader(east).ledger.twinClosed < healed; w.Run(100 * time.Millisecond) {
+		send(east)
+	}
+}
+
+func TestBothBacklogsFitAfterACutThatFilledBothRegions(t *testing.T) {
+	w, sent := newCutTwins(t, 8<<20), 0
+	for _, region := range []event.Region{east, west} {
+		for err := error(nil); err == nil; w.Run(100 * time.Millisecond) {
+			sent++
+			_, err = w.try(region, admission.Client(fmt.Sprint(sent)), w.noise(fmt.Sprint(sent)))
+		}
+	}
+	w.cut = false
+	w.settle()
 }

@@ -32,8 +32,9 @@ type History struct {
 
 const recentEntries = 8 // two pulls' worth, under a heavy load
 
-// volume is a size in the log, and what the events in it weigh with the throttle, which prices always pass.
-type volume struct{ bytes, weight int64 }
+// volume is a size in the log, what the events in it weigh with the throttle, which prices always pass,
+// and the size of what was merged from the twin in the same entries.
+type volume struct{ bytes, weight, merged int64 }
 
 // line locates one entry.
 type line struct {
@@ -69,6 +70,9 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	}
 	h.accepted.bytes += int64(len(e.Accepted) + weighSteps(e.Steps))
 	h.accepted.weight += int64(weighAll(e.Accepted))
+	for _, m := range e.Merged {
+		h.accepted.merged += int64(len(m.Fresh) + len(m.Echoes) + weighSteps(m.Steps))
+	}
 	h.recent[index%recentEntries] = e
 	h.moveHead(at)
 }
@@ -118,7 +122,7 @@ func (h *History) volumeAfter(t event.Millis) volume {
 	defer h.mu.Unlock()
 	if i := h.after(t); i < len(h.lines) {
 		before := h.lines[i].acceptedBefore
-		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight}
+		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight, h.accepted.merged - before.merged}
 	}
 	return volume{}
 }

@@ -20,6 +20,7 @@ type mark struct {
 
 // checkDisk keeps room for the twin's backlog, which in a cut is taken to grow
 // like ours: none of ours can be trimmed until all of it has been merged.
+// What has been merged is on the disk already, and needs no more room.
 func (s *Shard) checkDisk() {
 	s.free = 1 << 62
 	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
@@ -32,7 +33,8 @@ func (s *Shard) checkDisk() {
 		}
 	}
 	logBytes, _, _ := s.log.Bytes(0)
-	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - int64(s.replicasHere)*s.history.acceptedAfter(s.ledger.twinSaw)}
+	backlog := s.history.volumeAfter(s.ledger.twinSaw)
+	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - int64(s.replicasHere)*max(backlog.bytes-backlog.merged, 0)}
 	s.group.SetDiskLow(s.disk.Free < 0)
 }
 

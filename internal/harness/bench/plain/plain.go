@@ -43,6 +43,7 @@ type Config struct {
 	Token    string
 	TLS      *tls.Config
 	Products event.Products // the cluster's
+	Retrying func(error)    // as in client.Config
 }
 
 // node makes one attempt at each request. A refusal is a *client.Error.
@@ -57,13 +58,14 @@ type node interface {
 type Client struct {
 	nodes      []func() node // dialled on first use
 	products   event.Products
+	retrying   func(error)
 	at         atomic.Int64
 	unanswered chan struct{}
 }
 
 // New returns a Client whose connections last until life ends.
 func New(life context.Context, cfg Config) *Client {
-	c := &Client{products: cfg.Products, unanswered: make(chan struct{}, maxUnanswered)}
+	c := &Client{products: cfg.Products, retrying: cfg.Retrying, unanswered: make(chan struct{}, maxUnanswered)}
 	c.at.Store(int64(cfg.First))
 	for _, url := range cfg.URLs {
 		c.nodes = append(c.nodes, sync.OnceValue(func() node {
@@ -108,6 +110,9 @@ func (c *Client) retry(ctx context.Context, attempt func(context.Context, node) 
 func (c *Client) Send(ctx context.Context, b client.Batch) (ack client.Ack, err error) {
 	err = c.retry(ctx, func(ctx context.Context, n node) (err error) {
 		ack, err = n.send(ctx, b)
+		if refused, ok := errors.AsType[*client.Error](err); ok && refused.Retriable() && c.retrying != nil {
+			c.retrying(err)
+		}
 		return err
 	})
 	return ack, err
