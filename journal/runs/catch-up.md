@@ -1,6 +1,6 @@
 # Catching up: after a cut, a move and a restart
 
-All but the last table ran on virtual machines that share their hosts, 80 ms apart, with [`scripts/fleet`](../../scripts/fleet). A tunnel carries a machine's traffic, on its own cores, and when a machine
+All but the last two sections ran on virtual machines that share their hosts, 80 ms apart, with [`scripts/fleet`](../../scripts/fleet). A tunnel carries a machine's traffic, on its own cores, and when a machine
 was busy its host took up to a quarter of its time. [results/catch-up](results/catch-up) has the reports, and each commit is the nearest to what ran. Times are the p99 of the worst 10 s. **No recount was wrong**; the runs that have none say so.
 
 ## A cut of 30 s on 20 one-core machines
@@ -25,7 +25,7 @@ Senders need four cores for 500,000 events a second and their reads. With two th
 
 ## A ten-minute cut at the full load
 
-**Neither run ended**, so there is no time for the whole drain, and no recount.
+**Neither of these runs ended**, so they give no time for the whole drain, and no recount. [One on a single machine did](#the-ten-minute-cut-on-one-machine).
 
 | machines | in the cut | in the drain | ack; single read |
 |---|---|---|---|
@@ -69,3 +69,33 @@ Scale 0.3, with six nodes on four cores and a real disk.
 | A cut of 10 minutes, on one that was crowded (a30ff15) | 360 s of it in 400 | **733**, 92 ms | **183**, 42 ms | not measured |
 
 In the first, the worst came in the 10 s after the heal; the other eight intervals held the gates. The second proves little: others ran the machine out of memory during its cut, which stopped the nodes for 20 s and shed 714,000 events.
+
+## The ten-minute cut on one machine
+
+The full load at f277dcd, with six nodes on 12 cores. The east's three shared a disk with 66 GB free, and the west's were in memory. [The report](results/catch-up/long-cut-1.json) has every 10 s.
+
+    DRAIN_SECONDS=420 FILL_SECONDS=60 scripts/drain 3 12 600 DIR --scale 1 --fill 1m
+
+It drained in **308 s** (the west in 217), and none of 2.08 billion events was miscounted. But **101 million were shed**.
+
+| | ack | single read | fresh |
+|---|--:|--:|--:|
+| The cut: 58 of its 60 intervals had acks within 44 ms, and 58 had reads within 15 | **302** | **25** | 346 |
+| The first 160 s of the drain: one interval in 16 had acks of 152 ms, and another 100.3 and the slow reads | **152** | **22** | 339 |
+| From 165 to 290 s after the heal: **half of all sends were refused** | never | 18 | never |
+| The 10 s in which those senders caught up | **2,893** | **113** | **4,762** |
+
+**The east ran short of disk.** The benchmark did not say why sends were refused, as it now does, so this is worked out from the rest:
+
+- The report's 66 GB of disk is the west's alone. The east's directories were symbolic links, which a node measured as empty. We first took the figure for both regions', and so thought that the east had room.
+- When the refusals began, each of the east's nodes held about 8.4 GB of its own events, 3.6 of the west's and 4.6 of checkpoints. That is 50 GB for the three, which left 16 at most.
+  The rule wanted 13 free: 8.4 for the west's backlog, 4.2 for the only client to be within its share, and 0.5.
+- A minute later the east's logs changed leaders back and forth, as they do when nodes find their disks low at different moments. Sends came back in steps, as its logs finished draining and were trimmed.
+
+**The rule was wrong too.** It kept room for the whole of the twin's backlog until the last of it was merged, and so counted the merged part twice: a drain needed up to three times a region's own backlog, and not twice.
+It now keeps room for the rest only. Going by how far in time the merge has come would keep less still, but a region could then take more than half of a disk while its twin is slow to merge, and the twin might never fit both.
+
+That would have put off this run's refusals by only half a minute or so. The larger fault was in the sizing guide, which left out that logs grow until the drain is over: the east needed 80 GB. **The run has not been repeated with that much.**
+The same rule would refuse at about the point where the run on 24 GB disks did.
+
+From 110 s after the heal the east's slowest log gained under 1 s a second, down from 1.6, while the west's rose to 4. They shared their cores, which may be all that there is to it; we did not find out.
