@@ -95,7 +95,16 @@ It drained in **308 s** (the west in 217), and none of 2.08 billion events was m
 **The rule was wrong too.** It kept room for the whole of the twin's backlog until the last of it was merged, and so counted the merged part twice: a drain needed up to three times a region's own backlog, and not twice.
 It now keeps room for the rest only. Going by how far in time the merge has come would keep less still, but a region could then take more than half of a disk while its twin is slow to merge, and the twin might never fit both.
 
-That would have put off this run's refusals by only half a minute or so. The larger fault was in the sizing guide, which left out that logs grow until the drain is over: the east needed 80 GB. **The run has not been repeated with that much.**
+These are cuts of 100 s at scale 0.2, with a small disk for each of the east's nodes. The cores were crowded, so only the first two, which ran side by side, can be compared. No recount was wrong.
+
+| rule | disk | drained in | |
+|---|--:|--:|---|
+| Old | 1,340 MiB | 43 s | Refused with `disk_full` some 10 s after the heal; acks took **28 s** |
+| New | 1,340 MiB | 41 s | Nothing refused; acks 101 ms |
+| Old | 1,440 MiB | 11 s | Nothing refused |
+| New | 1,440 MiB | not in 60 s | **Refused** some 50 s after the heal, as the logs had gone on growing; acks took 11 s |
+
+The new rule would have put off the ten-minute run's refusals by only half a minute or so. The larger fault was in the sizing guide, which left out that logs grow until the drain is over: the east needed 80 GB. **The run has not been repeated with that much.**
 The same rule would refuse at about the point where the run on 24 GB disks did.
 
 From 110 s after the heal the east's slowest log gained under 1 s a second, down from 1.6, while the west's rose to 4. They shared their cores, which may be all that there is to it; we did not find out.
