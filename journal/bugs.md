@@ -104,6 +104,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | gateway | A frozen replica used up 250 of the 600 ms after which the twin is taken to be cut off, so a slow second replica made a read `not_owner`. | `TestAMultiplierReadWaitsWhileItsLeaseMoves`, once, under `-race` on busy cores | 13b3d1e mended only the first lap; 88aa684 |
 | gateway | A node that was itself paused or short of CPU counted that time as the twin's silence, and said `not_owner` with the link up. | the same test, in 5 of 48 runs under `-race`, eight at once | a843da4 |
 | gateway, log/shard | An overload fed itself, as retries and handlers starved Raft, and never ended. | `bench --steps` on two cores | e015e2b |
+| gateway | A node started on an empty disk with other `--products` called a declared product `invalid`, in the moment before it was refused. Until it has joined, it now judges nothing. | chaos seed 3893908031, at c36c8cf (`admission`) | `TestANodeThatHasNotJoinedCallsNothingInvalid` |
 | client | Small requests slipped through its window, so retries piled up by the thousand. | `bench --steps` on two cores | 7a1d0c5 |
 | client | It let its whole buffer out at once, and under overload the timed-out copies stopped the cluster for good. | `bench --steps` on two cores | 7ecb63d |
 | client | A call that stalled for 10 s before it asked its first node returned no answer and no error, and the caller crashed. | `bench`, among 200 starved processes | af77674 |

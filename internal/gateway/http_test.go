@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 func reasonOf(err error) refusal.Reason {
@@ -222,4 +224,23 @@ func TestEveryMethodOfTheSchemaIsServed(t *testing.T) {
 			t.Errorf("got %v, %v", routes, err)
 		}
 	})
+}
+
+// It may have been started with other settings than its cluster's.
+func TestANodeThatHasNotJoinedCallsNothingInvalid(t *testing.T) {
+	g := New(Config{Node: "east-1", Cluster: new(settings.Default())})
+	defer g.Close()
+	for _, request := range [][3]string{
+		{"POST", "/v1/events", `{"batches": [{"source": "s", "events": [{"time_ms": 1, "cell": "892a100d2c3ffff", "kind": "RIDE_REQUEST", "actor": 1, "product": "pool"}]}]}`},
+		{"GET", "/v1/cells/882a100d2dfffff"},
+		{"GET", "/v1/cells/892a100d2c3ffff/multiplier?product=pool"},
+		{"GET", "/v1/cells/892a100d2c3ffff/multipliers?product=pool"},
+		{"GET", "/v1/multipliers:watch?product=pool"},
+	} {
+		answer := httptest.NewRecorder()
+		g.handler.ServeHTTP(answer, httptest.NewRequest(request[0], "http://localhost"+request[1], strings.NewReader(request[2])))
+		if answer.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s: %d %s", request[1], answer.Code, answer.Body)
+		}
+	}
 }

@@ -20,7 +20,7 @@ const (
 // scanRange has a page read by one of the range's replicas.
 func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
 	_, _, err := g.checkScan(req)
-	if err = cmp.Or(err, g.placed()); err != nil {
+	if err = cmp.Or(g.placed(), err); err != nil {
 		return nil, err
 	}
 	client := visitOf(ctx).client

@@ -77,6 +77,10 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if announced > int64(d.bodyLimit) {
 		return v, v.tooLarge()
 	}
+	// Until a node has joined, its settings are only its flags, and no request may be judged by them.
+	if err := d.gateway.placed(); err != nil && (d.priority != admission.Control || d.stream) {
+		return v, err
+	}
 	if d.priority == admission.Read && d.gateway.Starting != nil && d.gateway.Starting() {
 		return v, errStarting
 	}

@@ -35,9 +35,6 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if refused != nil {
 		return refused
 	}
-	if err := g.placed(); err != nil {
-		return err
-	}
 	if conn, ok := connectionOf(ctx); ok {
 		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
 	}
