@@ -42,3 +42,23 @@ so that a default quote is no larger and the collector has nothing new to walk.
   and rings lie in the board's kind of table, which is copied and prefetched.
 
 ## What it costs
+
+**The aim of 1.5 times the default was missed.** At scale 0.3, in turn, with nodes and senders sharing five cores of a busy machine, data in memory, and only a minute or two in the windows.
+All on is `city.json`, `--products pool,xl` and `--ping-life 30s`.
+
+| at c36c8cf | server cores | memory, GiB | the steady gate |
+|---|---|---|---|
+| The default | 1.72, 1.62, 1.83 | 4.1, 4.0, 4.1 | Held twice; once a read p99 of 41 ms |
+| All on | 3.31, 3.63, 3.06 | 8.1, 7.6, 8.5 | Never. A read p99 of 47 ms; overloaded; a fresh p99 of 621 ms |
+
+That is 1.9 times the CPU and twice the memory. No count was wrong. An earlier run with all on never caught up after its fill on those five cores, and another was stopped for a profile.
+Three runs with full windows, on three cores of a quiet machine, were cut off after 330 s with no report; the default took about 260 s there, and was itself overloaded once. So the ratio with full windows is not known.
+
+In the profile, the publisher's tick took 13% of the CPU, hearing notices 5%, checkpointing prices and rings 6%, and the feed's addressing 2%. The default's own pricing is within those.
+Most of the rest of the difference seems to be [pings](free-drivers.md) and [products](products.md); they were not timed apart at this scale.
+
+This load is hard on smoothing: its cells are scattered, so each one above 1.0 makes six more rings, and one rider is enough to put a cell there. Not tried: a target under which a lone rider is no surge,
+and saving only the rings that changed.
+
+**With none of it on**, the same way: 1.84, 1.78 and 1.90 cores at 98b3198, before any of this, and 1.83, 1.94 and 2.02 at d705b63, with the same memory. The median is 5% higher, the ranges overlap,
+and other changes lie between the two. So a cost of that size is neither shown nor ruled out.
