@@ -105,14 +105,14 @@ func ownProgram() (string, error) {
 }
 
 // relayLog passes a member's errors on for debugging: etcd logs some at every start
-// and stop. It returns the first line of a crash, or else the last that was logged.
+// and stop. It returns the panic or the first line of a crash, or else the last that was logged.
 func relayLog(log io.Reader, logger *slog.Logger) (reason string) {
 	for lines := bufio.NewReader(log); ; {
 		line, err := lines.ReadString('\n')
 		if err != nil {
 			return reason
 		}
-		if line = strings.TrimSpace(line); reason == "" || strings.HasPrefix(reason, logPrefix) {
+		if line = strings.TrimSpace(line); reason == "" || strings.HasPrefix(reason, logPrefix) || strings.HasPrefix(line, "panic: ") {
 			reason = line
 		}
 		logger.Debug(line)

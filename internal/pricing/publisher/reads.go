@@ -45,7 +45,8 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	in := inputs(terms.Rule, locked.Windows(), c)
 	own, neighbours := terms.Own(&in), ring.Neighbours(cell)
 	target, heldBy := terms.Target(own, neighbours)
-	if rightUpTo, waits := p.unheard(cell, book, terms); waits {
+	rightUpTo, waits := p.unheard(cell, book, terms)
+	if waits { // the target lacks the neighbours, so it means nothing that the price is on it
 		out.Watermark = min(out.Watermark, rightUpTo)
 	}
 	if out.Published == 0 {
@@ -53,9 +54,9 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		out.Receipt = terms.Receipt(&in, own, neighbours)
 	}
 	switch {
-	case out.Value == target && out.Published == 0:
+	case !waits && out.Value == target && out.Published == 0:
 		out.Cap = heldBy
-	case out.Value == terms.Goal(out.Value, target):
+	case !waits && out.Value == terms.Goal(out.Value, target):
 	case r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy:
 		out.Watermark = min(out.Watermark, r.checkedAt)
 	default: // the holder's first step is a moment away, and spares the reader a partial answer

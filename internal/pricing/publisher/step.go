@@ -145,12 +145,11 @@ func (p *Publisher) approach(s *board.Step, r *priced, windows *window.Range, a 
 	q := r.Quote(a.Cell)
 	target, heldBy := a.terms.Target(a.own, neighbours)
 	goal := a.terms.Goal(q.Value, target)
-	if goal == q.Value {
-		return false
-	}
 	if rightUpTo, waits := p.unheard(a.Cell, r.premises.book, a.terms); waits { // though a ceiling acts at once
 		goal, heldBy, neighbours = min(q.Value, a.terms.Ceiling), 0, rule.Unheard
-		s.Watermark = min(s.Watermark, rightUpTo)
+		s.Watermark = min(s.Watermark, rightUpTo, cmp.Or(r.checkedAt, rightUpTo)) // it may have been on its way somewhere
+	} else if goal == q.Value {
+		return false
 	}
 	if next, moved := q.Toward(goal, a.terms, now); moved {
 		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), r.premises.book.Version
