@@ -155,6 +155,7 @@ breaks("right_cell")(lambda f: f.one("stream", lambda row: row.get("product") ==
 breaks("named")(lambda f: f.cells.update(STEERED) or [row["cap"].update(product="pool") for row in f.all("cap")])
 breaks("receipt")(lambda f: each(f.inputs("own_target"), "own_target", 0.1))
 breaks("receipt")(lambda f: [inputs.pop("neighbours_target") for inputs in f.inputs("neighbours_target")])
+breaks("receipt")(lambda f: f.cells.update(STEERED) or [m["inputs"].pop("neighbours_target", 0) for m in f.sights(lambda m: m["cap"] and m["multiplier"] < m["previous"])])
 breaks("variables")(lambda f: each(f.inputs("free_drivers"), "free_drivers", 1))
 breaks("variables")(lambda f: each(f.inputs("requests_60"), "requests_60", -3))
 breaks("neighbours")(lambda f: each(f.inputs("neighbours_target"), "neighbours_target", 0.2))
