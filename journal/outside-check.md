@@ -1,0 +1,79 @@
+# The outside check, second edition
+
+[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was then run on separate machines against c36c8cf.
+**No event was lost, no answer was wrong, no epoch went back, and no rule of timing was broken.** An earlier run found one wrong price, which c36c8cf has fixed.
+
+## What was added
+
+The promises were listed again, and compared with the 42 rules that there were. These had none:
+
+| promise | now |
+|---|---|
+| Products, and caps and rules that name one | `right_cell`, and every old rule on 8 cells of a product |
+| `free_drivers` | `free_drivers`, with pings at one time and on the edge of a second |
+| A rule's `target`, and a publication's `inputs` | `variables` and `receipt`, over four formulas, of which one fails often |
+| `smoothing` and `deadband` | `neighbours` and `deadband` |
+| A price under caps and a policy comes to rest at its target | `still_right`, which had covered only cells without them |
+| Streams of requests | `answered_once` and `stream_answers`, and every old rule on what they carry |
+| A scan of the history misses nothing, at whichever node it goes on | `history_scan` |
+| The client that asks too much is the one refused | `greed_refused`, `fair` and `bounded` |
+| Nothing is wrong in silence; clashes; a cut longer than the age limit | Seven trials in `trials.py` |
+
+That makes 54 rules. `doctor.py` falsified a record of c36c8cf in 76 ways, at least one for each rule, and each was caught.
+The trials failed as they should when spoilt by hand: with the data deleted in place of garbled (run for one of the three that share that check), a flag that agrees, no rebuild, no clash, and an event more.
+
+## On separate machines
+
+Two runs of 612 s, each on a new cluster: four one-core machines a region and a spare, 80 ms apart, a witness at a third site, and a recorder with eight cores.
+A loss of power dropped whatever wasn't fsynced. Caps and the policy changed in both regions throughout. Faults came by a timetable, and each run was made once.
+
+| | first | second |
+|---|---|---|
+| One node | Killed, frozen, without power, wiped, rolled back, with flipped bits | Started with other settings, cut from all others, without power during a zone's move |
+| Rescaling | One added, one removed | One added, one without power while being removed |
+| The link | Cut for 25 s, and one way | Cut while a node lost power and another froze; flapping |
+| A region | Without power, isolated; both without power at once | Frozen, without power, back with a stale majority, every disk lost and rebuilt |
+| Besides | The witness without power; a greedy client | A greedy client |
+| Events offered a second | 60,000 | 100,000 |
+| Events acknowledged | 36.0M | 53.0M |
+| Cell reads judged | 178,833 | 171,679 |
+| Multipliers judged, and distinct publications | 941,270 and 23,642 | 912,790 and 22,166 |
+| Caps set, and policies | 205 and 205 | 205 and 204 |
+| **Wrong, and late** | **0 and 0** | **0 and 0** |
+| Oldest watermark in calm or a rescale | 1.4 s | 1.4 s |
+| Longest without a multiplier: one node down; a rescale | 2.3 s; 0.3 s | 2.0 s; 0.2 s |
+| Slowest takeover by the witness | 3.7 s | 3.8 s |
+| Beside the greedy client: refusals of the other, and its longest wait for an ack | 0, and 0.43 s | 0, and 0.55 s |
+| Most memory of a node | 713 MiB | 738 MiB |
+
+When the east lost every disk, 18 acknowledged requests were not yet known to have crossed the link. As the guarantees allow, they may count or not, and are left out of the events above.
+`twinsurge compare` found the regions equal after both runs, and no node logged an error.
+
+## On one machine
+
+| commit | run | result |
+|---|---|---|
+| Shortly before 5938d26 | 4 faults, and then all 22, with a witness | 5 and 28 publications broke `neighbours`: the first finding below. One answer each broke `still_right` and `good_request`, which were [too strict](#rules-that-were-changed) |
+| b660f15 | All 20 faults without a witness | 6 of the same |
+| c36c8cf | 4 faults with a witness; the seven trials | Nothing |
+| 70597a8 | All 22 faults with a witness, 5.7M events and 113,738 cell reads; the seven trials | Nothing |
+
+## Findings
+
+1. **A price dipped when smoothing was turned on.** For its first step a cell took all its neighbours as 1.0, whatever they were. Since cf94847 it waits for them, and 9,984 smoothed publications on separate machines were right.
+2. **The deadband is measured to the target as capped**, which no document said. A price of 1.0 under a cap of 1.2 and a deadband of 0.4 stays at 1.0, however high the demand. The guide now says so.
+
+## Rules that were changed
+
+- `good_request` is **looser**. It called a refusal of a cap wrong, whose `until_ms` had passed while it was being resent in a fault. It now accepts that one refusal, if the time has indeed passed.
+- `still_right`, in its new part, is **looser** than first written, for the second finding: a price may rest within the deadband of a cap.
+- `receipt` was loosened with the fix of the first finding, to let any drop to a cap or a `max` leave out `neighbours_target`. It is now **stricter** again: only within 3 s of a rule that didn't smooth that cell.
+- `doctor.py` no longer needs a faultless record. It counts only objections that the true record doesn't get.
+
+## Not covered
+
+- Separate machines ran only c36c8cf. The nodes' code has changed since, in leases, rebuilds, `region abandon` and the disk's reserve, which ran on one machine; 47d42c5 and 67ab692 came later still, and this check has not run on them.
+- The load is a twentieth of the standard one at most. Windows and prices are recounted for 42 cells; for the other 4,116 only the totals at the end.
+- The greedy client lasts 30 s, so it meets the limits on intake, CPU and request memory, but fills no store and no disk.
+- While a node or a region is down, a smoothed price's neighbours are held only to 1.0 and 5.0. The limit of 3 s on a missing multiplier isn't judged where two faults overlap.
+- Wrong clocks, slow or full disks, tokens and TLS, the client libraries, and the rest of [the check's own list](../test/outside/README.md#what-it-doesnt-check).
