@@ -52,7 +52,7 @@ Then the rest of the fixed cost. Eight variants at once, on 4 cores each, rotate
 | variant | rounds | kept? |
 |---|---|---|
 | The first trial | 273, 265, 254 | |
-| Socket calls that don't wake the monitor thread | 273, 280, 264 | Yes (`5eef7c6`), and [later removed](one-way-in.md#which-tricks-still-show) |
+| Socket calls that don't wake the monitor thread | 273, 280, 264 | Yes (`5eef7c6`), and [measured again](cost-of-an-event.md#the-tricks-that-gained-little) |
 | Segments preallocated | 270, 278, 262 | Yes (the same) |
 | Timers 4 ms late | 279, 282, 279 | No: 6 ms more on the ack p99, and a slow fsync would hold the only core for longer |
 | Always one core | 261, 275, 258 | No |
