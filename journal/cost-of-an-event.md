@@ -32,6 +32,12 @@ In a cluster, both ways were built into one program, drawn at random for each ca
 
 The shares are of a node at scale 0.3 with 70 s in the windows. A load now replays up to eight checkpoints' steps, by arithmetic about 1% more work.
 
+## Result
+
+The 15% is met: at scale 0.3 with reads the median is now 6% *below* the first release, though the runs overlap, and dropping hedged reads is a part of that. At scale 1 the result is 481,000, which is 6% more CPU than the first release
+and **far from the target**. The 459,000 was on another machine and without the history, so this work's own gain at scale 1 is not known. The harsh shape **misses** too, with 1.4 to 1.6 times the standard's cost:
+it has more of every cost that goes by the cell, and 60% more bytes. [The runs](runs/one-machine.md#against-the-first-release) are listed.
+
 ## Tried, and not kept
 
 In ns for each event and copy:
@@ -48,7 +54,7 @@ Prefetching an entry's blocks before they are sorted changed nothing either.
 
 ## Why 750,000 is out of this design's reach
 
-A standby costs about 360 ns of an event's 2,200 in each region: sorting, counting, checkpoints and prices. **If both cost nothing at all, the result would be about 680,000.** Each way of making them cheaper gets a part of that:
+The standbys do half of all sorting, counting and checkpointing, which is about 30% of the CPU. **If they cost nothing at all, the result would be about 690,000.** Each way of making them cheaper gets a part of that:
 
 | a standby that | would save | but |
 |---|--:|---|

@@ -50,7 +50,7 @@ All with `--reads 0`, and no wrong answer. Scale 1 ran once, with the nodes on 8
 
     scripts/on-cores 8 /tmp/run --scale 1 --reads 0 --settle 40s --duration 60s
 
-It gave 2.95 bytes an event, 28.1 GB, 4.36 cores and **459,000 events per CPU-second, against a target of 750,000**. [The performance page](../docs/performance.md#where-it-goes) has its profile.
+It gave 2.95 bytes an event, 28.1 GB, 4.36 cores and **459,000 events per CPU-second, against a target of 750,000**. Counting was 37% of that, checkpoints 16%, the logs 11% and sorting 7%.
 The first release was not run on that machine.
 
 The rest are at scale 0.15. The runs of one column were started together, on a machine whose load average was 45 to 110, so only large differences mean anything.
@@ -71,5 +71,5 @@ The harsh shape cost 1.1 to 1.3 times the standard. At this scale fixed costs hi
 
 ## What is left
 
-Over half of the CPU is counting and checkpointing each event four times, and that profile is flat: nothing in it has over 5% of the whole. Tuning won't find the missing third; doing it in fewer copies might.
+Over half of the CPU is counting and checkpointing each event four times, and that profile is flat: nothing in it has over 5% of the whole. Tuning won't find the missing third; doing it in fewer copies [might find a part](cost-of-an-event.md).
 Toward 2 bytes, the cuckoo table would save 0.2, packing each second again once its late events are in about 0.15, and narrower totals 0.1.

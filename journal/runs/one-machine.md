@@ -32,6 +32,38 @@ The runs were on 32-core AMD EPYC virtual machines that ran nothing else, with t
 so compare only figures of one table. Each had `wrong` = 0, and held every gate unless that is said. Times are in ms. [bench.md](../../docs/reference/bench.md) defines the measures, and
 [results/one-machine](results/one-machine) has each run's commit, flags, seed and main figures.
 
+## Against the first release
+
+Each pair of commits took turns on a 32-core EPYC that ran nothing else. No answer was wrong.
+
+    scripts/on-cores 8 /tmp/run --scale 1 --reads 0 --settle 30s --duration 42s
+
+| run | commit | events per CPU-second | cores | memory, GB | state, B | link, B | ack p99 | fresh p99 | price p99 | whole run, s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `c3c671e` | 510,000 | 3.92 | 48.3 | 5.78 | 10.0 | 42 | 291 | 1,408 | 504 |
+| 2 | `f277dcd` | 475,000 | 4.21 | 29.0 | 3.09 | 10.8 | 43 | 282 | 589 | 593 |
+| 3 | `c3c671e` | 509,000 | 3.93 | 48.1 | 5.78 | 10.0 | 39 | 278 | 1,312 | 486 |
+| 4 | `f277dcd` | 487,000 | 4.11 | 29.0 | 3.09 | 11.1 | 43 | 301 | 509 | 655 |
+| 5 | `c3c671e` | 523,000 | 3.82 | 48.5 | 5.72 | 10.0 | 45 | 302 | 1,312 | 480 |
+
+There was no time for the sixth. All were profiled at 49 samples a second. The newer commit took a quarter to a third longer to fill its windows, and why was not looked into.
+
+    scripts/on-cores 4 /tmp/run --scale 0.3 --fill 70s --settle 4s --duration 28s
+
+| commit | cores, in order | `c3c671e`, in turn with it | the medians | link, B |
+|---|---|---|--:|--:|
+| `98b3198`, with `--fill 90s --duration 15s` | 2.55, 2.81, 2.29 | 2.28, 2.09, 2.21 | +15% | 10.6 |
+| `f277dcd` | 2.61, 2.05, 2.32 | 2.59, 2.33, 2.47 | −6% | 10.6 |
+
+The harsh shape ran on 4 cores of a busy Xeon, straight after the standard, at scale 0.3 with `--reads 0` and 40 ranges, so that each was as busy as at the full load:
+
+| commit | fill | standard, cores | harsh | times |
+|---|---|--:|--:|--:|
+| `81d1403` | 70 s | 1.59 | 2.21 | 1.39 |
+| `15a9929` | 3 minutes | 1.41 | 2.22 | 1.57 |
+
+With full windows at scale 0.4, `c0f3883` took 2.74 cores for it, and 5.57 bytes an event. The standard run beside that was cut short.
+
 ## The fewest cores
 
     make build && scripts/on-cores 12 /tmp/run --scale 1 --settle 30s --duration 4m     # 12 minutes and 50 GB of memory
