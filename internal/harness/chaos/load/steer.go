@@ -35,6 +35,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 			steer.Policy = &record.Policy{RequestID: random.Uint64() | 1, IfVersion: &known.Version, Rules: l.drawRules(random, steer.Holds)}
 			l.addRicherRules(steer.Policy, steer.Holds)
 			l.addSmoothing(steer.Policy, steer.Holds)
+			l.addFreeDrivers(steer.Policy, steer.Holds)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
@@ -93,6 +94,13 @@ func (l *Load) addSmoothing(policy *record.Policy, holds map[string][]string) {
 	}
 	zone := l.city.zones[0]
 	policy.Rules, holds[zone.Name] = slices.Insert(policy.Rules, 0, record.Rule{Areas: []string{zone.Name}, Smoothing: weights[l.Seed/2%4]}), zone.Cells
+}
+
+// addFreeDrivers has every policy price the last zone by them alone. A drawn rule seldom lasts long enough to show a change that was missed.
+func (l *Load) addFreeDrivers(policy *record.Policy, holds map[string][]string) {
+	if zone := l.city.zones[zoneCount-1]; l.FreeDrivers {
+		policy.Rules, holds[zone.Name] = append(policy.Rules, record.Rule{Areas: []string{zone.Name}, Target: record.FreeTarget}), zone.Cells
+	}
 }
 
 // drawAreas returns a few, from a whole zone down to one cell, and notes which cells they hold.
