@@ -141,3 +141,15 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | Two of the simulator's 43 planted bugs were no longer caught | Both had been caught by luck, which changes of timing took away. The digests covered for a log that didn't notice what it had forgotten, so that scenario now wants the log's own word. A zone that overtakes its last price slipped through 1,000 seeds, and now has a script. |
 | cf94847, a drop to a ceiling may lack `neighbours_target` | It follows the system, and excuses only a fall to exactly a cap or `max`. Otherwise stricter in `chaos`, which no longer excuses the dip when smoothing is turned on. |
 | The storm with smoothing leaves out the jump of many clocks | Sound: it wants the cluster to settle, which no run owes after that fault. Seeds 134 and 194, which had failed with it, pass with it now, so their cause was not confirmed. |
+
+### The last changes
+
+| change | verdict |
+|---|---|
+| 6f92953, a term that leaps past a takeover's second is that takeover | The old rule contradicted promise 6. It also excuses two unseen moves across that second. |
+| e11c58c, no data is abandoned while the twin is emptied | The old operator destroyed the last copy. Nothing more is excused. |
+| With an odd seed, the last zone is always priced by free drivers | "A price misses a change of free drivers" was no longer caught without it. Two zones are left to the default rule, of three. |
+| A second seed for a planted bug that `chaos` misses | **Rejected**, as running until it passes. |
+| The outside check's `still_right` and `good_request` | The first follows the deadband's definition. The second was too wide, and now wants `invalid`. |
+
+The same reading found that a price which waits for its neighbours can still be vouched for too far, if its range was loaded a moment before and no step has followed. That is open.

@@ -79,7 +79,7 @@ def check_refusals(record, tally):
                 tally.check("error_form", STATUS.get(row["reason"]) == row["status"] and whole, row["t1"], op, row["node"], row["status"], row["reason"], row["body"])
                 # A region doesn't know a cap that has yet to cross the link.
                 lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) in (("policy", "conflict"), ("lift", "invalid"))
-                ran_out = op == "cap" and "until_ms" in row["body"].get("message", "") and row["cap"].get("until_ms", math.inf) <= row["t1"] + SKEW_MS
+                ran_out = (op, row["reason"]) == ("cap", "invalid") and "until_ms" in row["body"].get("message", "") and row["cap"].get("until_ms", math.inf) <= row["t1"] + SKEW_MS
                 tally.check("good_request", lawful or ran_out, row["t1"], op, row["node"], row["body"])
     for row in record.answered["cells"]:
         got = [name_of(answer) for answer in row["body"].get("cells", [row["body"]])]

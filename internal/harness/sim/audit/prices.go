@@ -92,7 +92,7 @@ func (p *Prices) Abandon(from, to time.Duration) {
 // Move says that a zone has been ordered to move.
 func (p *Prices) Move() { p.moves++ }
 
-// HandBack says that a region is sending zones home after a witness's takeover. Or else the term leaps from before the order's time to after it.
+// HandBack says that a region is sending zones home after a witness's takeover.
 func (p *Prices) HandBack() { p.homings = 1 }
 
 // Saw judges what one life of a node gave out.
@@ -159,7 +159,7 @@ func (p *Prices) before(id chainID) (found *chain) {
 
 // overridden reports whether an override can be what changed the epoch. A takeover may show long after it was obeyed, if
 // its log then lost its leader, but is known by its term: each move raises a zone's by one, and so does
-// the unordered one that sends it home after a witness's takeover.
+// the unordered one that sends it home after a witness's takeover. Or else the term leaps from before the order's time to after it.
 func (p *Prices) overridden(last, got *sighted) bool {
 	raised := uint64(got.Epoch>>32 - last.Epoch>>32)
 	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool {
