@@ -183,7 +183,7 @@ func (c *Cluster) launch() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.layout.Members {
-		wan, err := m.Ports.claim()
+		wan, err := m.Ports.reclaim()
 		if err != nil {
 			return fmt.Errorf("%s can't have its ports back: %w", m.Name, err)
 		}

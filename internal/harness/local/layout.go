@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // layout is what a cluster keeps in DIR/cluster.json, to come back the same
@@ -179,6 +180,15 @@ func (b portBlock) claim() (net.Listener, error) {
 		}
 	}
 	return wan, nil
+}
+
+// reclaim is claim for a node's own block. If the node was killed a moment ago, its etcd process has yet to notice and end.
+func (b portBlock) reclaim() (net.Listener, error) {
+	for deadline := time.Now().Add(timing.Stuck); ; time.Sleep(timing.Beat) {
+		if wan, err := b.claim(); err == nil || time.Now().After(deadline) {
+			return wan, err
+		}
+	}
 }
 
 func claimFreeBlock() (b portBlock, wan net.Listener, err error) {
