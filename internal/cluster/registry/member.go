@@ -65,7 +65,7 @@ type exitAtEOF struct{ io.Reader }
 func (r exitAtEOF) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if err != nil {
-		os.Exit(0)
+		syscall.Exit(0) // under the race detector os.Exit lingers for a second, and etcd goes on writing
 	}
 	return n, err
 }
