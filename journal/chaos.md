@@ -149,6 +149,7 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | 6f92953, a term that leaps past a takeover's second is that takeover | The old rule contradicted promise 6. It also excuses two unseen moves across that second. |
 | e11c58c, no data is abandoned while the twin is emptied | The old operator destroyed the last copy. Nothing more is excused. |
 | With an odd seed, the last zone is always priced by free drivers | "A price misses a change of free drivers" was no longer caught without it. Two zones are left to the default rule, of three. |
+| "A cell isn't woken by its neighbours" is planted in the simulator | `chaos` caught it in some runs and not in others, so it is still weak on smoothing. A script catches it every time. This move had no second reading. |
 | A second seed for a planted bug that `chaos` misses | **Rejected**, as running until it passes. |
 | The outside check's `still_right` and `good_request` | The first follows the deadband's definition. The second was too wide, and now wants `invalid`. |
 

@@ -65,6 +65,8 @@ var Bugs = []Bug{
 
 	{"a lease trusts a clock that was set back", "ownership/lease/holder.go",
 		" && m.wall >= end.from", "", "went back:"},
+	{"a cell isn't woken by its neighbours", "pricing/publisher/smoothing.go",
+		"after != before {", "after != before && false {", "west published .* Value:1.0"},
 	{"a new holder starts every price at 1.0", "pricing/publisher/publisher.go",
 		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price reset:"},
 	{"a new holder doesn't read as far as its grant", "ownership/lease/holder.go",

@@ -52,8 +52,6 @@ var ChaosBugs = []ChaosBug{
 		"< t.Deadband", "< 0*t.Deadband", "price_step"}, "kill"},
 	{Bug{"a cell takes one neighbour's target for another's", "log/feed/notices.go",
 		"Notice{neighbour, side, n.Word}", "Notice{neighbour, min(side, 3), n.Word}", "price_inputs"}, "cut"},
-	{Bug{"a cell isn't woken by its neighbours", "pricing/publisher/smoothing.go",
-		"after != before {", "after != before && false {", "price_stale"}, "cut"},
 	{Bug{"the history drops a publication's inputs", "pricing/history/segment.go",
 		"fn(&r)", `r.Receipt = ""; fn(&r)`, "history_lacks"}, "kill"},
 	{Bug{"a target is ignored", "settings/register/terms.go",

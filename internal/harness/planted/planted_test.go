@@ -28,6 +28,7 @@ var scenarios = map[string]string{
 	"a checkpoint leaves out the neighbours' targets":             "ASmoothedPriceRestsThroughARestart",
 	"the log takes a deposed holder's step":                       "AFormerHoldersStepsAreFencedOff",
 	"a lease trusts a clock that was set back":                    "ALeaseEndsIfTheClockIsSetBackDuringASuspension",
+	"a cell isn't woken by its neighbours":                        "SmoothingAtTheEdgeOfARegion",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 
 	"a lease outlasts the region's support":         "ASilentRegionIsTakenOverAndGetsItsZonesBack",
