@@ -15,7 +15,21 @@ For 1429, a zone's term that leaps past the second of a takeover's order now cou
 
 ## Chaos
 
-CHAOS
+| commit | seed | minutes | faults | events | reads | violations |
+|---|---|--:|--:|--:|--:|---|
+| c36c8cf | 425718936 | 60 | 221 | 4,469,464 | 4,599,258 | **2**. A `price_stale`, answered by 67ab692. And a `stuck` zone move: its log waited for a node that had died while leaving, [as it should](faults.md#waits), and `chaos` starts that node only afterwards. |
+| c36c8cf, with a witness | 3893908031 | 60 | 211 | 4,461,160 | 4,767,607 | **1** `admission`, fixed in 47d42c5. |
+| 67ab692 | 425718936 | 30 | 110 | 2,285,912 | 2,391,892 | **23, open**: see below. |
+| 67ab692, with a witness | 3893908031 | 30 | 102 | 2,237,939 | 2,401,392 | 0 |
+
+**So there has been no clean hour.** None of the four lost an event, miscounted, put an epoch out of order, or broke a cap or the history. The record of the third was lost before it had been read, and this is all that is known:
+
+- Three `price_inputs`, the first 25.5 minutes in, in calm after `cut+region_power_loss`. It began and ended at one instant, so it was probably a line on a stream. **It may be a wrong answer**, or the checker.
+- Twenty `stale`, 29 minutes in, in calm just after `full_disk+partition`. Multipliers' watermarks were 2 to 3 s old in those that were seen, and 12.9 s at worst.
+
+Neither showed with that seed at c36c8cf, so 67ab692 is the suspect. It holds a range's watermark where it was last checked while any of its cells waits for its neighbours, and after a fault that is long ago.
+
+    bin/twinsurge chaos --seed 425718936 --duration 30m
 
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own.
@@ -30,4 +44,8 @@ Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its i
 
 The concert's 50,000 events a second and its two further nodes shared those four cores, and used three of them on average. At the full load, on separate machines, [it paused nothing for over 0.4 s](catch-up.md). The ten-minute cut is on that page too.
 
-STEADY
+**Thirty minutes at the full load, on 8 cores** (9b6ca99; [the report](results/full-load/steady-8-cores.json)). No answer was wrong in 6.7 billion events, and none was shed. The nodes took 5.0 cores and at most 27.6 GiB, and memory and disk levelled off.
+**The gate was missed**: acks in 32 of 180 intervals, the worst at 8.6 s, with a median of 44 ms. The machine's other cores ran the whole test suite meanwhile, on the same memory, and two nodes' checkpoints were in memory for want of disk.
+A bare loop of syncs had a p99 of 5 ms in a minute in which the gate held; it did not run in the others, so the cause is not known. It should be run again on a quiet machine. An earlier try was stopped after three minutes, as its disk was filling.
+
+A third pair of the timed runs against the first release, on another machine of the same kind, gave 489,000 events per CPU-second for c3c671e and 508,000 for f277dcd. The host held the first up for 48 s of CPU, and the second for 4.
