@@ -147,6 +147,27 @@ func TestTheWitnessAndTheLinkMayFailInTurn(t *testing.T) {
 	})
 }
 
+// The lease goes back to a node with a new disk, 10 s after its start, just as the witness is missed.
+func TestLosingTheWitnessAgesNoPrice(t *testing.T) {
+	scenario(t, 1, withWitness, func(r *run, east, _ *region) {
+		r.awaitWitness()
+		cell, _ := r.border()
+		holder := east.find(east.plan.Ranges[cell.Range(r.shape.cluster.Ranges)].Replicas[0])
+		holder.restore(diskCopy{})
+		holder.start()
+		r.pass(r.Between(8*time.Second, 10*time.Second))
+		revive := killWitness(east, 0)
+		r.crowd(east, cell, event.RideRequest)
+		without := east.oldestPrice(cell, 10*time.Second)
+		east.expectPrice(cell, 50)
+		revive()
+		r.crowd(east, cell, event.DriverAvailable)
+		if oldest := max(without, east.oldestPrice(cell, 8*time.Second)); oldest >= 2000 {
+			r.fail(fmt.Errorf("a watermark was %d ms old", oldest))
+		}
+	})
+}
+
 func TestARegionResumesOnTheWitnesssWord(t *testing.T) {
 	witnessScenario(t, func(r *run, east, west *region) {
 		heal := cutRegions(east, 0)
