@@ -71,7 +71,7 @@ type damageFound struct{}
 func NewManager(env actor.Env, cfg Config) *Manager {
 	cfg.Interval = cmp.Or(cfg.Interval, 15*time.Second)
 	c := &Manager{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
-	// A random phase keeps nodes from writing all at once.
+	// Until they have found their turns, a random phase keeps nodes from writing all at once.
 	c.writer.roundAt = env.Uptime() + time.Duration(env.Rand().Int64N(int64(cfg.Interval)))
 	env.After(0, c.open)
 	return c

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -81,9 +82,20 @@ func TestAKeeperFetchesOnlyWhatIsNew(t *testing.T) {
 	g := steadyRig(t, 1)
 	messages, fetched := g.traffic()
 	const rounds = 6
-	g.Run(rounds * interval)
+	keeper, seen := g.node("c"), map[window.PieceID]bool{}
+	source := g.node(keeper.manager.holding(0).source.Node)
+	note := func(n *node) {
+		for _, report := range n.reports {
+			for _, p := range report.Saved.Pieces {
+				seen[p.ID] = true
+			}
+		}
+	}
+	note(keeper)
+	had := len(seen)
+	g.RunUntil(rounds*interval, func() bool { note(source); return false })
 	g.settle(time.Second)
-	if limit := (rounds + 1) * testCluster.Ranges * g.pieceBytes; *fetched > limit || *messages > (rounds+1)*6 {
+	if limit := (len(seen) - had) * g.pieceBytes; *fetched > limit || *messages > (rounds+1)*6 {
 		t.Errorf("fetched %d bytes (limit %d) in %d messages", *fetched, limit, *messages)
 	}
 }
@@ -92,6 +104,33 @@ func TestCheckpointsComeWithinTheInterval(t *testing.T) {
 	g := steadyRig(t, 1)
 	if g.RunUntil(10*interval, func() bool { return !g.settled() }) {
 		t.Error("a checkpoint grew older than the interval")
+	}
+}
+
+// An overload starts every node's round at once. If they stayed in step, the next
+// overload would find both replicas of a range at the end of their interval.
+func TestReplicasTakeTurnsAgainAfterAnOverload(t *testing.T) {
+	const slowRound = 5 * time.Second
+	for seed := range uint64(8) {
+		g := newRig(t, actortest.NewWorld(seed), event.East, "abc")
+		g.Run(2*interval + time.Duration(g.Rand.Int64N(int64(interval))))
+		for _, n := range g.nodes {
+			n.manager.writer.lastRound = 0
+			n.Tell(n.addr(actor.Checkpoints), Behind{})
+		}
+		g.Run(3 * interval / 2)
+		a, b := g.node("a"), g.node("b")
+		rounds := map[event.Millis]bool{}
+		if g.RunUntil(14*interval, func() bool {
+			rounds[a.reports[0].SavedAt] = true
+			age := g.Now() - max(a.reports[0].SavedAt, b.reports[0].SavedAt)
+			return age > event.Millis((interval - slowRound).Milliseconds())
+		}) {
+			t.Errorf("seed %d: a round of %v would have ended too late", seed, slowRound)
+		}
+		if len(rounds) > 16 {
+			t.Errorf("seed %d: %d checkpoints in 14 intervals", seed, len(rounds))
+		}
 	}
 }
 

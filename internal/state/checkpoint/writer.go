@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 )
 
@@ -57,8 +58,7 @@ func (c *Manager) write() {
 	j, start := c.gather(round, hurry), c.env.Uptime()
 	w.busy, w.flushAt = true, 0
 	if round {
-		// A little early, so that a round slower than the last still ends within the interval.
-		w.lastRound, w.roundAt = start, start+c.cfg.Interval*14/15
+		w.lastRound, w.roundAt = start, start+c.untilTurn()
 	}
 	if round || hurry {
 		w.hurryAt = start + c.cfg.Interval/5
@@ -72,6 +72,21 @@ func (c *Manager) write() {
 		}
 	})
 	c.fetch() // there is room again
+}
+
+// untilTurn returns the time from a round that starts now to the next.
+//
+// Members take turns by the time of day, evenly spaced. So a range's replicas checkpoint at different
+// times, and a round that an overload slows has seconds to spare. A node that is out of turn
+// finds its way back by shorter waits, never a longer one. A wrong clock loses only the spacing.
+func (c *Manager) untilTurn() time.Duration {
+	spare := c.cfg.Interval / 15 // so that even one node's round may be slower than its last
+	period, self, members := c.cfg.Interval-spare, c.env.Self(), c.view.Local.Members
+	place := slices.IndexFunc(members, func(m plan.Member) bool { return m.Name == self.Node })
+	// The twin's turns fall between ours, in case they share a machine.
+	turn := period * time.Duration(2*place+int(self.Region)) / time.Duration(2*max(len(members), 1))
+	late := (time.Duration(c.env.Now())*time.Millisecond - turn + spare) % period
+	return period - min(max(late-spare, 0), period/2)
 }
 
 // flushDue gathers finished transfers into few commits.
