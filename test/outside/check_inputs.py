@@ -47,7 +47,7 @@ def check_publications(record, tally, name, cells, steering):
         expected = dict(values)
         if (rule.target or rule.smoothing) and -1 not in values.values() and (own := own_target(rule, p.demand, p.supply, values)):
             expected["own_target"] = own / 10
-        if rule.smoothing and not steering.may_hurry(name, p):
+        if rule.smoothing:
             got = expected["neighbours_target"] = inputs.get("neighbours_target", -1)
             least, most = mean_span(record, name, cells, steering, mark, start, stop)
             tally.check("neighbours", least - 1e-6 <= 10 * got <= most + 1e-6, p.t1, name, "the mean is from", least, "to", most, p)

@@ -59,13 +59,6 @@ class Steering:
                 return DEFAULT_RULE._replace(**{name: form(rule[name]) for name, form in forms.items() if name in rule})
         return DEFAULT_RULE
 
-    def may_hurry(self, cell, p):
-        """A drop to a cap or a max needn't wait for the neighbours of a cell that has only just been smoothed."""
-        if "neighbours_target" in dict(p.inputs) or p.value >= p.previous:
-            return False
-        unsmoothed = any(not rule.smoothing for rule in self.rules_possible(cell, min(p.watermark, p.published) - 3000, p.published))
-        return unsmoothed and p.value in [self.rule(cell, p.policy).max] + self.caps_possible(cell, p.published, p.t1)
-
     def cap_covers(self, name, cell):
         return name in self.caps and covers(self.caps[name].scope, cell)
 

@@ -23,11 +23,15 @@ import (
 
 var smoothingSeeds = flag.Uint64("smoothing-seeds", 4, "how many storms TestSmoothedPricesComeRightAfterAStorm plays")
 
+func (g *region) putRules(request uint64, done func(), rules ...*apiv1.Rule) {
+	put := &apiv1.PutPolicyRequest{RequestId: request, Rules: rules}
+	g.insist(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}}}, done)
+}
+
 // smooth puts a policy by which half of every target is the neighbours'.
 func (g *region) smooth() {
-	put := &apiv1.PutPolicyRequest{RequestId: 1, Rules: []*apiv1.Rule{{Smoothing: new(0.5)}}}
 	done := false
-	g.insist(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}}}, func() { done = true })
+	g.putRules(1, func() { done = true }, &apiv1.Rule{Smoothing: new(0.5)})
 	for !done {
 		g.run.pass(time.Second)
 	}
@@ -141,6 +145,51 @@ func TestTurningSmoothingOnMovesNoPriceAmidAnEvenSurge(t *testing.T) {
 		r.fail(r.unsmoothed(around(centre, 2)))
 		if got := east.awaitPrice(centre); got.Quote != before.Quote {
 			r.fail(fmt.Errorf("%+v came after %+v", got, before))
+		}
+	})
+}
+
+// The new holder used to go back to the watermark of the range's last step, however long ago that was.
+func TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands(t *testing.T) {
+	for lead := time.Duration(0); lead <= 600*ms; lead += 200 * ms {
+		scenario(t, 1, func(s *shape) {
+			s.wildClocks, s.weather, s.sendEvery = false, world.Weather{}, time.Minute
+			s.cluster.Lease, s.cluster.MaxAge = 2*time.Second, time.Hour
+		}, func(r *run, east, _ *region) {
+			cell, _ := r.border()
+			id := cell.Range(r.shape.cluster.Ranges)
+			defer stopCoordinator(east, 0)()
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(25 * time.Second)
+			before := east.awaitPrice(cell)
+
+			east.swapReplicas(id)
+			r.pass(lead)
+			east.putRules(1, func() {}, &apiv1.Rule{Smoothing: new(0.5)})
+			if oldest := east.oldestPrice(cell, 5*time.Second); oldest >= 2000 {
+				r.fail(fmt.Errorf("with the policy %v after the plan, a watermark was %d ms old", lead, oldest))
+			}
+			if after := east.awaitPrice(cell); after.Epoch == before.Epoch || after.Value == before.Value {
+				r.fail(fmt.Errorf("no handover, or no smoothing: %+v came after %+v", after, before))
+			}
+		})
+	}
+}
+
+// A price that waited for its neighbours used to stand still, and policy after policy kept its watermark where the first had found it.
+func TestAPriceClimbsOnAndStaysFreshAsSmoothingComesAndGoes(t *testing.T) {
+	scenario(t, 1, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
+		cell, _ := r.border()
+		r.crowdOf(1000, east, cell, event.RideRequest, r.Now())
+		east.awaitPrice(cell)
+		for i := range uint64(12) {
+			east.putRules(1+2*i, func() {}, &apiv1.Rule{Smoothing: new(0.1 * float64(1-i%2))})
+			if oldest := east.oldestPrice(cell, 500*ms); oldest >= 1500 {
+				r.fail(fmt.Errorf("after %d policies, a watermark was %d ms old", i+1, oldest))
+			}
+		}
+		if got := east.awaitPrice(cell); got.Value < 35 {
+			r.fail(fmt.Errorf("in 6 s it has climbed only to %+v", got))
 		}
 	})
 }

@@ -49,9 +49,10 @@ const unsettled rule.Tenths = 0
 
 // premises is all that can make a step necessary, other than a change of a cell's counts or of its ring.
 type premises struct {
-	book   *rule.Book
-	zones  uint64
-	claims int
+	book    *rule.Book
+	earlier int // books
+	zones   uint64
+	claims  int
 }
 
 // inFlight reports whether a step that was made from this Board may yet be committed.

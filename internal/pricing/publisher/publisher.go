@@ -65,8 +65,7 @@ type Publisher struct {
 	candidacy   lease.Candidacy // as last sent
 	candidacyAt time.Duration
 
-	books   atomic.Pointer[books]
-	through atomic.Int64 // of the current book
+	books atomic.Pointer[books] // as of the last tick
 
 	failures atomic.Uint64 // of formulas
 
@@ -133,6 +132,7 @@ func (p *Publisher) tick() {
 		p.stalledAt = uptime
 	}
 	p.ticks, p.tickedAt = p.ticks+1, uptime
+	p.turnBooks(uptime)
 	candidacy, drafts := lease.Candidacy{}, make([]draft, p.Cluster.Shards)
 	for id := range event.Range(p.Cluster.Ranges) {
 		p.with(id, func(r *priced, locked replica.Locked) {

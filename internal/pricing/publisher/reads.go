@@ -31,32 +31,29 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	r := locked.Prices().(*priced)
 	tenure := p.Leases.Tenure(id, r.load)
 	zoneTerm, owned := p.owns(cell.Zone(), tenure)
-	book, through := p.Rules.Current()
+	books := p.latestBooks()
 	switch {
 	case zoneTerm.Owner() != p.region:
 		return board.Publication{}, errNotOwner
-	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || book == nil:
+	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
 		return board.Publication{}, errNoLease
 	}
 
-	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), through)}
-	c, terms, ring := &window.Change{Cell: cell}, book.For(cell), r.Rings.Of(cell)
+	edition, terms := books.of(cell)
+	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), edition.through)}
+	c, ring := &window.Change{Cell: cell}, r.Rings.Of(cell)
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)
 	own, neighbours := terms.Own(&in), ring.Neighbours(cell)
 	target, heldBy := terms.Target(own, neighbours)
-	rightUpTo, waits := p.unheard(cell, book, terms)
-	if waits { // the target lacks the neighbours, so it means nothing that the price is on it
-		out.Watermark = min(out.Watermark, rightUpTo)
-	}
 	if out.Published == 0 {
-		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), book.Version
+		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), edition.Version
 		out.Receipt = terms.Receipt(&in, own, neighbours)
 	}
 	switch {
-	case !waits && out.Value == target && out.Published == 0:
+	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
-	case !waits && out.Value == terms.Goal(out.Value, target):
+	case out.Value == terms.Goal(out.Value, target):
 	case r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy:
 		out.Watermark = min(out.Watermark, r.checkedAt)
 	default: // the holder's first step is a moment away, and spares the reader a partial answer

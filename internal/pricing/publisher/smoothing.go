@@ -1,15 +1,11 @@
 package publisher
 
 import (
-	"slices"
-	"time"
-
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A cell's neighbours lie in other ranges. So a step also announces the own targets that have changed, as
@@ -33,48 +29,6 @@ func (r *priced) Hear(notices feed.Notices) {
 			r.stirred = append(r.stirred, n.Cell)
 		}
 	}
-}
-
-// books is the one that the last step went by, and those before it that are too recent for its announcements to have come round.
-// It is never changed.
-type books struct {
-	current *rule.Book
-	earlier []replaced // the oldest first
-}
-
-type replaced struct {
-	*rule.Book
-	through event.Millis // when it was last known to be in force
-	until   time.Duration
-}
-
-// noteBook is called before each step. Other holders learn of a book within a round of
-// the feed, announce at their next tick, and that takes a commit and a round to come here.
-func (p *Publisher) noteBook(book *rule.Book, through event.Millis) {
-	now, b := p.env.Uptime(), *p.books.Load()
-	if b.current != book || len(b.earlier) > 0 && b.earlier[0].until <= now {
-		earlier := slices.DeleteFunc(slices.Clone(b.earlier), func(r replaced) bool { return r.until <= now })
-		if b.current != book && b.current != nil && book.Smooths {
-			earlier = append(earlier, replaced{b.current, event.Millis(p.through.Load()), now + 2*p.round + span(board.Tick+timing.Lagging)})
-		}
-		p.books.Store(&books{book, earlier})
-	}
-	p.through.Store(int64(through))
-}
-
-// unheard reports whether a cell's smoothing is so new that its ring may still be empty. Its price then waits, and is
-// right only up to the time returned, by the book before. It may be called from any goroutine.
-func (p *Publisher) unheard(cell event.Cell, book *rule.Book, terms rule.Terms) (rightUpTo event.Millis, _ bool) {
-	if terms.Smoothing == 0 {
-		return 0, false
-	}
-	through, b := event.Millis(p.through.Load()), p.books.Load()
-	for _, r := range b.earlier {
-		if r.For(cell).Smoothing == 0 {
-			return r.through, true
-		}
-	}
-	return through, b.current != book && b.current != nil && b.current.For(cell).Smoothing == 0
 }
 
 // ageRings has the holder repeat its announcements, and look at the cells that have lost one.

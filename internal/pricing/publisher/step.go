@@ -20,24 +20,22 @@ import (
 // A step is never sent again. If the last is still in flight, a new one is made from the
 // same prices and under the same seq, and the leader lets in whichever comes first.
 func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, d *draft) {
-	book, through := p.Rules.Current()
-	if book == nil {
-		return
-	} else if p.noteBook(book, through); tenure.Term == 0 || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
+	books := p.books.Load()
+	if books.Book == nil || tenure.Term == 0 || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
 	}
 	s := &p.step
-	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), through), Published: s.Published[:0]}
+	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.leastThrough()), Published: s.Published[:0]}
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
 		s.Claim = own
 	}
-	if now := (premises{book, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
+	if now := (premises{books.Book, len(books.earlier), tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
-		locked.Windows().WatchRides(book.Reads&rule.Rides != 0)
-		locked.Windows().WatchFreeDrivers(book.Reads.Has(rule.FreeDrivers))
+		locked.Windows().WatchRides(books.reads()&rule.Rides != 0)
+		locked.Windows().WatchFreeDrivers(books.reads().Has(rule.FreeDrivers))
 	}
 	p.move(s, r, locked.Windows(), tenure)
 	if s.Claims() {
@@ -128,7 +126,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				off = p.announce(r, a, &ring)
 			}
 			if a.owned {
-				off = p.approach(s, r, windows, a, ring.Neighbours(a.Cell), now) || off
+				off = approach(s, r, windows, a, ring.Neighbours(a.Cell), now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
 				r.repeat(windows, a.Change)
@@ -141,18 +139,15 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 }
 
 // approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.
-func (p *Publisher) approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, now event.Millis) (off bool) {
+func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, now event.Millis) (off bool) {
 	q := r.Quote(a.Cell)
 	target, heldBy := a.terms.Target(a.own, neighbours)
 	goal := a.terms.Goal(q.Value, target)
-	if rightUpTo, waits := p.unheard(a.Cell, r.premises.book, a.terms); waits { // though a ceiling acts at once
-		goal, heldBy, neighbours = min(q.Value, a.terms.Ceiling), 0, rule.Unheard
-		s.Watermark = min(s.Watermark, rightUpTo, cmp.Or(r.checkedAt, rightUpTo)) // it may have been on its way somewhere
-	} else if goal == q.Value {
+	if goal == q.Value {
 		return false
 	}
 	if next, moved := q.Toward(goal, a.terms, now); moved {
-		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), r.premises.book.Version
+		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), a.policy
 		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
 			next.Cap = a.terms.Cap
 		}
@@ -166,6 +161,7 @@ func (p *Publisher) approach(s *board.Step, r *priced, windows *window.Range, a 
 type aim struct {
 	*window.Change
 	terms    rule.Terms
+	policy   uint64 // the version that terms are from
 	own      rule.Tenths
 	zoneTerm zone.Term
 	owned    bool
@@ -177,10 +173,11 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 		r.settled = append(r.settled, unsettled)
 	}
 	p.aims = p.aims[:0]
-	announcing := r.announcing()
+	books, announcing := p.books.Load(), r.announcing()
 	for i := range changes {
 		c := &changes[i]
-		terms, own := r.premises.book.For(c.Cell), rule.Par
+		edition, terms := books.of(c.Cell)
+		own := rule.Par
 		if terms.Formula == nil {
 			own = terms.Ratio(terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers))
 		} else if announcing || p.prices(c.Cell, tenure) { // else the formula is spared
@@ -193,7 +190,7 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 			continue
 		}
 		if zoneTerm, owned := p.owns(c.Cell.Zone(), tenure); owned || announcing {
-			p.aims = append(p.aims, aim{c, terms, own, zoneTerm, owned})
+			p.aims = append(p.aims, aim{c, terms, edition.Version, own, zoneTerm, owned})
 		} else {
 			r.settle(c.Slot, own)
 		}

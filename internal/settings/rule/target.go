@@ -77,9 +77,6 @@ type Mean uint32
 
 const meanParts = 30
 
-// Unheard is the Mean of neighbours whose targets are not known yet.
-const Unheard Mean = 0
-
 // MeanOf divides a sum of n targets.
 func MeanOf(sum Tenths, n int) Mean { return Mean(sum) * Mean(meanParts/n) }
 

@@ -33,8 +33,7 @@ func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
 	if t.formula != "" || t.smoothing != 0 {
 		want.OwnTarget = float64(own) / 10
 	}
-	// A drop to a ceiling doesn't wait for the neighbours to be heard.
-	if dropped := got.Multiplier < got.Previous && (got.Cap != "" || tenths(got.Multiplier) == t.max); t.smoothing != 0 && (!dropped || in.NeighboursTarget != 0) {
+	if t.smoothing != 0 {
 		want.NeighboursTarget = max(in.NeighboursTarget, 1)
 	}
 	return t.blend(own, sumOf(in.NeighboursTarget)), in == want
