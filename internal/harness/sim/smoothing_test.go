@@ -149,6 +149,49 @@ func TestTurningSmoothingOnMovesNoPriceAmidAnEvenSurge(t *testing.T) {
 	})
 }
 
+// The wait for the neighbours used to end by the clock, whether or not they had been heard.
+func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
+	for name, trouble := range map[string]func(r *run, east, west *region, holder string){
+		"another holder is frozen": func(r *run, east, west *region, holder string) {
+			for _, n := range east.nodes {
+				if n.Name != holder {
+					n.Freeze(1800 * ms)
+					break
+				}
+			}
+			west.smooth()
+		},
+		"the region is down": func(r *run, east, west *region, _ string) {
+			for _, n := range east.nodes {
+				n.Kill()
+			}
+			west.smooth()
+			for _, n := range east.nodes {
+				n.start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, west *region) {
+				centre, _ := r.border()
+				for _, cell := range around(centre, 1) {
+					r.crowd(east, cell, event.RideRequest)
+					r.pass(10 * ms)
+				}
+				r.pass(15 * time.Second)
+				before := east.awaitPrice(centre)
+				trouble(r, east, west, east.holders(centre.Range(r.shape.cluster.Ranges))[0])
+				r.await(r.unhealthy)
+				r.pass(10 * time.Second)
+				r.fail(r.unsmoothed(around(centre, 2)))
+				if got := east.awaitPrice(centre); got.Quote != before.Quote {
+					r.fail(fmt.Errorf("%+v came after %+v", got, before))
+				}
+			})
+		})
+	}
+}
+
 // The new holder used to go back to the watermark of the range's last step, however long ago that was.
 func TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands(t *testing.T) {
 	for lead := time.Duration(0); lead <= 600*ms; lead += 200 * ms {

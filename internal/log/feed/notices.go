@@ -18,6 +18,19 @@ type Notice struct {
 
 const noticeBytes = 11
 
+// everySide marks a Notice that is for every range. Its Cell is then a policy's version, and its Word a range.
+const everySide = grid.Sides + 1
+
+// Complete is the Notice by which a range tells all others that it has said everything that a policy calls for.
+func Complete(r event.Range, policy uint64) Notice {
+	return Notice{event.Cell(policy), everySide, uint16(r)}
+}
+
+// Completes returns the arguments of Complete, if that made n.
+func (n Notice) Completes() (r event.Range, policy uint64, ok bool) {
+	return event.Range(n.Word), uint64(n.Cell), n.Side == everySide
+}
+
 // Append packs n.
 func (n Notice) Append(packed []byte) []byte {
 	return binary.LittleEndian.AppendUint16(append(binary.LittleEndian.AppendUint64(packed, uint64(n.Cell)), byte(n.Side)), n.Word)
@@ -52,18 +65,27 @@ func (s *Server) address(entry *split, only []bool) {
 	}
 	entry.notices = make([]Notices, s.cluster.Ranges)
 	usual := (grid.Sides*bytes/noticeBytes/s.cluster.Ranges*5/4 + 2) * noticeBytes
+	give := func(r event.Range, n Notice) {
+		if only == nil || only[r] {
+			if entry.notices[r] == nil {
+				entry.notices[r] = slices.Grow(entry.notices[r], usual)
+			}
+			entry.notices[r] = n.Append(entry.notices[r])
+		}
+	}
 	for _, step := range entry.steps {
 		if event.Region(step.Region) != s.env.Self().Region {
 			continue
 		}
 		for n := range Notices(step.Notices).All {
-			for neighbour, side := range grid.Neighbours(n.Cell) {
-				if r := neighbour.Range(s.cluster.Ranges); only == nil || only[r] {
-					if entry.notices[r] == nil {
-						entry.notices[r] = slices.Grow(entry.notices[r], usual)
-					}
-					entry.notices[r] = Notice{neighbour, side, n.Word}.Append(entry.notices[r])
+			if n.Side == everySide {
+				for r := range event.Range(s.cluster.Ranges) {
+					give(r, n)
 				}
+				continue
+			}
+			for neighbour, side := range grid.Neighbours(n.Cell) {
+				give(neighbour.Range(s.cluster.Ranges), Notice{neighbour, side, n.Word})
 			}
 		}
 	}

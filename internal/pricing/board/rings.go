@@ -18,6 +18,8 @@ import (
 type Rings struct {
 	region event.Region
 	table[ringEntry]
+	policies []uint64 // by range: the version of the last under which it has announced all its targets
+	least    uint64   // of policies
 }
 
 type ringEntry struct {
@@ -38,9 +40,9 @@ const (
 
 func (a announced) target() rule.Tenths { return rule.Par + rule.Tenths(a%oneAge) }
 
-// Own returns the cell's own target, and whether it is due to be repeated.
-func (r *Ring) Own() (_ rule.Tenths, due bool) {
-	return r[grid.Centre].target(), r[grid.Centre] >= oneAge
+// Own returns the cell's own target, and how many Ages it has seen, up to two.
+func (r *Ring) Own() (_ rule.Tenths, ages int) {
+	return r[grid.Centre].target(), int(r[grid.Centre] / oneAge)
 }
 
 // Neighbours returns the mean of the others.
@@ -85,6 +87,26 @@ func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, i
 	return was, e.Ring
 }
 
+// Complete notes that one of so many ranges has announced all its targets under a policy.
+func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
+	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
+	if int(r) < ranges && t.policies[r] != policy {
+		t.policies[r] = policy
+		t.least = slices.Min(t.policies)
+	}
+}
+
+// CompleteFor returns the policy that Complete last noted for a range, or zero.
+func (t *Rings) CompleteFor(r event.Range) uint64 {
+	if int(r) >= len(t.policies) {
+		return 0
+	}
+	return t.policies[r]
+}
+
+// CompleteForAll returns the lowest CompleteFor.
+func (t *Rings) CompleteForAll() uint64 { return t.least }
+
 // Age returns the cells whose own targets are now due, or for which a neighbour's has lapsed.
 func (t *Rings) Age() (stirred []event.Cell) {
 	t.drop(func(e *ringEntry) bool {
@@ -101,7 +123,7 @@ func (r *Ring) age() (stirred bool) {
 		switch {
 		case a == 0:
 		case grid.Side(side) == grid.Centre:
-			r[side], stirred = a|oneAge, true
+			r[side], stirred = a%oneAge+min(a/oneAge+1, 2)*oneAge, true
 		case a+oneAge >= lapsed:
 			r[side], stirred = 0, true
 		default:
@@ -113,9 +135,9 @@ func (r *Ring) age() (stirred bool) {
 
 // snapshot quickly copies them, and returns what encodes that copy without the lock.
 func (t *Rings) snapshot() (encode func() *boardpb.Rings) {
-	entries, region := slices.Clone(t.entries), t.region
+	entries, policies, region := slices.Clone(t.entries), slices.Clone(t.policies), t.region
 	return func() *boardpb.Rings {
-		if len(entries) == 0 {
+		if len(entries)+len(policies) == 0 {
 			return nil
 		}
 		const usualBytes = 10
@@ -125,7 +147,7 @@ func (t *Rings) snapshot() (encode func() *boardpb.Rings) {
 				rows = e.append(binary.LittleEndian.AppendUint64(rows, uint64(e.cell)))
 			}
 		}
-		return &boardpb.Rings{Region: uint32(region), Rows: rows}
+		return &boardpb.Rings{Region: uint32(region), Rows: rows, Policies: policies}
 	}
 }
 
@@ -142,7 +164,10 @@ func (r *Ring) append(row []byte) []byte {
 }
 
 func (t *Rings) restore(pb *boardpb.Rings) error {
-	*t = Rings{region: event.Region(pb.GetRegion())}
+	*t = Rings{region: event.Region(pb.GetRegion()), policies: pb.GetPolicies()}
+	if len(t.policies) > 0 {
+		t.least = slices.Min(t.policies)
+	}
 	const cellBytes = 8
 	for rows := pb.GetRows(); len(rows) > 0; {
 		if len(rows) <= cellBytes {

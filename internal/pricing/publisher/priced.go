@@ -21,6 +21,7 @@ type priced struct {
 	history *history.History
 	stored  *snapshot // nil until there is one
 	region  event.Region
+	ranges  int // in the region
 	logger  *slog.Logger
 
 	load   uint64 // its name in bids; zero until the first tick
@@ -35,7 +36,8 @@ type holding struct {
 	term              uint64
 	proposed, applied uint64 // the seq of the last step
 
-	checked bool // it has completed a step, or a look that found nothing to change
+	checked  bool // it has completed a step, or a look that found nothing to change
+	declared bool // it has proposed a feed.Complete since the rings last aged
 
 	// settled has, by slot, an own target for which the cell needs no step, or unsettled.
 	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.
@@ -50,7 +52,8 @@ const unsettled rule.Tenths = 0
 // premises is all that can make a step necessary, other than a change of a cell's counts or of its ring.
 type premises struct {
 	book    *rule.Book
-	earlier int // books
+	earlier int // editions
+	unready bool
 	zones   uint64
 	claims  int
 }
@@ -78,10 +81,12 @@ func (r *priced) Apply(step *leasepb.Step) {
 		own := feed.Notices(step.Notices)
 		r.Rings.Prefetch(own.Len(), func(i int) event.Cell { return own.At(i).Cell })
 		for n := range own.All {
-			r.Rings.Set(n.Cell, grid.Centre, rule.Tenths(n.Word))
+			if n.Side == grid.Centre {
+				r.Rings.Set(n.Cell, grid.Centre, rule.Tenths(n.Word))
+			}
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {
-			r.applied, r.checked = step.Seq, true
+			r.applied, r.checked = step.Seq, !r.premises.unready
 		}
 	}
 	parsed.Restated, parsed.Carried = nil, nil

@@ -132,7 +132,7 @@ func (p *Publisher) tick() {
 		p.stalledAt = uptime
 	}
 	p.ticks, p.tickedAt = p.ticks+1, uptime
-	p.turnBooks(uptime)
+	books, needed := p.latestBooks(), 0
 	candidacy, drafts := lease.Candidacy{}, make([]draft, p.Cluster.Shards)
 	for id := range event.Range(p.Cluster.Ranges) {
 		p.with(id, func(r *priced, locked replica.Locked) {
@@ -146,9 +146,13 @@ func (p *Publisher) tick() {
 			if (p.ticks+int(id))%forgetTicks == forgetTicks/2 {
 				r.ageRings()
 			}
-			p.draft(id, r, locked, tenure, &drafts[id.LeaseShard(len(drafts))])
+			own := books.neededBy(r)
+			needed = max(needed, len(own.earlier))
+			p.draft(id, r, locked, tenure, &own, &drafts[id.LeaseShard(len(drafts))])
 		})
 	}
+	books.earlier = books.earlier[len(books.earlier)-needed:]
+	p.books.Store(&books)
 	for s := range drafts {
 		p.propose(event.Shard(s), &drafts[s])
 	}

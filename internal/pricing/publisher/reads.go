@@ -31,11 +31,11 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	r := locked.Prices().(*priced)
 	tenure := p.Leases.Tenure(id, r.load)
 	zoneTerm, owned := p.owns(cell.Zone(), tenure)
-	books := p.latestBooks()
+	books := p.latestBooks().neededBy(r)
 	switch {
 	case zoneTerm.Owner() != p.region:
 		return board.Publication{}, errNotOwner
-	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
+	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.unready:
 		return board.Publication{}, errNoLease
 	}
 

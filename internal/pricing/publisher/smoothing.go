@@ -17,6 +17,10 @@ import (
 func (r *priced) Hear(notices feed.Notices) {
 	r.Rings.Prefetch(notices.Len(), func(i int) event.Cell { return notices.At(i).Cell })
 	for n := range notices.All {
+		if from, policy, ok := n.Completes(); ok {
+			r.Rings.Complete(from, r.ranges, policy)
+			continue
+		}
 		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))
 		if r.premises.book == nil { // it isn't the holder, or has yet to look at every cell
 			continue
@@ -34,7 +38,7 @@ func (r *priced) Hear(notices feed.Notices) {
 // ageRings has the holder repeat its announcements, and look at the cells that have lost one.
 func (r *priced) ageRings() {
 	if stirred := r.Rings.Age(); r.premises.book != nil {
-		r.stirred = append(r.stirred, stirred...)
+		r.stirred, r.declared = append(r.stirred, stirred...), false
 	}
 }
 
@@ -42,20 +46,31 @@ func (r *priced) ageRings() {
 func (r *priced) announcing() bool { return r.premises.book.Smooths || r.Rings.Len() > 0 }
 
 // announce adds a cell's own target to the step, and reports whether it had to. One that has failed stays as it was.
+// One that no longer concerns anybody is withdrawn only after a whole Age, since a neighbour may be late to hear of the policy.
 func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring) bool {
-	said, due := ring.Own()
+	said, ages := ring.Own()
 	target := a.own
 	if target == rule.Failed {
 		target = said
 	}
-	if target != rule.Par && !concernsSmoothing(r.premises.book, a) {
-		target = rule.Par
-	}
-	if target == said && !due {
+	if target == said && ages == 0 {
 		return false
+	}
+	if !concernsSmoothing(r.premises.book, a) {
+		if target = rule.Par; ages < 2 {
+			return false
+		}
 	}
 	p.notices = feed.Notice{Cell: a.Cell, Word: uint16(target)}.Append(p.notices)
 	return true
+}
+
+// declare ends a step's notices by saying that they are complete, until that has come back by the feed.
+// Each holder says so again now and then, in case an override has lost it.
+func (p *Publisher) declare(id event.Range, r *priced) {
+	if book := r.premises.book; book.Smooths && (!r.declared || r.Rings.CompleteFor(id) != book.Version) {
+		p.notices, r.declared = feed.Complete(id, book.Version).Append(p.notices), true
+	}
 }
 
 func concernsSmoothing(book *rule.Book, a *aim) bool {

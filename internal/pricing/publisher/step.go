@@ -19,32 +19,35 @@ import (
 //
 // A step is never sent again. If the last is still in flight, a new one is made from the
 // same prices and under the same seq, and the leader lets in whichever comes first.
-func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, d *draft) {
-	books := p.books.Load()
+func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, d *draft) {
 	if books.Book == nil || tenure.Term == 0 || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
 	}
 	s := &p.step
-	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.leastThrough()), Published: s.Published[:0]}
+	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
+	if books.unready {
+		s.Watermark = r.checkedAt
+	}
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
 		s.Claim = own
 	}
-	if now := (premises{books.Book, len(books.earlier), tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
+	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
 		locked.Windows().WatchRides(books.reads()&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.reads().Has(rule.FreeDrivers))
 	}
-	p.move(s, r, locked.Windows(), tenure)
+	p.move(s, r, locked.Windows(), tenure, books)
+	p.declare(id, r)
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
 	if len(s.Published)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
-		r.checked, r.checkedAt = true, s.Watermark
+		r.checked, r.checkedAt = !books.unready, s.Watermark
 		return
 	}
 	if d.Proposal == nil {
@@ -108,12 +111,12 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 }
 
 // move fills in the publications of the cells that are off their targets, and the notices.
-func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure) {
+func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books) {
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
 	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
 	p.notices = p.notices[:0]
 	r.changes(windows, func(changes []window.Change) {
-		aims := p.aim(r, windows, changes, tenure)
+		aims := p.aim(r, windows, changes, tenure, books)
 		cell := func(i int) event.Cell { return aims[i].Cell }
 		r.Prefetch(len(aims), cell)
 		r.Rings.Prefetch(len(aims), cell)
@@ -125,7 +128,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				ring = r.Rings.Of(a.Cell)
 				off = p.announce(r, a, &ring)
 			}
-			if a.owned {
+			if a.owned && !books.unready {
 				off = approach(s, r, windows, a, ring.Neighbours(a.Cell), now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
@@ -168,12 +171,12 @@ type aim struct {
 }
 
 // aim returns the changed cells that may need a step. They are valid until the next call.
-func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Change, tenure lease.Tenure) []aim {
+func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Change, tenure lease.Tenure, books *books) []aim {
 	for len(r.settled) <= int(changes[len(changes)-1].Slot) {
 		r.settled = append(r.settled, unsettled)
 	}
 	p.aims = p.aims[:0]
-	books, announcing := p.books.Load(), r.announcing()
+	announcing := r.announcing()
 	for i := range changes {
 		c := &changes[i]
 		edition, terms := books.of(c.Cell)

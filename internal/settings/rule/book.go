@@ -150,13 +150,24 @@ func (t *trie) find(cell event.Cell) match {
 
 // For returns the terms of a cell.
 func (b *Book) For(cell event.Cell) Terms {
+	m := b.find(cell)
+	return b.terms(&b.rules[m.rule], m)
+}
+
+// Capped returns a cell's terms by b's caps, and a rule from elsewhere.
+func (b *Book) Capped(cell event.Cell, r *Rule) Terms { return b.terms(r, b.find(cell)) }
+
+func (b *Book) find(cell event.Cell) match {
 	m := b.forAll.find(cell)
 	if len(b.byProduct) > 0 {
 		if own := b.byProduct[cell.Product()]; own != nil {
 			m = m.with(own.find(cell))
 		}
 	}
-	r := &b.rules[m.rule]
+	return m
+}
+
+func (b *Book) terms(r *Rule, m match) Terms {
 	if m.ceiling < r.Max {
 		return Terms{r, m.ceiling, b.caps[m.cap]}
 	}

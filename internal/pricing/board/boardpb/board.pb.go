@@ -304,9 +304,11 @@ func (x *Board) GetRings() *Rings {
 
 // The own targets that a region has announced for a range's cells, and for their neighbours.
 type Rings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
-	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Rows   []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// By range: the version of the last policy under which it has announced all its targets.
+	Policies      []uint64 `protobuf:"varint,3,rep,packed,name=policies,proto3" json:"policies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *Rings) GetRegion() uint32 {
 func (x *Rings) GetRows() []byte {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *Rings) GetPolicies() []uint64 {
+	if x != nil {
+		return x.Policies
 	}
 	return nil
 }
@@ -438,10 +447,11 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x1a7\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"3\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"O\n" +
 	"\x05Rings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\fR\x04rowsB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1a\n" +
+	"\bpolicies\x18\x03 \x03(\x04R\bpoliciesB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
 
 var (
 	file_twinsurge_board_board_proto_rawDescOnce sync.Once
