@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"google.golang.org/protobuf/proto"
 
@@ -61,17 +62,30 @@ func TestKafkaSourceRate(t *testing.T) {
 	for range records / each {
 		p.ledger.record(ack{}, p.produceSound(randomBatch(each, cells...)))
 	}
-	start, source := time.Now(), p.connector("source", "rides", "--region", east)
+	start, nodesBefore := time.Now(), p.nodeSeconds()
+	source := p.connector("source", "rides", "--region", east)
 	eventually(t, "the source has read the topic", func() error {
 		offsets, ends := p.broker.committed("twinsurge-east", "rides")
 		return unless(offsets == ends, "it is at %d of %d", offsets, ends)
 	})
-	took := time.Since(start)
+	took, nodes := time.Since(start), p.nodeSeconds()-nodesBefore
 	must(t, source.Process.Signal(syscall.SIGTERM))
 	must(t, source.Wait())
 	cpu := source.ProcessState.UserTime() + source.ProcessState.SystemTime()
-	t.Logf("%.0f records a second, and %.0f for each CPU-second of the source", records/took.Seconds(), records/cpu.Seconds())
+	t.Logf("%.0f records a second; for each CPU-second, %.0f of the source and %.0f of the nodes", records/took.Seconds(), records/cpu.Seconds(), records/nodes)
 	p.settle("rides", 0, "twinsurge-east")
+}
+
+// nodeSeconds returns the CPU time that the nodes have used so far.
+func (p *pipeline) nodeSeconds() (seconds float64) {
+	for _, node := range p.Nodes() {
+		process, err := procfs.NewProc(node.PID)
+		must(p.t, err)
+		stat, err := process.Stat()
+		must(p.t, err)
+		seconds += stat.CPUTime()
+	}
+	return seconds
 }
 
 func (p *pipeline) produceSound(b batch) batch {
