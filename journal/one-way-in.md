@@ -90,7 +90,23 @@ But [they do at scale 0.3 with reads](cost-of-an-event.md#the-tricks-that-gained
 **Express** doesn't show against the streams at the full load, but it does below. On the Xeon, scale 0.1 took 0.97 and 0.96 cores against 0.99 and 1.02, side by side; scale 0.3 took 1.86 and 1.84 against 2.15 and 2.36, in turn.
 Nodes also forward reads by it, and giving up a call closes its connection, where a stream would need its own way to notice a cut. The trial's stream client had none. It is a close call.
 
-For the same reason the Kafka source stays with the Go client, which packs and routes, and doesn't use the streams. Python does, and gains nothing itself: the interpreter is its limit.
+Python uses the streams, and gains nothing itself: the interpreter is its limit.
+
+## The Kafka source on a stream
+
+[This patch](kafka-streams-trial.patch) sends the source's records on one public stream to one node, with the events spelled out (`TRIAL=plain`) or packed (`TRIAL=packed`).
+`TestKafkaSourceRate` read 3 million JSON records in each way in turn, three times, on nine cores that were busy with other work. Every recount was right. The figures are thousands of records:
+
+| | a second | for each CPU-second of the source | of the nodes |
+|---|---|---|---|
+| The Go client | 164, 134, 148 | 326, 260, 285 | 492, 327, 412 |
+| A stream | 147, 164, 173 | 282, 264, 269 | 398, 401, 442 |
+| A stream, packed | 155, 173, 155 | 301, 245, 303 | 464, 443, 430 |
+
+The ways differ by less than equal runs do. A stream saves the cost of a request, and a source that is busy has thousands of records in each.
+
+So **the source stays with the Go client**. On a stream it would need a second way to fail over: the trial's waits 6 s for a frozen node, where the client waits 0.3, and never turns to the twin.
+What that gives up is a cluster behind one address, since the client must reach the URLs that the nodes advertise.
 
 ## An idle cluster
 
