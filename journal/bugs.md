@@ -55,6 +55,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/window | A range whose repeats came to more than 2M events in one checkpoint wrote one that passed verification but could never be loaded, and the log was trimmed behind it. | review | d1e8286 |
 | log/quorum | An operator's word to abandon a node still stood after that node had rejoined. When another then lost its disk, the third elected itself without asking it, and acknowledged events were lost. | simulator, seed 2319 | `TestAnAbandonedReplicaThatHasRejoinedIsWaitedForAgain` |
 | state/checkpoint | In a rebuild, a keeper's checkpoint of the old log was too early to replace what the replicas had fetched, yet hid the twin's newer ones from them. The rebuild never ended. | simulator, seeds 633 and 86615 | `TestARebuildPassesOverAKeepersCheckpointOfTheOldLog` |
+| cluster/health | A rebuild was started over when one log had opened and another was about to. That one was passed over, and then opened, so no checkpoint of the twin's suited both. Status said to wait, for ever. | simulator, seed 42361 | `TestARebuildThatLeftALogOpenBeginsAgain`; [why so](overrides.md#a-rebuild-that-cannot-end) |
 
 ## Prices
 

@@ -21,6 +21,22 @@ deliberately not committed. As a phase of the log it needed a way back for a cut
 
 It is the operator's decision, and not automatic, because the region serves nothing while it is refilled.
 
+## A rebuild that cannot end
+
+A range goes on from a checkpoint of the twin's only if every log can: one that is being refilled takes any from after its start, and one that has opened only those from before it did.
+In seed 42361 the first log of a rebuild had opened, and the second waited for its twin, which had no leader. A greeting that had straggled for seconds made the second say `refused`, so status asked for a rebuild again.
+The first log started over. The second had nothing to give up, so it was passed over, and it opened a moment after the first had begun to be refilled. No checkpoint suited both.
+
+| option | |
+|---|---|
+| A log that is being refilled refuses to drain | No log would start over beside it. But one whose twin has really disowned it never opens, and would hold up the cure. Not built. |
+| It starts over with the others | An order that reaches only some logs leaves the same state. Not built. |
+| It opens only while its ranges have checkpoints | They are stranded only once the other log is being refilled, so that is a race. Not built. |
+| **Status sees the state, and asks for the rebuild again** | However it came about. The open log drains and starts over like any other, so nothing is lost, and no message or stored format changes. |
+
+The state is a log that is open, one that is being refilled, no range that runs, and one of which neither replica has anything to load. In a sound rebuild every range runs before the first log opens.
+A stale greeting can still make a log say `refused` until the next one comes. At worst that costs a second rebuild.
+
 ## The comparison
 
 An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show in the logs at all. So at first the digests alone decided, and the region

@@ -43,6 +43,34 @@ func (a *assessment) suspect(r event.Region) (most suspicion, overriddenMs int64
 	return overridden, overriddenMs
 }
 
+// checkRebuild finds a rebuild that can't end. A log opens only once every range runs. If another
+// starts over about then, the ranges need checkpoints of the twin's again, which an open log can't go on from.
+func (a *assessment) checkRebuild() {
+	open, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == "paired" })
+	refilled, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == "rebuilding" })
+	// One range's reports may be older than a log's, but not those of every range.
+	if open == nil || refilled == nil || slices.ContainsFunc(a.status.Ranges, runs) || !slices.ContainsFunc(a.status.Ranges, a.lacksCheckpoint) {
+		return
+	}
+	a.status.NeedsRebuild = true
+	a.add(unavailable, named+": opened before the other logs started over, so the rebuild can't end",
+		fmt.Sprintf("begin it again with `twinsurge region rebuild %s`", a.Region))
+}
+
+func runs(r *apiv1.RangeStatus) bool {
+	return slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" || c.State == "catching_up" })
+}
+
+// lacksCheckpoint reports whether each of a range's replicas says that it has nothing to load.
+func (a *assessment) lacksCheckpoint(r *apiv1.RangeStatus) bool {
+	for _, node := range a.Plan.Ranges[r.Range].Replicas {
+		if !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.Node == node && c.State == "fetching" }) {
+			return false
+		}
+	}
+	return true
+}
+
 // checkAgreement says what the logs and the digests have shown, and which region to rebuild if the two differ.
 func (a *assessment) checkAgreement() {
 	s, differ := a.status, ""

@@ -150,3 +150,28 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARebuildThatCannotEndIsBegunAgain(t *testing.T) {
+	for _, c := range []struct {
+		first    string    // the second log is being refilled
+		replicas [2]string // of the first range
+		second   string    // both replicas of the second range
+		again    bool
+	}{
+		{"paired", [2]string{"fetching", "fetching"}, "loading", true},
+		{"rebuilding", [2]string{"fetching", "fetching"}, "fetching", false},
+		{"paired", [2]string{"fetching", "fetching"}, "catching_up", false},
+		{"paired", [2]string{"fetching", "loading"}, "loading", false},
+	} {
+		f := healthy()
+		f.Plan.Shards, f.Plan.Ranges = slices.Repeat(f.Plan.Shards, 2), slices.Repeat(f.Plan.Ranges, 2)
+		f.Reports["a"].Shards = []*apiv1.ShardStatus{{Role: "leader", Pairing: c.first}, {Shard: 1, Role: "leader", Pairing: "rebuilding"}}
+		for i, node := range f.Plan.Ranges[0].Replicas {
+			f.Reports[node].Ranges = []*apiv1.RangeCopy{{State: c.replicas[i]}, {Range: 1, State: c.second}}
+		}
+		advises := func(p *apiv1.Problem) bool { return strings.Contains(p.NextStep, "region rebuild east") }
+		if s := Assess(f); s.NeedsRebuild != c.again || slices.ContainsFunc(s.Problems, advises) != c.again {
+			t.Errorf("%+v: needs_rebuild=%t, %v", c, s.NeedsRebuild, s.Problems)
+		}
+	}
+}

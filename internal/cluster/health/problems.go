@@ -39,6 +39,7 @@ func (a *assessment) findProblems() {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
 	} else {
 		a.checkLogs()
+		a.checkRebuild()
 		a.checkPairing()
 		a.checkAgreement()
 		a.checkWitness()

@@ -16,18 +16,19 @@ import (
 )
 
 var (
-	drainOrder     = &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}}
-	startOverOrder = &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}}
+	drainOrder       = &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}}
+	startOverOrder   = &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}}
+	rebuildTwinOrder = &shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}
 )
 
-// status is what the region tells an operator of its logs. It is nil without a plan.
+// status is what the region tells an operator of its logs and ranges. It is nil without a plan.
 func (g *region) status() *apiv1.Status {
 	if g.plan == nil {
 		return nil
 	}
 	reports := map[string]*clusterpb.Report{}
 	for _, n := range g.nodes {
-		reports[n.Name] = &clusterpb.Report{Shards: n.shards()}
+		reports[n.Name] = &clusterpb.Report{Shards: n.shards(), Ranges: n.ranges()}
 	}
 	return health.Assess(health.Facts{Region: g.id, Plan: g.plan, Reports: reports})
 }
@@ -62,7 +63,7 @@ func (g *region) attendRebuild() {
 	case !status.GetNeedsRebuild() || g.spared:
 	case operator.Emptied(status):
 		if !g.established {
-			g.twin().order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, g.wipeIfTold)
+			g.twin().order(rebuildTwinOrder, g.wipeIfTold)
 		}
 	case g.forfeited || g.startedOver:
 		g.startOver()

@@ -4,9 +4,12 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
 // abandonBehind has a region go on from the one log replica that missed the last while.
@@ -85,6 +88,32 @@ func TestARebuildInPlaceLosesNothing(t *testing.T) {
 				return nil
 			})
 		}
+	})
+}
+
+// Seed 42361. A log that is being refilled has no need to start over, but may open just after another has.
+// The twin's checkpoints are then too early for the one or too late for the other, and status said to wait.
+func TestARebuildThatLeftALogOpenBeginsAgain(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.cluster.Shards, s.sendEvery = 2, 40*ms }, func(r *run, east, west *region) {
+		// until repeats some orders until the first log is in that state, while the second stays open.
+		until := func(pairing string, order func()) {
+			r.await(func() error {
+				if logs := east.status().Shards; logs[0].Pairing != pairing || logs[1].Pairing != "paired" {
+					order()
+					return fmt.Errorf("the first log is %s, and the second %s", logs[0].Pairing, logs[1].Pairing)
+				}
+				return nil
+			})
+		}
+		east.established, east.startedOver, east.spared = false, true, true
+		until("refused", func() {
+			for _, n := range east.nodes {
+				n.Post(n.addr(actor.Log, 0), startOverOrder)
+				n.Post(n.addr(actor.Log, 0), drainOrder)
+			}
+		})
+		until("rebuilding", func() { west.order(rebuildTwinOrder, func(error) {}) })
+		east.spared = false
 	})
 }
 

@@ -98,3 +98,11 @@ func (n *server) shards() []*apiv1.ShardStatus {
 	}
 	return n.ShardStatus()
 }
+
+// ranges returns the status of the node's copies of ranges.
+func (n *server) ranges() []*apiv1.RangeCopy {
+	if !n.Running() {
+		return nil
+	}
+	return n.RangeStatus()
+}
