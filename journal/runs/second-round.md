@@ -17,7 +17,7 @@ For 1429, a zone's term that leaps past the second of a takeover's order now cou
 
 | commit | seed | minutes | faults | events | reads | violations |
 |---|---|--:|--:|--:|--:|---|
-| c36c8cf | 425718936 | 60 | 221 | 4,469,464 | 4,599,258 | **2**. A `price_stale`, answered by 67ab692. And a `stuck` zone move: its log waited for a node that had died while leaving, [as it should](faults.md#waits), and `chaos` starts that node only afterwards. |
+| c36c8cf | 425718936 | 60 | 221 | 4,469,464 | 4,599,258 | **2**. A `price_stale`, answered by 67ab692. And a `stuck` zone move: its log waited for a node that had died while leaving, [as it should](faults.md#waits), and `chaos` started that node only afterwards. [It no longer waits](../chaos.md#the-last-changes). |
 | c36c8cf, with a witness | 3893908031 | 60 | 211 | 4,461,160 | 4,767,607 | **1** `admission`, fixed in 47d42c5. |
 | 67ab692 | 425718936 | 30 | 110 | 2,285,912 | 2,391,892 | **23, open**: see below. |
 | 67ab692, with a witness | 3893908031 | 30 | 102 | 2,237,939 | 2,401,392 | 0 |

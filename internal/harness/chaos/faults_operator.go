@@ -69,14 +69,14 @@ func (n *nemesis) removeNode() (func() error, error) {
 	await := n.rescale(remove)
 	time.Sleep(after)
 	_ = n.cluster.Kill(node.Name) // It may have gone by then.
-	return func() error {
-		restarted := n.restartedBeside(node)
-		if !restarted && !n.filledBeside(node) {
-			return await()
+	removing, removed := context.WithCancel(context.Background())
+	n.attend = func() {
+		if restarted := n.restartedBeside(node); restarted || n.filledBeside(node) {
+			go n.reviveIfAwaited(removing, node, restarted)
 		}
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		go n.reviveIfAwaited(ctx, node, restarted)
+	}
+	return func() error {
+		defer removed()
 		return await()
 	}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
@@ -109,6 +110,8 @@ type nemesis struct {
 	busy     map[string]bool
 	filled   string // the node with a full disk, whose log replicas restart though its process doesn't
 	hold     time.Duration
+	// attend starts what an operator would do once only operations are left, which may all be waiting for it.
+	attend func()
 }
 
 func newNemesis(r *run, cluster *local.Cluster) *nemesis {
@@ -176,7 +179,7 @@ func (n *nemesis) shuffle() {
 func (n *nemesis) round(names []string) {
 	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return kinds[name].claims == theWitness })
 	n.drawn, n.region, n.alone, n.busy = names, record.Regions[n.random.IntN(2)], len(others) == 1, map[string]bool{}
-	n.hold, n.veterans, n.filled = n.between(time.Second, 9*time.Second), map[string]int{}, ""
+	n.hold, n.veterans, n.filled, n.attend = n.between(time.Second, 9*time.Second), map[string]int{}, "", func() {}
 	for _, node := range n.cluster.Nodes() {
 		n.veterans[node.Name] = node.PID
 	}
@@ -203,7 +206,11 @@ func (n *nemesis) round(names []string) {
 	time.Sleep(n.hold)
 	order := n.random.Perm(len(undos))
 	slices.SortStableFunc(order, func(i, j int) int { return lastIf(kinds[names[i]].operation) - lastIf(kinds[names[j]].operation) })
+	attend := sync.OnceFunc(n.attend)
 	for _, i := range order {
+		if kinds[names[i]].operation {
+			attend()
+		}
 		if err := undos[i](); err != nil {
 			n.fail(Stuck, "ending %s: %v", names[i], err)
 		}
