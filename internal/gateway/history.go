@@ -44,7 +44,7 @@ func (g *Gateway) scanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest
 // different amounts of it, so only the last one's "too old" is final.
 func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
 	q, err := g.parseRecall(req)
-	if err = cmp.Or(err, g.placed()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	visit := visitOf(ctx)

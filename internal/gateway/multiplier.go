@@ -47,9 +47,6 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 	}
 	q := g.quoteHere(cell)
 	if q.refused != nil {
-		if err := g.placed(); err != nil {
-			return nil, err
-		}
 		q = g.quote(ctx, []event.Cell{cell})[0]
 	}
 	if q.refused != nil {
@@ -64,9 +61,6 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 		return nil, err
 	}
 	if err := visitOf(ctx).hold(len(cells) * bytesPerQuote); err != nil {
-		return nil, err
-	}
-	if err := g.placed(); err != nil {
 		return nil, err
 	}
 	quotes, open := make([]quote, len(cells)), []int(nil)

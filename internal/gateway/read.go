@@ -112,9 +112,6 @@ var errNoReplica = refusal.New(refusal.Unavailable, "no replica of the cell's ra
 // read returns a reading for each cell: the first that is fresh and has
 // reached minWatermark, or else the freshest that the replicas have.
 func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
-	if err := g.placed(); err != nil {
-		return nil, err
-	}
 	start, now := time.Now(), g.Clock.Now()
 	good := func(r *replica.Reading) bool {
 		// The twin's watermark says nothing about the replica: in a cut it is old everywhere.

@@ -120,11 +120,13 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 // called once placed has returned nil.
 func (g *Gateway) placement(region event.Region) *placement { return &g.routing.Load()[region] }
 
-var errNoPlan = refusal.New(refusal.Unavailable, "this node has yet to join its region: try again, or ask another node")
+// ErrNoPlan refuses a request at a node that has no plan, and so may not have the cluster's settings.
+var ErrNoPlan = refusal.New(refusal.Unavailable, "this node has yet to join its region: try again, or ask another node")
 
+// placed is checked by the door, for all but the single calls of priority Control.
 func (g *Gateway) placed() error {
 	if g.routing.Load() == nil {
-		return errNoPlan
+		return ErrNoPlan
 	}
 	return nil
 }

@@ -57,9 +57,6 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if err != nil {
 		return nil, err
 	}
-	if err := g.placed(); err != nil {
-		return nil, err
-	}
 	return g.store(ctx, parts, len(req.Batches))
 }
 

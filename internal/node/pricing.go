@@ -68,8 +68,8 @@ func (p *pricing) ListPolicies(ctx context.Context, _ *connect.Request[apiv1.Lis
 
 func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*registerpb.Reply, error) {
 	request.By = string(gateway.Caller(ctx))
-	if p.node.view.Load() == nil { // so its settings may not be the cluster's
-		return nil, refusal.New(refusal.Unavailable, "this node has yet to join its region: try again, or ask another node")
+	if p.node.view.Load() == nil {
+		return nil, gateway.ErrNoPlan
 	}
 	if err := register.Check(request, p.node.Cluster); err != nil {
 		return nil, err

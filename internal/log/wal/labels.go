@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,28 +13,26 @@ import (
 
 // Labels returns the versions of the log's files in dir, and writes nothing. It
 // passes over a file that is too damaged to have one, or can't be read.
-func Labels(disk vfs.FS, dir string) (labels []format.Label) {
-	names, _ := disk.List(dir)
-	slices.Sort(names)
-	for _, name := range names {
+func Labels(disk vfs.FS, dir string) []format.Label {
+	return format.Labels(disk, dir, func(path string) []format.Label {
 		read := segmentLabel
-		if name == snapshotName {
+		if disk.PathBase(path) == snapshotName {
 			read = snapshotLabel
-		} else if !strings.HasSuffix(name, segmentSuffix) {
-			continue
+		} else if !strings.HasSuffix(path, segmentSuffix) {
+			return nil
 		}
-		path := disk.PathJoin(dir, name)
 		file, err := disk.Open(path)
 		if err != nil {
-			continue
+			return nil
 		}
-		if label, ok := read(file); ok {
-			label.Path = path
-			labels = append(labels, label)
+		defer file.Close()
+		label, ok := read(file)
+		if !ok {
+			return nil
 		}
-		file.Close()
-	}
-	return labels
+		label.Path = path
+		return []format.Label{label}
+	})
 }
 
 // versionIn returns the last byte of a file's magic, if the rest of it is right.

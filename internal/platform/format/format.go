@@ -9,6 +9,9 @@ package format
 import (
 	"fmt"
 	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Version numbers the layouts of one Format.
@@ -55,6 +58,16 @@ type Label struct {
 	Format  Format
 	Version Version
 	Proven  bool // a checksum covers the version and is right, so damage can't explain it
+}
+
+// Labels gathers what read finds in each of a directory's files, in order of name.
+func Labels(disk vfs.FS, dir string, read func(path string) []Label) (labels []Label) {
+	names, _ := disk.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		labels = append(labels, read(disk.PathJoin(dir, name))...)
+	}
+	return labels
 }
 
 // UnknownError is the refusal of a file whose version this program doesn't read.

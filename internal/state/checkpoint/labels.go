@@ -13,18 +13,16 @@ import (
 
 // Labels returns the versions of the packs and catalogs in dir, and of the pieces that those
 // list. It writes nothing, and passes over a file that is too damaged to have one.
-func Labels(fs vfs.FS, dir string) (labels []format.Label) {
-	names, _ := fs.List(dir)
-	slices.Sort(names)
-	for _, name := range names {
-		switch path := fs.PathJoin(dir, name); {
-		case strings.HasSuffix(name, packSuffix):
-			labels = append(labels, sealLabel(fs, path, packMagic)...)
-		case strings.HasSuffix(name, catalogSuffix):
-			labels = slices.Concat(labels, sealLabel(fs, path, catalogMagic), pieceLabels(fs, path))
+func Labels(fs vfs.FS, dir string) []format.Label {
+	return format.Labels(fs, dir, func(path string) []format.Label {
+		switch {
+		case strings.HasSuffix(path, packSuffix):
+			return sealLabel(fs, path, packMagic)
+		case strings.HasSuffix(path, catalogSuffix):
+			return append(sealLabel(fs, path, catalogMagic), pieceLabels(fs, path)...)
 		}
-	}
-	return labels
+		return nil
+	})
 }
 
 func sealLabel(fs vfs.FS, path, magic string) []format.Label {
