@@ -91,7 +91,9 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/replica | **A price went back.** A former holder took the lease again with prices that were still on their way down, after another had started at the targets: 1.6, then 3.6. | chaos seed 2451679832 (`price_reset`) | d1aeeb9, 16a0b70 |
 | log/shard | **An epoch went back.** The east took over by the witness and lost every disk, and in the same second the west was told to take over. A term is that second, give or take one for the region, so the later came out lower. Such an order now waits 1.25 s. | simulator seed 5118, at 15a9929 | `TestATakeoverOutranksOneThatTheTwinMadeAMomentBefore` |
 | ownership/lease | **An epoch went back.** A holder was suspended, so its uptime stood still, and its clock, an hour ahead, was put right meanwhile. Neither showed that its lease had ended. A lease now also ends when the clock is set back. | simulator seed 36291, at c36c8cf | `TestALeaseEndsIfTheClockIsSetBackDuringASuspension` |
-| pricing/publisher | While a newly smoothed price waited for its neighbours, it was called right up to the change of policy. This one had been stopped in mid-climb by a log without a leader, so its watermark was 1.4 s too late. It now keeps the last watermark at which it was checked. | chaos seed 425718936, at c36c8cf (`price_stale`) | No test of its own: found by reading, from the record |
+| pricing/publisher | While a newly smoothed price waited for its neighbours, it was called right up to the change of policy. This one had been stopped in mid-climb by a log without a leader, so its watermark was 1.4 s too late. The first fix caused the next row. | chaos seed 425718936, at c36c8cf (`price_stale`) | `TestAPriceClimbsOnAndStaysFreshAsSmoothingComesAndGoes` |
+| pricing/publisher | A new holder whose cell waited for its neighbours went back to the watermark of its range's last step, up to 19 s before. | chaos seed 425718936 at 67ab692 (`stale`), and the outside check | `TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands` |
+| pricing/publisher | **A wrong price.** That wait ended by the clock, so if a neighbour's holder was late, it counted as 1.0. | chaos on a starved machine, at 4be95cd (`price_inputs`) | `TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate` |
 
 ## Gateway and client
 

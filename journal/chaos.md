@@ -154,4 +154,4 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | A leaving node that a log waits for is started as soon as only operations are left | The old order was wrong: a zone move, if it was ended before the removal, waited 90 s for a log that waited for that node, which nothing had started yet. The node is started on the same conditions, the operations end in the same order, and each has the time that it had. |
 | The outside check's `still_right` and `good_request` | The first follows the deadband's definition. The second was too wide, and now wants `invalid`. |
 
-The same reading found that a price which waits for its neighbours can still be vouched for too far, if its range was loaded a moment before and no step has followed. That is open.
+The same reading found that a price which waits for its neighbours could still be vouched for too far, if its range was loaded a moment before. [That wait has been replaced](smoothing.md#turning-it-on).

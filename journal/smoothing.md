@@ -36,10 +36,28 @@ so that a default quote is no larger and the collector has nothing new to walk.
 
 - 200 simulated storms had two failures, both with the fault that makes many clocks jump, which the test had meant to leave out. A range's present then differs from the reader's. With it left out, 600 passed.
 - **Turning smoothing on made a surge dip**, since the first step took neighbours that had yet to be announced as 1.0. The outside check found it; `chaos` had been written to excuse it, and no longer does.
-  A newly smoothed price now waits for two rounds of the feed and half a second. Announcing always would need no wait, but would tax the default.
+  It took [three tries](#turning-it-on) to mend.
 - **`chaos` missed two planted bugs**, as its policies came and went too fast. With one zone smoothed throughout it catches a cell that its neighbours don't wake. It still misses rings left out of a checkpoint, which a script in the simulator catches.
 - The first profile had CEL at 18% of all CPU, and sorting a map of rings for each checkpoint at 12%. A formula now remembers its results by their inputs, which are small numbers that come again and again (2.5%),
   and rings lie in the board's kind of table, which is copied and prefetched.
+
+## Turning it on
+
+Targets are announced only where a policy smooths, so a newly smoothed cell's ring starts empty, and an empty ring reads as six neighbours at 1.0. Announcing always would need no wait, but would tax the default.
+
+| try | what went wrong |
+|---|---|
+| Hold the price still for two rounds of the feed and half a second, and call it right up to the change of policy | A price that was stopped in mid-climb was not right up to then (`price_stale`) |
+| The same, right only as far as its range was last checked (67ab692) | A new holder knows only its range's last step, which in a quiet range is long ago: watermarks of 12.9 s in `chaos` and 18.7 s in a script. Policy after policy also kept the watermark where the first had found it. And it was still a timer: on a starved machine it ran out first, and prices dipped, with `neighbours_target` 1.0 |
+| **Keep the old rule until every range has said that it has announced** | Chosen |
+
+Two things changed. The cell no longer stands still: it is priced as on a node that has yet to hear of the policy, which every check and every reader already allows for. So the special cases in steps, reads and receipts went, and so did an excuse in each checker.
+And the wait ends on evidence. A step ends with a notice for all ranges, "complete under policy V", and a range's rings keep the last from each. That is ranges² notices for a change of policy, and again every 64 s in case an override lost one: 180 KB at 128 ranges, and none without smoothing.
+A node that has just started has no old rule. If its rings are not complete, it announces and prices nothing until they are.
+
+Turning it off had the same race the other way: a neighbour that heard first withdrew its target from under a cell that was still smoothed. A target that no longer concerns anybody is now withdrawn only after 64 s.
+
+The price: while any range has no holder, a new smoothing policy waits for it, and moving prices say so by their watermarks.
 
 ## What it costs
 
