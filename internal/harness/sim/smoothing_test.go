@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -75,6 +76,8 @@ func (g *region) ownTarget(cell event.Cell) uint64 {
 	return min(max(10*demand/supply, 10), uint64(price.Max))
 }
 
+var errUnpriced = errors.New("nobody prices")
+
 // unsmoothed names a cell that isn't priced as its region's windows say.
 func (r *run) unsmoothed(cells []event.Cell) error {
 cells:
@@ -93,7 +96,7 @@ cells:
 				continue cells
 			}
 		}
-		return fmt.Errorf("nobody prices %v", cell)
+		return fmt.Errorf("%w %v", errUnpriced, cell)
 	}
 	return nil
 }
@@ -183,7 +186,13 @@ func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
 				trouble(r, east, west, east.holders(centre.Range(r.shape.cluster.Ranges))[0])
 				r.await(r.unhealthy)
 				r.pass(10 * time.Second)
-				r.fail(r.unsmoothed(around(centre, 2)))
+				r.expect(time.Second, func() error { // a lease may be on its way home
+					err := r.unsmoothed(around(centre, 2))
+					if !errors.Is(err, errUnpriced) {
+						r.fail(err)
+					}
+					return err
+				})
 				if got := east.awaitPrice(centre); got.Quote != before.Quote {
 					r.fail(fmt.Errorf("%+v came after %+v", got, before))
 				}

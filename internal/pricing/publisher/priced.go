@@ -43,6 +43,7 @@ type holding struct {
 	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.
 	settled  []rule.Tenths
 	premises premises
+	waiting  bool // under them, some cell has gone by an earlier edition
 	// stirred has the cells that the next step must look at, whatever the windows report. They need have no slot.
 	stirred []event.Cell
 }

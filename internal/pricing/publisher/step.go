@@ -24,23 +24,25 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		return
 	}
 	s := &p.step
-	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
-	if books.unready {
-		s.Watermark = r.checkedAt
-	}
+	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.through), Published: s.Published[:0]}
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
 		s.Claim = own
 	}
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
-		r.premises = now
+		r.premises, r.waiting = now, false
 		r.unsettleAll(locked.Windows())
 		locked.Windows().WatchRides(books.reads()&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.reads().Has(rule.FreeDrivers))
 	}
 	p.move(s, r, locked.Windows(), tenure, books)
 	p.declare(id, r)
+	if books.unready {
+		s.Watermark = r.checkedAt
+	} else if r.waiting {
+		s.Watermark = min(s.Watermark, books.oldest().through)
+	}
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
@@ -180,6 +182,7 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 	for i := range changes {
 		c := &changes[i]
 		edition, terms := books.of(c.Cell)
+		r.waiting = r.waiting || edition.Book != books.Book
 		own := rule.Par
 		if terms.Formula == nil {
 			own = terms.Ratio(terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers))
