@@ -52,8 +52,9 @@ Targets are announced only where a policy smooths, so a newly smoothed cell's ri
 | **Keep the old rule until every range has said that it has announced** | Chosen |
 
 Two things changed. The cell no longer stands still: it is priced as on a node that has yet to hear of the policy, which every check and every reader already allows for. So the special cases in steps, reads and receipts went, and so did an excuse in each checker.
-And the wait ends on evidence. A step ends with a notice for all ranges, "complete under policy V", and a range's rings keep the last from each. That is ranges² notices for a change of policy, and again every 64 s in case an override lost one: 180 KB at 128 ranges, and none without smoothing.
-A node that has just started has no old rule. If its rings are not complete, it announces and prices nothing until they are.
+And the wait ends on evidence. A step ends with a notice for all ranges, "complete under policy V", and a range's rings keep the highest from each. That is ranges² notices for a change of policy, and again every 64 s in case an override lost one: 180 KB at 128 ranges, and none without smoothing.
+A node that has just started has no old rule. If its rings are not complete, it prices no smoothed cell until they are.
+Review found that the first version announced a waiting cell's target by its old rule, which its neighbours then mixed into prices under the new one.
 
 Turning it off had the same race the other way: a neighbour that heard first withdrew its target from under a cell that was still smoothed. A target that no longer concerns anybody is now withdrawn only after 64 s.
 

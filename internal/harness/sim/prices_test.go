@@ -356,15 +356,17 @@ func TestAZoneMoveMovesNoPrice(t *testing.T) {
 	})
 }
 
-// oldestPrice reads a cell at its owner for a while, and returns the greatest age of a watermark.
+// oldestPrice reads a cell at its owner for a while, and returns the greatest age of a watermark. While nobody answers, the last one ages.
 func (g *region) oldestPrice(cell event.Cell, d time.Duration) (age event.Millis) {
 	r := g.run
-	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(10 * ms) {
+	for end, last := r.Elapsed()+d, r.Now(); r.Elapsed() < end; r.pass(10 * ms) {
 		for _, n := range g.nodes {
 			if got, err := n.Prices.Multiplier(cell); err == nil {
-				age = max(age, r.Now()-got.Watermark)
+				last = got.Watermark
+				age = max(age, r.Now()-last)
 			}
 		}
+		age = max(age, r.Now()-last)
 	}
 	return age
 }

@@ -79,7 +79,7 @@ func (g *region) ownTarget(cell event.Cell) uint64 {
 var errUnpriced = errors.New("nobody prices")
 
 // unsmoothed names a cell that isn't priced as its region's windows say.
-func (r *run) unsmoothed(cells []event.Cell) error {
+func (r *run) unsmoothed(cells []event.Cell) (unpriced error) {
 cells:
 	for _, cell := range cells {
 		for _, n := range r.nodes() {
@@ -96,9 +96,9 @@ cells:
 				continue cells
 			}
 		}
-		return fmt.Errorf("%w %v", errUnpriced, cell)
+		unpriced = fmt.Errorf("%w %v", errUnpriced, cell)
 	}
-	return nil
+	return unpriced
 }
 
 func TestSmoothingAtTheEdgeOfARegion(t *testing.T) {
@@ -175,7 +175,9 @@ func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 3, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, west *region) {
+			scenario(t, 3, func(s *shape) {
+				s.wildClocks, s.weather, s.cluster.MaxAge, s.cluster.Shards, s.cluster.Ranges = false, world.Weather{}, time.Hour, 3, 16
+			}, func(r *run, east, west *region) {
 				centre, _ := r.border()
 				for _, cell := range around(centre, 1) {
 					r.crowd(east, cell, event.RideRequest)
@@ -185,7 +187,10 @@ func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
 				before := east.awaitPrice(centre)
 				trouble(r, east, west, east.holders(centre.Range(r.shape.cluster.Ranges))[0])
 				r.await(r.unhealthy)
-				r.pass(10 * time.Second)
+				r.pass(2 * time.Second)
+				if oldest := east.oldestPrice(centre, 8*time.Second); oldest >= 2000 {
+					r.fail(fmt.Errorf("a watermark was %d ms old", oldest))
+				}
 				r.expect(time.Second, func() error { // a lease may be on its way home
 					err := r.unsmoothed(around(centre, 2))
 					if !errors.Is(err, errUnpriced) {
@@ -199,6 +204,22 @@ func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPolicyThatTurnsSmoothingOnMixesInNoTargetOfTheOneBefore(t *testing.T) {
+	scenario(t, 2, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
+		centre, _ := r.border()
+		for _, cell := range around(centre, 1)[1:] {
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(10 * ms)
+		}
+		r.pass(15 * time.Second)
+		east.putRules(1, func() {}, &apiv1.Rule{Smoothing: new(0.5), Target: new("1.0")})
+		r.pass(5 * time.Second)
+		if got := east.awaitPrice(centre); got.Published != 0 || got.Policy == 0 {
+			r.fail(fmt.Errorf("both policies give 1.0, and not %+v", got))
+		}
+	})
 }
 
 // The new holder used to go back to the watermark of the range's last step, however long ago that was.

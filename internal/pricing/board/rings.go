@@ -18,7 +18,7 @@ import (
 type Rings struct {
 	region event.Region
 	table[ringEntry]
-	policies []uint64 // by range: the version of the last under which it has announced all its targets
+	policies []uint64 // by range: the version of the highest under which it has announced all its targets
 	least    uint64   // of policies
 }
 
@@ -88,15 +88,16 @@ func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, i
 }
 
 // Complete notes that one of so many ranges has announced all its targets under a policy.
+// A new holder that is late to hear of one takes nothing back.
 func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
 	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
-	if int(r) < ranges && t.policies[r] != policy {
+	if int(r) < ranges && t.policies[r] < policy {
 		t.policies[r] = policy
 		t.least = slices.Min(t.policies)
 	}
 }
 
-// CompleteFor returns the policy that Complete last noted for a range, or zero.
+// CompleteFor returns the highest policy that Complete has noted for a range, or zero.
 func (t *Rings) CompleteFor(r event.Range) uint64 {
 	if int(r) >= len(t.policies) {
 		return 0

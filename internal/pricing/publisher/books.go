@@ -15,7 +15,7 @@ type books struct {
 	edition           // the latest. Its Book is nil if there is none to price by
 	earlier []edition // those that a smoothing policy has replaced, the oldest first. It is never changed in place
 	// unready is set for a range whose rings are complete only for a policy from before all of these, as on a node that
-	// has just started. Its holder has no rule to fall back on, so it only announces.
+	// has just started. A smoothed cell may then have no rule to fall back on, and is not priced.
 	unready bool
 }
 
@@ -42,7 +42,7 @@ func (b books) neededBy(r *priced) books {
 		b.earlier = b.earlier[1:]
 	}
 	oldest := b.oldest()
-	b.unready = b.Book == nil || oldest.Smooths && oldest.Version > complete
+	b.unready = b.Book != nil && oldest.Smooths && oldest.Version > complete
 	return b
 }
 
@@ -53,24 +53,30 @@ func (b *books) oldest() *edition {
 	return &b.edition
 }
 
-// of returns the edition that a cell's rule is from, and its terms. The caps are always the latest.
+// of returns the edition that a cell's rule is from, or nil if there is none, and its terms. The caps are always the latest.
 func (b *books) of(cell event.Cell) (*edition, rule.Terms) {
 	terms := b.For(cell)
-	for i := len(b.earlier) - 1; i >= 0 && terms.Smoothing != 0; i-- {
+	if terms.Smoothing == 0 {
+		return &b.edition, terms
+	}
+	for i := range slices.Backward(b.earlier) {
 		if before := b.earlier[i].For(cell); before.Smoothing == 0 {
 			return &b.earlier[i], b.Capped(cell, before.Rule)
 		}
 	}
+	if b.unready {
+		return nil, terms
+	}
 	return &b.edition, terms
 }
 
-// reads returns what any edition's formulas read.
-func (b *books) reads() rule.Set {
-	reads := b.Reads
-	for _, e := range b.earlier {
-		reads |= e.Reads
+// waits reports whether a cell can't go by its latest terms yet.
+func (b *books) waits(cell event.Cell, latest rule.Terms) bool {
+	if latest.Smoothing == 0 || len(b.earlier) == 0 && !b.unready {
+		return false
 	}
-	return reads
+	from, _ := b.of(cell)
+	return from != &b.edition
 }
 
 // latestBooks may be called from any goroutine.

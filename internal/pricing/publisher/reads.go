@@ -35,11 +35,14 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	switch {
 	case zoneTerm.Owner() != p.region:
 		return board.Publication{}, errNotOwner
-	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.unready:
+	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
 		return board.Publication{}, errNoLease
 	}
 
 	edition, terms := books.of(cell)
+	if edition == nil {
+		return board.Publication{}, errNoLease
+	}
 	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), edition.through)}
 	c, ring := &window.Change{Cell: cell}, r.Rings.Of(cell)
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)

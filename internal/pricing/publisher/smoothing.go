@@ -68,7 +68,7 @@ func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring) bool {
 // declare ends a step's notices by saying that they are complete, until that has come back by the feed.
 // Each holder says so again now and then, in case an override has lost it.
 func (p *Publisher) declare(id event.Range, r *priced) {
-	if book := r.premises.book; book.Smooths && (!r.declared || r.Rings.CompleteFor(id) != book.Version) {
+	if book := r.premises.book; book.Smooths && (!r.declared || r.Rings.CompleteFor(id) < book.Version) {
 		p.notices, r.declared = feed.Complete(id, book.Version).Append(p.notices), true
 	}
 }

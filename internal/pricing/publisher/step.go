@@ -33,12 +33,12 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises, r.waiting = now, false
 		r.unsettleAll(locked.Windows())
-		locked.Windows().WatchRides(books.reads()&rule.Rides != 0)
-		locked.Windows().WatchFreeDrivers(books.reads().Has(rule.FreeDrivers))
+		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
+		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
 	p.move(s, r, locked.Windows(), tenure, books)
 	p.declare(id, r)
-	if books.unready {
+	if r.unchecked() {
 		s.Watermark = r.checkedAt
 	} else if r.waiting {
 		s.Watermark = min(s.Watermark, books.oldest().through)
@@ -49,7 +49,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
 	if len(s.Published)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
-		r.checked, r.checkedAt = !books.unready, s.Watermark
+		r.checked, r.checkedAt = !r.unchecked(), s.Watermark
 		return
 	}
 	if d.Proposal == nil {
@@ -118,7 +118,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
 	p.notices = p.notices[:0]
 	r.changes(windows, func(changes []window.Change) {
-		aims := p.aim(r, windows, changes, tenure, books)
+		aims := p.aim(r, windows, changes, tenure)
 		cell := func(i int) event.Cell { return aims[i].Cell }
 		r.Prefetch(len(aims), cell)
 		r.Rings.Prefetch(len(aims), cell)
@@ -130,7 +130,13 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				ring = r.Rings.Of(a.Cell)
 				off = p.announce(r, a, &ring)
 			}
-			if a.owned && !books.unready {
+			if a.owned && books.waits(a.Cell, a.terms) {
+				off, r.waiting = true, true
+				if earlier, terms := books.of(a.Cell); earlier != nil {
+					in := inputs(terms.Rule, windows, a.Change)
+					approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, 0, now)
+				}
+			} else if a.owned {
 				off = approach(s, r, windows, a, ring.Neighbours(a.Cell), now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
@@ -173,7 +179,7 @@ type aim struct {
 }
 
 // aim returns the changed cells that may need a step. They are valid until the next call.
-func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Change, tenure lease.Tenure, books *books) []aim {
+func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Change, tenure lease.Tenure) []aim {
 	for len(r.settled) <= int(changes[len(changes)-1].Slot) {
 		r.settled = append(r.settled, unsettled)
 	}
@@ -181,9 +187,7 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 	announcing := r.announcing()
 	for i := range changes {
 		c := &changes[i]
-		edition, terms := books.of(c.Cell)
-		r.waiting = r.waiting || edition.Book != books.Book
-		own := rule.Par
+		terms, own := r.premises.book.For(c.Cell), rule.Par
 		if terms.Formula == nil {
 			own = terms.Ratio(terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers))
 		} else if announcing || p.prices(c.Cell, tenure) { // else the formula is spared
@@ -196,7 +200,7 @@ func (p *Publisher) aim(r *priced, windows *window.Range, changes []window.Chang
 			continue
 		}
 		if zoneTerm, owned := p.owns(c.Cell.Zone(), tenure); owned || announcing {
-			p.aims = append(p.aims, aim{c, terms, edition.Version, own, zoneTerm, owned})
+			p.aims = append(p.aims, aim{c, terms, r.premises.book.Version, own, zoneTerm, owned})
 		} else {
 			r.settle(c.Slot, own)
 		}

@@ -307,7 +307,7 @@ type Rings struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
 	Rows   []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	// By range: the version of the last policy under which it has announced all its targets.
+	// By range: the version of the highest policy under which it has announced all its targets.
 	Policies      []uint64 `protobuf:"varint,3,rep,packed,name=policies,proto3" json:"policies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
