@@ -95,6 +95,7 @@ func (f *benchFlags) declarePlace(cmd *cobra.Command) {
 	flags.StringVar(&f.Dir, "dir", "", "own cluster: where to make its directory (default: the temporary one)")
 	flags.BoolVar(&f.Keep, "keep", false, "own cluster: leave its data and logs")
 	flags.StringArrayVar(&f.NodeFlags, "node-flag", nil, "own cluster: a flag for every node, such as --node-flag=--shards=8")
+	flags.StringVar(&f.NodeCores, "node-cores", "", "own cluster: the cores that all nodes share, such as 0-3; needs Linux's taskset")
 	flags.StringSliceVar(&f.URLs[0], "east", nil, "URLs of a few nodes in the east")
 	flags.StringSliceVar(&f.URLs[1], "west", nil, "URLs of a few nodes in the west")
 	flags.StringVar(&f.caFile, "ca", "", "the certificate that signed the nodes' own (a token comes from $TWINSURGE_TOKEN)")

@@ -91,6 +91,7 @@ type Config struct {
 	Dir       string
 	Binary    string // twinsurge; this executable if empty
 	NodeFlags []string
+	NodeCores string
 	Keep      bool // leave the cluster's directory
 
 	Token    string

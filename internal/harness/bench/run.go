@@ -113,7 +113,7 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 	}
 	r.say("starting a cluster in %s", dir)
 	r.cluster, err = local.Up(ctx, local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
-		Faults: r.Scenario == PausedOwner, Progress: r.waiting})
+		NodeCores: r.NodeCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting})
 	if err != nil {
 		return nil, err
 	}

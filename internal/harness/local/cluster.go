@@ -34,6 +34,7 @@ type Config struct {
 	RTT       time.Duration     // between the regions; DefaultRTT if zero, none if negative
 	NodeFlags []string          // added to every node's command line
 	NodeEnv   []string          // added to every node's environment, as KEY=value
+	NodeCores string            // those that every node keeps to from its start, as Linux's taskset lists them; any if empty
 	Witness   bool              // also run a witness, at a third site
 	Faults    bool              // give each node a FaultsFile to obey
 	Progress  operator.Progress // told how Add and Remove are going; may be nil
@@ -236,6 +237,9 @@ func (c *Cluster) start(members ...*member) error {
 			return err
 		}
 		cmd := exec.Command(c.config.Binary, c.layout.arguments(m)...)
+		if c.config.NodeCores != "" {
+			cmd = exec.Command("taskset", append([]string{"-c", c.config.NodeCores}, cmd.Args...)...)
+		}
 		cmd.Env, cmd.SysProcAttr = append(os.Environ(), c.config.NodeEnv...), dependent()
 		p, err := startProcess(cmd, node.Log)
 		if err != nil {
