@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 const someCell client.Cell = 0x892a100d2c3ffff
@@ -275,6 +276,34 @@ func TestNoWriteWaitsWhileTheWayHomeIsTried(t *testing.T) {
 		if cancel(); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestNoWriteWaitsForAShardThatComesBackLast(t *testing.T) {
+	ctx, f, c := dial(t, patient)
+	sourceOf := func(shard event.Shard) (source string) {
+		for source = "s"; event.ShardOf(source, 0, fakeShards) != shard; source += "s" {
+		}
+		return source
+	}
+	early, late := client.Batch{Source: sourceOf(0), Events: someEvents(1)}, client.Batch{Source: sourceOf(fakeShards - 1), Events: someEvents(1)}
+	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
+	must(c.Send(ctx, late))
+	f.lateShard.Store(true)
+	f.each(0, func(n *fakeNode) { n.refusal.Store(nil) })
+
+	ctx, cancel := context.WithTimeout(ctx, 8*time.Second) // less than the client lets a node hold a write
+	defer cancel()
+	for range 3 { // one node leads both, so they share a request
+		if err := c.SendAsync(ctx, early, func(client.Ack, error) {}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Send(ctx, late); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if ack, err := c.Send(ctx, early); err != nil || ack.Region != "east" {
+		t.Errorf("a write for the shard that is back got %v, %v", ack, err)
 	}
 }
 

@@ -53,23 +53,21 @@ func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 	for i, p := range pieces {
 		req.Batches[i], weight = p.packed, weight+p.weight()
 	}
-	fallback := &c.fallbacks[pieces[0].shard%len(c.fallbacks)]
-	fellBack := failing < twinAfter && fallback.taken()
+	fellBack := failing < twinAfter && c.fallsBack(pieces)
 	if fellBack {
 		failing = twinAfter
-		if fallback.probeDue() {
-			go c.probeHome(pieces[0], fallback)
-		}
 	}
 	resp, from, err := c.write(c.plan(shardRoute(pieces[0].shard), failing), req)
 	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
 	if err != nil {
 		return nil, err
 	}
-	if from.region == c.Region() {
-		fallback.end()
-	} else if !fellBack { // or the writes still under way would undo what a probe has found
-		fallback.begin()
+	for _, p := range pieces {
+		if from.region == c.Region() {
+			c.fallbackOf(p).end()
+		} else if !fellBack { // or the writes still under way would undo what a probe has found
+			c.fallbackOf(p).begin()
+		}
 	}
 	acks, duplicates := make([]Ack, len(pieces)), resp.Msg.GetByBatch().GetDuplicates()
 	if len(pieces) == 1 {

@@ -30,8 +30,8 @@ type rest struct {
 // up, and refusing them all would leave the node little time to load its ranges.
 func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.Method, req *connect.Request[Req],
 	overHTTP func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) (*connect.Response[Res], error) {
-	if r := e.node.rest.Load(); r != nil && time.Now().Before(r.until) {
-		return nil, r.why
+	if why := e.node.resting(); why != nil {
+		return nil, why
 	}
 	res, err := tryExpress(ctx, e.pool, method, req, overHTTP)
 	if err != nil {

@@ -42,6 +42,30 @@ func ask[T any](ctx context.Context, c *Client, via choice, wait time.Duration, 
 	return value, err
 }
 
+// read is ask for the requests that come by the thousand.
+func read[T any](ctx context.Context, c *Client, via choice, wait time.Duration, do call[T]) (value T, err error) {
+	err = c.retryRead(ctx, via, func(targets []target) (err error) {
+		value, _, err = race(ctx, c, targets, wait, do)
+		return err
+	})
+	return value, err
+}
+
+// retryRead sits out the rounds in which no node would answer. In an outage reads pile up, and those would take the CPU that writes need.
+func (c *Client) retryRead(ctx context.Context, via choice, round func([]target) error) error {
+	return c.retry(ctx, func(failing time.Duration) error {
+		targets, why := c.plan(via, failing), errNoAnswer
+		for _, t := range targets {
+			if refusal := t.resting(); refusal != nil {
+				why = refusal
+			} else if t.Reachable() {
+				return round(targets)
+			}
+		}
+		return why
+	})
+}
+
 // plan lists the targets of a request that has found no service for so long.
 func (c *Client) plan(via choice, failing time.Duration) []target {
 	t := c.table.Load()

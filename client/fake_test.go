@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,7 @@ type fakeCluster struct {
 	refusedAlone atomic.Int64
 	starting     atomic.Bool // and with Retry-After
 	sentAway     atomic.Int64
+	lateShard    atomic.Bool // the east holds every write that touches its last shard
 
 	mu     sync.Mutex
 	events map[identity]event.Event
@@ -196,7 +198,8 @@ func (n *fakeNode) GetRoutes(context.Context, *connect.Request[apiv1.GetRoutesRe
 }
 
 func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
-	if n.sends.Add(1); n.leaderless.Load() {
+	late := func(b *apiv1.Batch) bool { return event.ShardOf(b.Source, b.FirstSeq, fakeShards) == fakeShards-1 }
+	if n.sends.Add(1); n.leaderless.Load() || n.region == 0 && n.lateShard.Load() && slices.ContainsFunc(req.Msg.Batches, late) {
 		<-ctx.Done()
 		return nil, refuse(client.Unavailable)
 	}

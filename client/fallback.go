@@ -28,6 +28,20 @@ func (d *fallback) probeDue() bool {
 	return at != 0 && now >= at && d.probeAt.CompareAndSwap(at, now+int64(homeProbeGap))
 }
 
+func (c *Client) fallbackOf(p piece) *fallback { return &c.fallbacks[p.shard%len(c.fallbacks)] }
+
+// fallsBack reports whether a request goes to the other region first, and starts the probes that are due.
+// It does while any of its shards must: logs come back one by one, and the last would hold up the whole request.
+func (c *Client) fallsBack(pieces []piece) (taken bool) {
+	for _, p := range pieces {
+		d := c.fallbackOf(p)
+		if taken = taken || d.taken(); d.probeDue() {
+			go c.probeHome(p, d)
+		}
+	}
+	return taken
+}
+
 // probeHome tries the way home with a spare copy of a piece. A region that is
 // starting holds a write for seconds, and real ones held there would fill the
 // lane's window and shrink it.

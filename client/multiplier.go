@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -20,9 +19,9 @@ func (c *Client) Multiplier(ctx context.Context, cell Cell) (*apiv1.Multiplier, 
 		return c.getMultiplier(ctx, n, cell)
 	}
 	var m *apiv1.Multiplier
-	err := c.retry(ctx, func(failing time.Duration) (err error) {
+	err := c.retryRead(ctx, cellRoute(cell), func(targets []target) (err error) {
 		var from target
-		m, from, err = race(ctx, c, c.plan(cellRoute(cell), failing), 0, get)
+		m, from, err = race(ctx, c, targets, 0, get)
 		if ReasonOf(err) == NotOwner || err == nil && !c.admit(cell, m) {
 			m, err = c.askOtherRegion(ctx, cell, from, err, get)
 		}
@@ -64,7 +63,7 @@ func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error)
 	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
-		resp, err := ask(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
+		resp, err := read(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
 			return message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
 		})
 		given := make(map[Cell]*apiv1.Multiplier, len(g.cells))

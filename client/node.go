@@ -61,6 +61,14 @@ func (n *node) failed(err error) *Error {
 
 func (n *node) trusted() bool { return !n.Suspect() }
 
+// resting returns a starting node's refusal, for as long as that stands.
+func (n *node) resting() *Error {
+	if r := n.rest.Load(); r != nil && time.Now().Before(r.until) {
+		return r.why
+	}
+	return nil
+}
+
 // ping takes any status for a sign of life.
 func (c *Client) ping(ctx context.Context, url string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)

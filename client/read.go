@@ -44,7 +44,7 @@ func (o ReadOptions) wait() time.Duration {
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
 	req := &apiv1.GetCellRequest{Cell: cell.String(), Product: c.productOf(cell), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	return ask(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req) })
+	return read(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req) })
 }
 
 // Cells reads any number of cells, and returns them in order. Without a
@@ -59,7 +59,7 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {
 	req := &apiv1.ReadCellsRequest{WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
 	req.Cells, req.Products = c.names(g.cells)
-	return ask(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
+	return read(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
 		resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
 		if err == nil && len(resp.Cells) != len(g.cells) {
 			return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}

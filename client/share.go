@@ -147,7 +147,7 @@ func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T
 		}
 		return value, err
 	case <-time.After(ownPatienceMs * time.Millisecond):
-		return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the node is not keeping up with reads"}
+		return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the node is not keeping up with reads", silent: true}
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

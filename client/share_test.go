@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,5 +82,33 @@ func TestAStartingNodeIsSentNoReadsForAsLongAsItAsks(t *testing.T) {
 	readers.Wait()
 	if got, most := f.sentAway.Load(), 5*nodes*int64(1+elapsed/time.Second); got == 0 || got > most { // a few overlap the first refusal
 		t.Errorf("%d reads were sent away in %v; want at most %d", got, elapsed, most)
+	}
+}
+
+func TestReadsThatWaitForADeadRegionLeaveItToTheProbes(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Pinned: true})
+	var calls atomic.Int64
+	f.each(0, func(n *fakeNode) {
+		n.kill()
+		hangsUp, err := net.Listen("tcp", n.server.Listener.Addr().String())
+		if err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { hangsUp.Close() })
+		go func() {
+			for conn, err := hangsUp.Accept(); err == nil; conn, err = hangsUp.Accept() {
+				calls.Add(1)
+				conn.Close()
+			}
+		}()
+	})
+	for _, cell := range someCells(2401) {
+		go c.Cell(ctx, cell, client.ReadOptions{})
+	}
+	const probes = 3 * 10 // in a second
+	for n := int64(0); n == 0 || n > 2*probes; n = calls.Swap(0) {
+		if time.Sleep(time.Second); ctx.Err() != nil {
+			t.Fatalf("its nodes are still called %d times a second", n)
+		}
 	}
 }
