@@ -13,9 +13,9 @@ const (
 	// slowCommit for its quorum. The last two show the limits that aren't the cores': one thread, a disk or the network.
 	lagTarget  = time.Duration(timing.Lagging) * time.Millisecond * 3 / 4
 	slowCommit = 50 * time.Millisecond
-	// With nothing in use the rate grows e-fold in growthSpan. That is about the time from
-	// a merge to the report of what it cost; with much less the rate would swing.
-	growthSpan = time.Second
+	// With nothing in use the rate grows e-fold in growthSpan, and at worst it shrinks so in retreatSpan. The cost of a merge
+	// is reported seconds later, as ranges put off part of it. A rate that grew faster would swing, and fill the cores at each peak.
+	growthSpan, retreatSpan = 2 * time.Second, time.Second
 
 	// Unless the ranges lag, a backlog gets at least leastShare of the log's own rate, and
 	// its shard's share of leastDrain bytes a second. Or a machine that something else
@@ -35,10 +35,10 @@ type backlog struct {
 	draining bool    // from when events older than timing.Backlog come, until the inbox is empty and none are
 	rate     float64 // bytes a second, as weigh counts them
 	credit   float64 // bytes; the last entry taken may overdraw it
-	short    bool    // an entry has waited for credit since the last beat
+	short    bool    // the last merge left an entry waiting for credit
 
 	// A disk at its limit is quick most of the time, and stalls. So the longest wait for a commit
-	// is remembered, and fades in growthSpan; by the mean, the rate would grow until half of the acks were late.
+	// is remembered, and fades in retreatSpan; by the mean, the rate would grow until half of the acks were late.
 	stall time.Duration
 
 	behind       time.Duration
@@ -63,11 +63,13 @@ func (b *backlog) beat(period time.Duration, s strain) {
 	if !b.draining && s.queued && millis(s.behind) >= timing.Backlog {
 		*b = backlog{draining: true, behind: s.behind}
 	}
-	b.stall = max(b.stall-b.stall*period/growthSpan, min(s.commitWait, growthSpan))
-	if room := s.room(b.stall); room < 0 || b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
+	b.stall = max(b.stall-b.stall*period/retreatSpan, min(s.commitWait, retreatSpan))
+	if room := s.room(b.stall); room < 0 {
+		b.rate *= math.Exp(room * period.Seconds() / retreatSpan.Seconds())
+	} else if b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
 		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
 	}
-	b.rate, b.short = max(b.rate, s.least), false
+	b.rate = max(b.rate, s.least)
 	if b.credit = earn(b.credit, b.rate, period); millis(max(s.lag, s.commitWait)) > timing.Lagging {
 		b.credit = min(b.credit, 0)
 	}
@@ -77,8 +79,8 @@ func (b *backlog) beat(period time.Duration, s strain) {
 
 // allows reports whether another of the twin's entries may be merged now.
 func (b *backlog) allows() bool {
-	b.short = b.short || b.credit <= 0
-	return b.credit > 0
+	b.short = b.credit <= 0
+	return !b.short
 }
 
 func (b *backlog) spend(bytes int) { b.credit -= float64(bytes) }

@@ -69,6 +69,7 @@ func (l *leader) dequeue() *shardpb.Shipped {
 
 // merge moves as much of the inbox into an entry as there is room for.
 func (l *leader) merge(p *proposal, elapsed time.Duration) error {
+	l.backlog.short = false
 	// Two regions that each filled their windows in a cut would not fit in one. Room comes back as events age.
 	if l.lag > timing.Backlog || l.noRoomToMerge() || l.budgets.windows.Free < 0 {
 		return nil
@@ -80,7 +81,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	if !l.backlog.draining && event.Millis(p.Closed)-l.tip.twinClosed < timing.Backlog && l.lag <= timing.Lagging {
 		l.pace = l.received
 	}
-	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry; {
+	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry && !l.noRoomToMerge(); {
 		live := event.Millis(l.queue[0].Closed) <= l.pace
 		if !live && !l.backlog.allows() {
 			break
@@ -94,6 +95,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		if bytes += size; !live {
 			l.backlog.spend(size)
 		}
+		l.free -= int64(sizeOf(l.queue[0])) // until it is next measured, by when a backlog could have filled the disk
 		l.waiting.clients.Charge(theTwin, int64(weight), l.throttle.memory())
 		if err := l.mergeEntry(p, l.dequeue()); err != nil {
 			return err
