@@ -106,6 +106,7 @@ type peer struct {
 	uptimeMs int64         // its own, when it said so
 	diskLow  bool
 	snapshot time.Duration // if one is on its way: when to give up on it
+	copying
 }
 
 // Replay brings state up to the last entry of log known to be committed, and

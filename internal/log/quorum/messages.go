@@ -61,7 +61,7 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	case raftpb.MsgAppResp:
 		if !m.GetReject() {
 			p.acked = now
-			g.stepQuietly(m)
+			g.takeAck(p, m)
 			return
 		}
 	}

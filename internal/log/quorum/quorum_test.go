@@ -323,3 +323,34 @@ func TestARetiredReplicaLeavesNoSegments(t *testing.T) {
 		t.Fatalf("it retired with %d files", len(names))
 	}
 }
+
+func TestAMoveCopiesTheLogWithRestsAndARepairWithout(t *testing.T) {
+	copyTime := func(lose bool) time.Duration {
+		w := newTrio(t, 1)
+		for i := range 24 {
+			w.write(fmt.Sprint(i, strings.Repeat("x", maxMessageBytes)))
+		}
+		w.Run(time.Second)
+		if lose {
+			w.cutPower(w.c)
+			w.Run(timing.Silence)
+		}
+		d := &diary{name: "d", disk: vfs.NewCrashableMem()}
+		w.start(d)
+		for _, each := range append(w.running(), d) {
+			each.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
+		}
+		w.RunUntil(time.Minute, func() bool { return len(d.entries) > 1 })
+		began, took := w.Uptime(), time.Minute
+		if w.RunUntil(timing.Stuck, func() bool { return len(d.entries) == 25 }) {
+			took = w.Uptime() - began
+		}
+		if !w.RunUntil(time.Minute, func() bool { return d.Status().Voter }) {
+			t.Fatal("the copy never got its vote")
+		}
+		return took
+	}
+	if move, repair := copyTime(false), copyTime(true); move < repair*3/2 || move > timing.Stuck {
+		t.Errorf("a move took %v, and a repair %v", move, repair)
+	}
+}
