@@ -94,6 +94,8 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/publisher | While a newly smoothed price waited for its neighbours, it was called right up to the change of policy. This one had been stopped in mid-climb by a log without a leader, so its watermark was 1.4 s too late. The first fix caused the next row. | chaos seed 425718936, at c36c8cf (`price_stale`) | `TestAPriceClimbsOnAndStaysFreshAsSmoothingComesAndGoes` |
 | pricing/publisher | A new holder whose cell waited for its neighbours went back to the watermark of its range's last step, up to 19 s before. | chaos seed 425718936 at 67ab692 (`stale`), and the outside check | `TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands` |
 | pricing/publisher | **A wrong price.** That wait ended by the clock, so if a neighbour's holder was late, it counted as 1.0. | chaos on a starved machine, at 4be95cd (`price_inputs`) | `TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate` |
+| pricing/publisher | A cell that kept its old rule announced its target by that rule, so its neighbours' first smoothed price mixed two policies. | review of b0e8ab3 | `TestAPolicyThatTurnsSmoothingOnMixesInNoTargetOfTheOneBefore` |
+| pricing/publisher | A silent cell beside a surge was called right under a new policy for one tick before it moved. | chaos seed 43274, at a9f6a08 (`price_stale`) | `TestASilentCellIsNotCalledRightUnderAPolicyThatWillMoveIt` |
 
 ## Gateway and client
 

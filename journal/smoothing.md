@@ -55,6 +55,7 @@ Two things changed. The cell no longer stands still: it is priced as on a node t
 And the wait ends on evidence. A step ends with a notice for all ranges, "complete under policy V", and a range's rings keep the highest from each. That is ranges² notices for a change of policy, and again every 64 s in case an override lost one: 180 KB at 128 ranges, and none without smoothing.
 A node that has just started has no old rule. If its rings are not complete, it prices no smoothed cell until they are.
 Review found that the first version announced a waiting cell's target by its old rule, which its neighbours then mixed into prices under the new one.
+We also tried to hold back only the steps of ranges that had a waiting cell (b0e8ab3). But a silent cell has no ring until it hears, so its range vouched for it too early, which `chaos` caught (`price_stale`, seed 43274). All are held again.
 
 Turning it off had the same race the other way: a neighbour that heard first withdrew its target from under a cell that was still smoothed. A target that no longer concerns anybody is now withdrawn only after 64 s.
 

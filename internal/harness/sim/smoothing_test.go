@@ -222,6 +222,23 @@ func TestAPolicyThatTurnsSmoothingOnMixesInNoTargetOfTheOneBefore(t *testing.T) 
 	})
 }
 
+// Its range knows nothing of such a cell until its neighbours have been heard, and used to vouch for it all the same.
+func TestASilentCellIsNotCalledRightUnderAPolicyThatWillMoveIt(t *testing.T) {
+	scenario(t, 3, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
+		silent, surging := r.border()
+		r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
+		r.pass(10 * time.Second)
+		east.putRules(1, func() {}, &apiv1.Rule{Areas: []string{silent.String()}, Smoothing: new(0.5)})
+		for got := east.awaitPrice(silent); got.Published == 0; got = east.awaitPrice(silent) {
+			if commit := event.Millis(got.Policy / 2); got.Policy != 0 && got.Watermark >= commit {
+				r.fail(fmt.Errorf("%+v has not moved, though the policy is from %v", got, commit))
+				return
+			}
+			r.pass(ms)
+		}
+	})
+}
+
 // The new holder used to go back to the watermark of the range's last step, however long ago that was.
 func TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands(t *testing.T) {
 	for lead := time.Duration(0); lead <= 600*ms; lead += 200 * ms {

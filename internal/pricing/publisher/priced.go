@@ -43,7 +43,6 @@ type holding struct {
 	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.
 	settled  []rule.Tenths
 	premises premises
-	waiting  bool // under them, some cell has waited for its neighbours
 	// stirred has the cells that the next step must look at, whatever the windows report. They need have no slot.
 	stirred []event.Cell
 }
@@ -58,9 +57,6 @@ type premises struct {
 	zones   uint64
 	claims  int
 }
-
-// unchecked reports whether some cell has had no rule to go by.
-func (h *holding) unchecked() bool { return h.waiting && h.premises.unready }
 
 // inFlight reports whether a step that was made from this Board may yet be committed.
 func (h *holding) inFlight() bool { return h.proposed > h.applied }
@@ -90,7 +86,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 			}
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {
-			r.applied, r.checked = step.Seq, !r.unchecked()
+			r.applied, r.checked = step.Seq, !r.premises.unready
 		}
 	}
 	parsed.Restated, parsed.Carried = nil, nil

@@ -24,32 +24,30 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		return
 	}
 	s := &p.step
-	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.through), Published: s.Published[:0]}
+	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
+	if books.unready { // whether or not it knows of a cell that waits: a silent one has no ring yet
+		s.Watermark = r.checkedAt
+	}
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
 		s.Claim = own
 	}
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
-		r.premises, r.waiting = now, false
+		r.premises = now
 		r.unsettleAll(locked.Windows())
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
 	p.move(s, r, locked.Windows(), tenure, books)
 	p.declare(id, r)
-	if r.unchecked() {
-		s.Watermark = r.checkedAt
-	} else if r.waiting {
-		s.Watermark = min(s.Watermark, books.oldest().through)
-	}
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
 	if len(s.Published)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
-		r.checked, r.checkedAt = !r.unchecked(), s.Watermark
+		r.checked, r.checkedAt = !books.unready, s.Watermark
 		return
 	}
 	if d.Proposal == nil {
@@ -131,7 +129,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				off = p.announce(r, a, &ring)
 			}
 			if a.owned && books.waits(a.Cell, a.terms) {
-				off, r.waiting = true, true
+				off = true
 				if earlier, terms := books.of(a.Cell); earlier != nil {
 					in := inputs(terms.Rule, windows, a.Change)
 					approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, 0, now)
