@@ -2,6 +2,7 @@ package board
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -134,34 +135,33 @@ func (r *Ring) age() (stirred bool) {
 	return stirred
 }
 
-// snapshot quickly copies them, and returns what encodes that copy without the lock.
-func (t *Rings) snapshot() (encode func() *boardpb.Rings) {
-	entries, policies, region := slices.Clone(t.entries), slices.Clone(t.policies), t.region
-	return func() *boardpb.Rings {
-		if len(entries)+len(policies) == 0 {
-			return nil
-		}
-		const usualBytes = 10
-		rows := make([]byte, 0, usualBytes*len(entries))
-		for i := range entries {
-			if e := &entries[i]; e.Ring != (Ring{}) {
-				rows = e.append(binary.LittleEndian.AppendUint64(rows, uint64(e.cell)))
-			}
-		}
-		return &boardpb.Rings{Region: uint32(region), Rows: rows, Policies: policies}
+// encode is hardly slower than a copy would be, and its result is under half the size.
+func (t *Rings) encode() *boardpb.Rings {
+	if len(t.entries)+len(t.policies) == 0 {
+		return nil
 	}
+	const usualBytes = 11
+	rows := make([]byte, 0, usualBytes*len(t.entries))
+	for i := range t.entries {
+		e := &t.entries[i]
+		sides := e.offPar()
+		if sides != 0 {
+			rows = append(binary.LittleEndian.AppendUint64(rows, uint64(e.cell)), sides)
+		}
+		for ; sides != 0; sides &= sides - 1 {
+			a := e.Ring[bits.TrailingZeros8(sides)]
+			rows = binary.AppendUvarint(rows, uint64(a<<2|a/oneAge))
+		}
+	}
+	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies)}
 }
 
-func (r *Ring) append(row []byte) []byte {
-	sides := len(row)
-	row = append(row, 0)
+// offPar has a bit for each side with an announcement. Which those are is too random for a branch.
+func (r *Ring) offPar() (sides uint8) {
 	for side, a := range r {
-		if a != 0 {
-			row[sides] |= 1 << side
-			row = binary.AppendUvarint(row, uint64(a<<2|a/oneAge))
-		}
+		sides |= uint8(-uint32(a)>>31) << side
 	}
-	return row
+	return sides
 }
 
 func (t *Rings) restore(pb *boardpb.Rings) error {

@@ -23,8 +23,8 @@ func (b *Board) Edition() int { return b.edition }
 
 func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []byte) {
 	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
-	bases, rings := slices.Clone(b.bases), b.Rings.snapshot()
-	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor}
+	bases := slices.Clone(b.bases)
+	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, Rings: b.Rings.encode()}
 	for _, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
 	}
@@ -32,7 +32,6 @@ func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []by
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
 			return &entries[i].numbers, group{Basis: bases[entries[i].basis], receipts: entries[i].receipt != 0}
 		}, func(row []byte, i int) []byte { return appendReceipt(row, receipts.bytesAt(entries[i].receipt)) })
-		pb.Rings = rings()
 		saved, err := proto.Marshal(pb)
 		if err != nil {
 			panic(err)

@@ -29,11 +29,14 @@ func (r *priced) Hear(notices feed.Notices) {
 		terms := r.premises.book.For(n.Cell)
 		own, _ := is.Own()
 		before, _ := terms.Target(own, was.Neighbours(n.Cell))
-		if after, _ := terms.Target(own, is.Neighbours(n.Cell)); after != before {
+		if after, _ := terms.Target(own, is.Neighbours(n.Cell)); after != before && r.claimed(n.Cell) {
 			r.stirred = append(r.stirred, n.Cell)
 		}
 	}
 }
+
+// claimed reports whether a cell's zone is this region's. The step that makes it so looks at every cell.
+func (r *priced) claimed(cell event.Cell) bool { return r.ZoneTerm(cell.Zone()).Owner() == r.region }
 
 // ageRings has the holder repeat its announcements, and look at the cells that have lost one.
 func (r *priced) ageRings() {

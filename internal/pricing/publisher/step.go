@@ -78,18 +78,23 @@ func (r *priced) unsettleAll(windows *window.Range) {
 
 // changes passes fn the cells that have changed or were stirred, each once. One that is not in memory has the slot zero.
 func (r *priced) changes(windows *window.Range, fn func([]window.Change)) {
-	var silent []window.Change
 	slices.Sort(r.stirred)
-	for _, cell := range slices.Compact(r.stirred) {
-		if _, slot := windows.Distinct(cell); slot == 0 {
-			silent = append(silent, window.Change{Cell: cell})
-		} else {
+	silent := slices.DeleteFunc(slices.Compact(r.stirred), func(cell event.Cell) bool {
+		_, slot := windows.Distinct(cell)
+		if slot != 0 {
 			r.repeat(windows, &window.Change{Slot: slot})
 		}
-	}
+		return slot != 0
+	})
 	r.stirred = nil
-	if windows.Changed(fn); len(silent) > 0 {
-		fn(silent)
+	windows.Changed(fn)
+	const together = 128 // so that what is prefetched for them stays in the cache
+	batch := make([]window.Change, min(len(silent), together))
+	for cells := range slices.Chunk(silent, together) {
+		for i, cell := range cells {
+			batch[i] = window.Change{Cell: cell}
+		}
+		fn(batch[:len(cells)])
 	}
 }
 
