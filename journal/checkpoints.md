@@ -27,6 +27,32 @@ so a quiet cluster's packs would have been mostly dead manifests. They went into
 Rounds start 14 s apart, so that one slower than the last still ends in time. The writer takes each range's lock
 itself, and never waits in the state actor's mailbox behind events.
 
+## Nodes take turns
+
+`paused-owner` saw checkpoints 16.3 s old. A log of every commit, in a further run that reached 15.1 s, showed why:
+
+- A round takes 0.2 s in calm, and 3 s as an overload begins. A node that falls behind starts its next round early, but that is no help to one that is due anyway.
+- That early start put the nodes in step, since an overload reaches them all at once, and nothing parted them again. The benchmark's fill is one. Five of six nodes began their rounds within 0.8 s of each other.
+  So both replicas of a range were at the end of their 14 s together, and shared the cores as well.
+
+| option | slack | cost in calm |
+|---|---|---|
+| Rounds 11 s apart (not built) | 4 s, for each copy | A quarter more rounds, syncs and pieces |
+| A new random phase after an overload (not built) | Anything from 1 to 8 s | None |
+| **Turns by the time of day, evenly spaced over the members** | 5.7 s with three nodes | None |
+
+A node that is out of turn gets back in two rounds, by waits of 7 to 14 s. In calm a range's newest checkpoint is now at most 9.3 s old.
+Four runs in a row at fdb7d08, with `scripts/on-cores 3 DIR --scale 0.1 --scenario paused-owner` and data in memory, all held the whole gate:
+
+| seed | oldest checkpoint, s | steady again, s | memory, GiB |
+|---|--:|--:|--:|
+| 204532667764813 | 12.4 | 10 | 6.1 |
+| 168020569919867 | 11.0 | 10 | 6.1 |
+| 179890817169063 | 12.0 | 5 | 6.2 |
+| 210127103033125 | 10.4 | 10 | 5.9 |
+
+**What it doesn't give.** The slack is the range's, and each copy by itself has one second as before. So has a range whose other replica is down, and in a large region one whose replicas' turns are close.
+
 ## A keeper stays with one replica
 
 The two replicas cut at different moments, so their pieces differ though their contents agree. In the rig, with

@@ -52,4 +52,4 @@ A bare loop of syncs had a p99 of 5 ms in a minute in which the gate held; it di
 A third pair of the timed runs against the first release, on another machine of the same kind, gave 489,000 events per CPU-second for c3c671e and 508,000 for f277dcd. The host held the first up for 48 s of CPU, and the second for 4.
 
 **Overload**, at c883a9f, one run each, with the nodes on three cores of their own and their data in memory. Beside a flood of 25M events a second to one region, and one of 15M to both, an ordinary token's ack p99 was 160 and 267 ms, with nothing failed or partial.
-`paused-owner` at scale 0.1 **missed its gate**: a checkpoint was 16.3 s old. The rest of it held. Two earlier runs had 13.4 s and 16.4 s, and the second had been put down to busy cores. The cause is not known.
+`paused-owner` at scale 0.1 **missed its gate**: a checkpoint was 16.3 s old. The rest of it held. Two earlier runs had 13.4 s and 16.4 s, and the second had been put down to busy cores. The nodes' rounds had fallen into step; [now that they take turns](../checkpoints.md#nodes-take-turns), four runs held the gate.
