@@ -33,6 +33,19 @@ On a real cluster, with seeds that were drawn after the tuning. The default firs
 | 4256456967 | 4.0, 1.8 | 3.6, 1.6 | 89%, 22% | 7.8 s, 8.2 s |
 | 4177383946 | 4.0, 1.8 | 3.9, 1.2 | 83%, 22% | 4.0 s, 3.5 s |
 
+## One rider is no surge
+
+At first the ratio had 30 added above and below, so a lone rider with no driver about made a target of 1.2. The deadband hid that from the price, but it was announced to six neighbours, and [much of smoothing's cost](smoothing.md#what-it-costs) went on such cells.
+Now 20 is added above. On the same three nights:
+
+| added above | largest gap | reversed | concert at 3.0 | cells surging; the default has 13 to 19% |
+|---|--:|--:|--:|--:|
+| 30, as in the tables above | 1.8 to 1.9 | 20 to 25% | 2.8 to 5.0 s | 19 to 23% |
+| **20** | 1.8 to 1.9 | 21 to 29% | 3.5 to 5.5 s | 11 to 13% |
+| 15 | 1.8 to 1.9 | 23 to 26% | 3.8 to 5.8 s | 9 to 10% |
+
+20 is the most, of these, that leaves two riders at 1.0. Three nights drawn after that choice (2446060072, 1151554787, 1013654972) are in [the guide](../docs/guides/city.md), and met all three aims.
+
 ## Wrong guesses
 
 - **That smoothing would calm prices.** It adds six sources of noise, and reversals stay as they were. The deadband does all of that work, and 0.3 far more than 0.2.
