@@ -52,6 +52,23 @@ No wrong count, and no epoch or owner out of order. All four bugs were in prices
 - We first suspected the cluster when three of them turned `stale` in the same second. The machine had a load average of 194. A run now times a sleep and an fsync
   of its own and reports stalls. They excuse nothing, but they say where to look.
 
+## Planted bugs that were caught by luck
+
+The seed fixes the faults, but not which prices stand under which caps at each moment. So a bug that needs such a meeting is caught in some runs only.
+Nine bugs looked as if they might. Each ran for its whole two minutes, without stopping at the first violation, and this is how often the rule that must catch it was broken. One run each, on two busy cores.
+
+| planted bug | before | change | after |
+|---|---|---|---|
+| The twin's watermark passes its caps | In 8 of the seconds, after 2 of 7 cuts | It held caps back for 8 s in 16, by the time of day; now for 15. That is a grosser bug. | 3,705 times, from the fourth second on |
+| A cap waits for the link | 17 times, in 2 of 7 cuts; 178 in another run | Long cuts, in which caps pile up | 1,511 times, in 90 of the seconds |
+| A cell takes one neighbour's target for another's | 56 times | No faults, since neighbours are recounted only in calm | 257 times, in 47 of the seconds |
+| A price misses a change of free drivers | 94 times, in 22 of the seconds, and not for 50 s on end | No faults, which widen the bounds | 146 times, in 36 of the seconds |
+| A new holder jumps to the target; a restart forgets the pings | After 7 of 8 rounds; after all 8 | None | |
+| A deadband is ignored; a lifted cap still holds; a cap for one product holds all | 671 times or more, within the first 20 s | None | |
+
+The others are broken by nearly every publication, or by a fault that the seed always draws; that is from reading, and from one run or two. So a miss is now unlikely, but real processes can't make it impossible.
+The simulator's planted bugs need no luck: for given code, each is caught by the same seed every time, or never.
+
 ## Changes to the checks, read a second time
 
 Each was read by someone who had not written it, with two questions: was the old check wrong, and is the new one as strict?

@@ -50,10 +50,12 @@ type Config struct {
 	Seed            uint64
 	EventsPerSecond int
 	// MaxAge is the cluster's age limit. If zero, a cluster of the run's own gets
-	// one that a cut can outlast, provided that the run has time for such a cut.
+	// one that a cut can outlast, provided that the run has time for such a cut, or names it.
 	MaxAge time.Duration
 	// Faults names the kinds to draw from; all of Kinds if empty.
 	Faults []string
+	// Calm has it cause none, so that every answer is held to the tightest bounds.
+	Calm bool
 	// Witness gives the cluster one, and adds the faults that need it. Naming one of those does too.
 	Witness bool
 	// Dir takes the cluster, its logs and the record, and is kept. If it is empty,
@@ -150,7 +152,7 @@ func (r *run) recordAndCheck(ctx context.Context) error {
 func (r *run) attack(ctx context.Context) error {
 	if r.MaxAge == 0 {
 		r.MaxAge = defaultMaxAge
-		if r.Duration >= 4*shortMaxAge {
+		if r.Duration >= 4*shortMaxAge || slices.Contains(r.Faults, "long_cut") {
 			r.MaxAge = shortMaxAge
 		}
 	}

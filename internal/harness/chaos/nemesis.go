@@ -133,6 +133,10 @@ func (n *nemesis) rounds(ctx context.Context) {
 		n.learnHomes()
 	}
 	for n.recover() && load.Sleep(ctx, n.between(2*time.Second, 7*time.Second)) {
+		if n.Calm {
+			<-ctx.Done()
+			return
+		}
 		n.round(n.draw())
 	}
 }

@@ -3,7 +3,7 @@ package planted
 // A ChaosBug is for `twinsurge chaos` to catch on real processes. Its Symptom is the rule that must be broken.
 type ChaosBug struct {
 	Bug
-	Faults string // the kinds that the run causes
+	Faults string // the kinds that the run causes; none for a bug that needs none, and that they would hide
 }
 
 // ChaosBugs has one or more for each of the rules on prices, takeovers, caps, the policy and the history.
@@ -43,15 +43,15 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a price comes down to a cap by steps", "pricing/board/quote.go",
 		"min(q.Value-stride, terms.Ceiling)", "q.Value - stride", "price_step"}, "cut"},
 	{Bug{"the twin's watermark passes its caps", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/8000%2 == 0 { l.draft = l.draft.Merge(msg.Register) }", "cap_broken"}, "cut"},
+		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/1000%16 == 0 { l.draft = l.draft.Merge(msg.Register) }", "cap_broken"}, "cut"},
 	{Bug{"a cap waits for the link", "settings/register/copy.go",
-		"if !r.copy.Update(u) {", "if u.GetClosed()-u.GetTwinClosed() > 1000 || !r.copy.Update(u) {", "cap_broken"}, "cut"},
+		"if !r.copy.Update(u) {", "if u.GetClosed()-u.GetTwinClosed() > 1000 || !r.copy.Update(u) {", "cap_broken"}, "long_cut"},
 	{Bug{"a lifted cap still holds", "settings/register/terms.go",
 		"inForce := r.Caps(at)", "inForce := r.Caps(0)", "price_stale"}, "cut"},
 	{Bug{"a deadband is ignored", "settings/rule/target.go",
 		"< t.Deadband", "< 0*t.Deadband", "price_step"}, "kill"},
 	{Bug{"a cell takes one neighbour's target for another's", "log/feed/notices.go",
-		"Notice{neighbour, side, n.Word}", "Notice{neighbour, min(side, 3), n.Word}", "price_inputs"}, "cut"},
+		"Notice{neighbour, side, n.Word}", "Notice{neighbour, min(side, 3), n.Word}", "price_inputs"}, ""},
 	{Bug{"the history drops a publication's inputs", "pricing/history/segment.go",
 		"fn(&r)", `r.Receipt = ""; fn(&r)`, "history_lacks"}, "kill"},
 	{Bug{"a target is ignored", "settings/register/terms.go",
@@ -73,7 +73,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a restart forgets the pings", "state/window/load.go",
 		"i < len(record.Pings) &&", "i < 0 &&", "lost"}, "kill"},
 	{Bug{"a price misses a change of free drivers", "state/window/range.go",
-		"f != nil && f.watched {", "f != nil && f.watched && false {", "price_stale"}, "kill"},
+		"f != nil && f.watched {", "f != nil && f.watched && false {", "price_stale"}, ""},
 
 	{Bug{"a checkpoint drops the steps that came while it was written", "pricing/history/cut.go",
 		"slices.Clone(v.unsaved[len(c.unsaved):])", "nil", "history_lacks"}, "slow_disk"},

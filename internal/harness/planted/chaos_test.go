@@ -29,7 +29,7 @@ func TestChaosCatches(t *testing.T) {
 			ctx, enough := context.WithCancel(t.Context())
 			defer enough()
 			report, err := chaos.Run(ctx, chaos.Config{Duration: 2 * time.Minute, Seed: 1, EventsPerSecond: 1000,
-				Faults: strings.Fields(bug.Faults), Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + sign, enough}})
+				Faults: strings.Fields(bug.Faults), Calm: bug.Faults == "", Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + sign, enough}})
 			if err != nil || report.ByRule[check.Rule(bug.Symptom)] == 0 {
 				t.Fatalf("not caught: %v, %v", report.ByRule, err)
 			}
