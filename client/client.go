@@ -129,9 +129,10 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
-	fallbacks [64]fallback // by shard
-	setback   atomic.Pointer[setback]
-	stuck     atomic.Int64 // requests that are resting after a long failure
+	fallbacks   [64]fallback // by shard
+	setback     atomic.Pointer[setback]
+	stuck       atomic.Int64  // requests that are resting after a long failure
+	stuckRounds chan struct{} // a slot for each such read that isn't
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
@@ -147,13 +148,14 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	cfg = cfg.withDefaults()
 	c := &Client{
-		cfg:     cfg,
-		calls:   newCallClient(cfg),
-		streams: newStreamClient(cfg),
-		stale:   make(chan struct{}, 1),
-		room:    semaphore.NewWeighted(int64(cfg.MaxBufferedEvents)),
-		seen:    newVersions(cfg.RememberedCells),
-		nodes:   map[string]*node{},
+		cfg:         cfg,
+		calls:       newCallClient(cfg),
+		stuckRounds: make(chan struct{}, maxStuckRounds),
+		streams:     newStreamClient(cfg),
+		stale:       make(chan struct{}, 1),
+		room:        semaphore.NewWeighted(int64(cfg.MaxBufferedEvents)),
+		seen:        newVersions(cfg.RememberedCells),
+		nodes:       map[string]*node{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	if err := c.retry(ctx, func(time.Duration) error { return c.learnRoutes(ctx) }); err != nil {

@@ -27,6 +27,9 @@ const (
 	// Requests that have failed for longer than that share one round in each stuckGap.
 	// In an outage reads pile up, and their retries would take the CPU that writes need.
 	stuckGap = time.Millisecond
+	// And only so many such reads have a round under way. Those that fail are slow to, so while a region serves
+	// only some of its ranges the pile moves slowly; once it serves all, the pile is gone in a moment.
+	maxStuckRounds = 128
 )
 
 // call is one attempt at a request. Attempts may overlap.
@@ -53,7 +56,16 @@ func read[T any](ctx context.Context, c *Client, via choice, wait time.Duration,
 
 // retryRead sits out the rounds in which no node would answer. In an outage reads pile up, and those would take the CPU that writes need.
 func (c *Client) retryRead(ctx context.Context, via choice, round func([]target) error) error {
+	began := time.Now()
 	return c.retry(ctx, func(failing time.Duration) error {
+		if time.Since(began) > twinAfter {
+			select {
+			case c.stuckRounds <- struct{}{}:
+				defer func() { <-c.stuckRounds }()
+			case <-ctx.Done():
+				return c.whyEnded(ctx)
+			}
+		}
 		targets, why := c.plan(via, failing), errNoAnswer
 		for _, t := range targets {
 			if refusal := t.resting(); refusal != nil {
