@@ -67,7 +67,8 @@ Nine bugs looked as if they might. Each ran for its whole two minutes, without s
 | A deadband is ignored; a lifted cap still holds; a cap for one product holds all | 671 times or more, within the first 20 s | None | |
 
 The others are broken by nearly every publication, or by a fault that the seed always draws; that is from reading, and from one run or two. So a miss is now unlikely, but real processes can't make it impossible.
-The simulator's planted bugs need no luck: for given code, each is caught by the same seed every time, or never.
+For given code, each of the simulator's planted bugs is caught by the same seed every time, or never. But a change of timing shifts the seeds, and the script for a zone that overtakes its last price
+then missed it: that waited for a race. The new one loses the last prices and lets only probes cross, and catches it under each of its three seeds. The old script stays as a test.
 
 ## Changes to the checks, read a second time
 

@@ -10,6 +10,7 @@ The code went on changing as these ran, since they found bugs. So each names its
 | 375e0d6 | 100,001 to 108,000 | 2 | Both the judge's: a takeover that showed late, and a log's only disk. Corrected in f277dcd, and [read by another](../chaos.md#since-e4f1492). |
 | c36c8cf | 1 to 100,050 | 9 | Acks lost after an `abandon` that outlived its node's return (2319, 49791); a rebuild that never ended (633, 86615, and by their symptom 12730 and 82843); an epoch that went back after a suspension (36291). Those were real. Two were the simulator's own (1429, 92357). |
 | 9b6ca99 | 1 to 100,050 | 1 | 42361: a region that was told to start over a second time, in mid-rebuild, was left with a range that no node served. Its twin went on, and no answer was wrong. [Fixed since](../overrides.md#a-rebuild-that-cannot-end). |
+| d6987ed; a9f6a08 | 42,001 to 44,000; 1,001 to 2,500 | 0 | |
 
 For 1429, a zone's term that leaps past the second of a takeover's order now counts as that takeover. For 92357, the simulated operator no longer abandons data while the twin is emptied, which the fault already ruled out at its start.
 

@@ -18,7 +18,7 @@ const maxSeeds = "1000"
 var scenarios = map[string]string{
 	"identities forgotten during a cut":                           "CutOutlastsTheAgeOfABlockOfIdentities",
 	"a zone is handed over before its publishers stop":            "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
-	"a zone overtakes its last price":                             "AZoneTravelsBehindItsLastPrice",
+	"a zone overtakes its last price":                             "AZoneWaitsForLastPricesThatWereLost",
 	"a publisher that trails keeps its prices":                    "APublisherThatIsShortOfCPULosesItsPrices",
 	"a log that has forgotten what its twin holds goes unnoticed": "WhatTheTwinHoldsComesBackAfterAnOverride",
 	"digests that differ go unnoticed":                            "RangesThatCountWhatNoLogHoldsAreFound",

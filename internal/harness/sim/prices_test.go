@@ -486,6 +486,37 @@ func TestAHolderThatIsFarBehindGivesWayToOneThatHasJustRestarted(t *testing.T) {
 	})
 }
 
+// The last prices are lost on the link, and then only probes cross it, which bring the news of the move.
+func TestAZoneWaitsForLastPricesThatWereLost(t *testing.T) {
+	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
+		read := func(d time.Duration) {
+			for ; d > 0; d -= 20 * ms {
+				r.pass(20 * ms)
+				for _, n := range r.nodes() {
+					r.readPrice(n, cell)
+				}
+			}
+		}
+		r.pass(5 * time.Second)
+		heal, before := cutOneWay(g, 0), g.awaitPrice(cell)
+		r.crowd(g, cell, event.RideRequest)
+		for g.awaitPrice(cell).Version == before.Version {
+			read(20 * ms)
+		}
+		g.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, func() {})
+		read(3 * time.Second)
+		if g.priced(cell) != 0 {
+			r.fail(errors.New("the zone did not leave during the cut"))
+		}
+		heal()
+		heal = cutOneWay(g.twin(), 0) // so that nothing is shipped again
+		read(3 * time.Second)
+		heal()
+		r.await(r.ordersUnfinished)
+		read(time.Second)
+	})
+}
+
 // The link drops out for moments, so the news of a move may come before the shipment with the last prices.
 func TestAZoneTravelsBehindItsLastPrice(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, _ event.Range) {
