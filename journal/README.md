@@ -28,6 +28,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
+| [beside-live-traffic](beside-live-traffic.md) | What a restart, a drain and a move still took from live traffic, and why |
 | [moves](moves.md) | Why a move has no fixed pace, where a restart's time goes, and why a standby counts every event |
 | [fan-out](fan-out.md) | How hundreds of nodes read every shard, and what limits one shard |
 | [compare](compare.md) | How to compare the regions without stopping traffic |

@@ -234,7 +234,7 @@ Each has a test, but neither has been run again on separate machines. On one, wi
 | After | 17 s | 13 s | 5.1 s | 0 |
 | After, on 10 | 8 s | 5 s | 1.4 s | 0 |
 
-The machine was crowded, and in the second run's worst 10 s the senders' own timers were 3.5 s late.
+The machine was crowded, and in the second run's worst 10 s the senders' own timers were 3.5 s late. [Much of that was the client's doing](beside-live-traffic.md).
 
 ## A backlog that doesn't fit
 

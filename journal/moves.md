@@ -20,7 +20,7 @@ Every row but the second is a constant that knows nothing of the machine. The te
 | was | is |
 |---|---|
 | Two rate limits on checkpoint copies | None. Fetching stops while 32 MB wait for a commit, and a commit gives way. |
-| `trickle`, a queue and a rate for a log's learner | Raft's own window, cut from 16 MB to 4. A replica that is behind sets its pace by saving. |
+| `trickle`, a queue and a rate for a log's learner | Raft's own window, cut from 16 MB to 4. A replica that is behind sets its pace by saving, and [rests if it can wait](beside-live-traffic.md#a-concert-the-logs-copy-did-not-give-way). |
 | `replaySpeed`, and none at all for a node that returns | Any replay that nobody waits for rests seven times as long as it worked, while either end is 80% busy. That is [the drain's](backlog.md) signal. |
 | A third of the spare cores for a move | All but one. They give way as before. |
 | Batches of 16 ranges, or 4 in a thrifty region | One batch, of up to 128 |

@@ -1,6 +1,6 @@
 # Catching up: after a cut, a move and a restart
 
-All but the last two sections ran on virtual machines that share their hosts, 80 ms apart, with [`scripts/fleet`](../../scripts/fleet). A tunnel carries a machine's traffic, on its own cores, and when a machine
+All but the last four sections ran on virtual machines that share their hosts, 80 ms apart, with [`scripts/fleet`](../../scripts/fleet). A tunnel carries a machine's traffic, on its own cores, and when a machine
 was busy its host took up to a quarter of its time. [results/catch-up](results/catch-up) has the reports, and each commit is the nearest to what ran. Times are the p99 of the worst 10 s. **No recount was wrong**; the runs that have none say so.
 
 ## A cut of 30 s on 20 one-core machines
@@ -108,3 +108,57 @@ The new rule would have put off the ten-minute run's refusals by only half a min
 The same rule would refuse at about the point where the run on 24 GB disks did.
 
 From 110 s after the heal the east's slowest log gained under 1 s a second, down from 1.6, while the west's rose to 4. They shared their cores, which may be all that there is to it; we did not find out.
+
+## Old against new, on a quiet machine
+
+b0e8ab3 and a9f6a08 took turns three times each, at scale 0.3 with the nodes on four cores and the senders on four more. The three scenarios ran side by side on 32 cores; the restart's data was in memory, and the other two shared a real disk.
+[What changed, and why](../beside-live-traffic.md). No recount was wrong, and nothing was shed.
+
+    scripts/on-cores 4 DIR --scale 0.3 --fill 6m --scenario kill-region --fault-for 10s --settle 10s --duration 60s --seed 1
+    DRAIN_SECONDS=80 scripts/drain 3 4 120 DIR --scale 0.3 --fill 1m --seed 2
+    scripts/on-cores 4 DIR --scale 0.3 --fill 3m --scenario concert --settle 10s --duration 40s --seed 1
+
+| | | old | new |
+|---|---|--:|--:|
+| A region restarts | every cell served after, s | 22.5, 25.1, 22.6 | 19.7, 19.2, 18.9 |
+| | ack, ms | **838, 7,782, 9,574** | **864, 237, 188** |
+| A cut of 2 minutes, from its heal | ack | 68, 71, 81 | 71, 82, 65 |
+| | single read | 16, 17, 18 | 18, 20, 13 |
+| | drained in | over 80 s | over 80 s |
+| A concert | longest pause, ms | 515, 422, 442 | 307, 502, 403 |
+| | ack | **234, 152, 199** | 93, 97, **120** |
+| | single read | **58, 54, 108** | **42, 36, 78** |
+| | 300 cells | **114**, 87, **142** | 91, 77, 86 |
+| | add; remove, s | 57, 55, **64**; 31, 35, 30 | 51, 51, 53; 24, 25, 28 |
+
+The 20 ms of that drain was 20.2, and so a miss. Reads that are pinned to a region fail until it serves again; after that, single reads had 15 to 39 ms while its standbys loaded.
+
+These ran on a busy machine with the data in memory and two cores for the senders, one run each:
+
+| run | time | meanwhile |
+|---|---|---|
+| A cut of 2 minutes, a9f6a08 ([the report](results/catch-up/two-minutes-0.3.json), and the plot) | drained in 60 s | ack 66 ms; single read 21 ms in the first 10 s, then 18 |
+| A restart with 3 minutes in the windows, 4be95cd | served after 11.8 s | acks up to 1.2 s in the outage, and 0.7 s after it (the worst second's p99, as below) |
+| With 4 minutes, a9f6a08 | 11.6 s | 0.3 s in the outage, and **1.5 s** as the nodes started |
+| With 5 minutes, 7e10ab8, while the machine was slow | **37 s** | **2.9 s** as the nodes started, and **11 s** while only some ranges were served |
+| The same at 0f55da6, with the machine quicker | 12.7 s | 0.2 s in the outage, and 0.4 s after it |
+| With 3 minutes, and six busy loops on the nodes' cores from their start: 7e10ab8 | 16.6 s | **1.8 s** |
+| The same at 0f55da6 | 14 s | 0.4 s |
+
+No recount was wrong, and nothing was shed.
+
+## Where a drain's and a restart's CPU goes
+
+Scale 0.3 on four cores, at a9f6a08: all six nodes for 15 s in the middle of the two-minute cut's drain, and the east's three for the first 8 s after their start, with 4 minutes in the windows.
+
+| a drain | share | | a restart | share |
+|---|--:|---|---|--:|
+| Counting, and applying prices | 30% | | Decoding pieces | 20% |
+| Checkpoints, a third of it prices | 17% | | The tables of actors, a third of it growing them | 21% |
+| Requests | 11% | | Counting seconds, and the rest of a load | 21% |
+| Sorting events by range | 7% | | Packing seconds | 6% |
+| The logs, messages, prices, the collector and the rest | 35% | | Making memory resident | 7% |
+| | | | Opening and replaying the logs | 9% |
+| | | | The rest | 16% |
+
+Only 5% of the drain, combining old sheets, is peculiar to a backlog. Neither profile has one thing that could be taken out cheaply.
