@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -193,6 +194,28 @@ func TestAPublicationThatATakeoverMissedWasInForceUntilThen(t *testing.T) {
 		other := quote(1)
 		other.Cell = cellNumbered(1)
 		g.add(&leasepb.Step{CommitMs: int64(g.now), Body: (&board.Step{Published: []board.Dated{other}}).Body()})
+	}
+}
+
+// The taker used to give version 1 under the epoch that it was made in, which version 2 outranks.
+func TestBothRegionsGiveTheSamePublicationAfterATakeoverThatMissedOne(t *testing.T) {
+	cell := cellNumbered(0)
+	quote := func(version uint64, term zone.Term) []board.Dated {
+		d := board.Dated{ZoneTerm: term}
+		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Tenths(version), epoch+1000*event.Millis(version)
+		return []board.Dated{d}
+	}
+	first := &leasepb.Step{CommitMs: int64(epoch + 1020), Body: (&board.Step{Published: quote(1, 1)}).Body()}
+	missed := &leasepb.Step{CommitMs: int64(epoch + 2020), Body: (&board.Step{Published: quote(2, 1)}).Body()}
+	takeover := &leasepb.Step{Region: uint32(event.West), CommitMs: int64(epoch + 5000), Body: (&board.Step{Restated: quote(1, 9)}).Body()}
+	for region, steps := range [][]*leasepb.Step{event.East: {first, missed, takeover}, event.West: {first, takeover, missed}} {
+		g := newRig(t, 1, 3_600_000, 0)
+		for _, step := range steps {
+			g.add(step)
+		}
+		if got, err := g.View().At(cell, epoch+6000); err != nil || got.Version != 1 || !got.outranks(&g.all[1]) {
+			t.Errorf("the %v has %+v in force after %+v (%v)", event.Region(region), got, g.all[1], err)
+		}
 	}
 }
 

@@ -87,31 +87,33 @@ func (v View) Between(cell event.Cell, from, to event.Millis, limit int) (found 
 	return found, nil
 }
 
-// At returns the publication that was in force for a cell at a time from Start on, if it had one.
-func (v View) At(cell event.Cell, t event.Millis) (inForce *Record, _ error) {
-	var made Record // the last that was not restated
+// At returns the publication that was in force for a cell at a time from Start on, if it had one. A restated one is given
+// as it was made, unless a takeover passed over a later one, which would then seem to outrank it.
+func (v View) At(cell event.Cell, t event.Millis) (*Record, error) {
+	var made, restated Record // the highest of each kind, since the regions add them in different orders
 	for _, p := range v.parts(Cursor{}) {
 		if p.from > t {
 			continue
 		}
 		if err := p.each(cell, func(r *Record) {
-			if r.Since() > t || inForce != nil && !r.outranks(inForce) {
-				return
+			highest := &made
+			if r.Restated {
+				highest = &restated
 			}
-			if inForce == nil {
-				inForce = new(Record)
-			}
-			if *inForce = *r; !r.Restated {
-				made = *r
+			if r.Since() <= t && r.outranks(highest) {
+				*highest = *r
 			}
 		}); err != nil {
 			return nil, err
 		}
 	}
-	if inForce != nil && inForce.Restated && inForce.Version == made.Version && inForce.Published == made.Published {
+	switch {
+	case restated.outranks(&made) && (restated.Version != made.Version || restated.Published != made.Published):
+		return &restated, nil
+	case made.Cell == cell:
 		return &made, nil
 	}
-	return inForce, nil
+	return nil, nil
 }
 
 // Page is a stretch of a range's history.
