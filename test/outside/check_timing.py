@@ -1,5 +1,7 @@
 """The promises about time, which a machine that is short of CPU can break by itself."""
 
+import math
+
 from check_prices import first_sights
 from evidence import *
 from world import *
@@ -7,6 +9,7 @@ from world import *
 RESCALE, CUT, ONE_NODE = {"rescale"}, {"cut", "one_way_cut", "flapping_cut", "severed"}, {"kill", "freeze", "wipe", "rollback", "flip", "power_loss", "other_settings"}
 HARMLESS = RESCALE | {"witness_kill"}
 CROWDING = {"greedy"}  # the others go on, though perhaps less fresh
+CHECKPOINT_EVERY_MS = 15_000
 
 
 def check_gaps(record, tally, what, where, times, node_limit=None):
@@ -26,6 +29,29 @@ def check_gaps(record, tally, what, where, times, node_limit=None):
 def check_service(record, tally):
     for region in REGIONS:
         check_gaps(record, tally, "acks", region, [row["t1"] for row in record.answered["send"] if row["region"] == region])
+    check_drains(record, tally)
+    check_checkpoints(record, tally)
+
+
+def check_drains(record, tally):
+    """A cut of up to 30 s is drained within 60."""
+    for fault in record.faults:
+        healed = fault["end_ms"]
+        if fault["kind"] == "severed" and healed - fault["start_ms"] <= 30_000:
+            for region in REGIONS:
+                level = [row["t1"] for name in PLAIN for row, answer in record.reads[name] if row["region"] == region and row["t0"] > healed and not answer["partial"]]
+                took = min(level, default=math.inf) - healed
+                tally.check("drained", took <= 60_000, healed, region, "after", took, "ms")
+                tally.measure("drain", min(took, record.run["t1"] - healed))
+
+
+def check_checkpoints(record, tally):
+    """Every range has a checkpoint of the last 15 s, if no node was harmed in them."""
+    for row in record.answered["pulse"]:
+        since = row["t0"] - CHECKPOINT_EVERY_MS - SKEW_MS
+        if since > record.run["t0"] and record.kinds(since, row["t1"]) <= HARMLESS | CUT | {"zone_move"}:
+            tally.check("checkpointed", row["checkpoint_ms"] >= since, row["t1"], row["node"], "lists a range with none for", round(row["t0"] - row["checkpoint_ms"]), "ms")
+            tally.measure("age of a checkpoint", row["t0"] - row["checkpoint_ms"])
 
 
 def check_cell_timing(record, tally, name):

@@ -174,6 +174,8 @@ breaks("paused")(lambda f: f.silence("send", f.fault("severed")["start_ms"], 510
 breaks("paused")(lambda f: f.silence("cells", f.fault("severed")["start_ms"], 5100))
 breaks("failover")(lambda f: f.silence("prices", f.fault("kill")["start_ms"], 3400))
 breaks("takeover_in_time")(lambda f: f.cells.update(PLAIN) or f.silence("prices", f.fault("silent")["start_ms"], 10_100))
+breaks("drained")(lambda f: f.silence("cells", f.fault("severed")["end_ms"], 60_100))
+breaks("checkpointed")(lambda f: each(f.all("pulse"), "checkpoint_ms", -5000))
 breaks("moved")(lambda f: f.cells.update(PLAIN) or f.fault("region_kill").update(kind="cut"))
 breaks("home")(lambda f: [m.update(owner_region=WEST) for m in f.sights(lambda m: True)])
 

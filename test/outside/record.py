@@ -327,7 +327,8 @@ def take_pulse(client, node, stop):
         if row["status"] == 200:
             status = row.pop("body")
             own = next((n for n in status["nodes"] if n["name"] == node["name"]), {})
-            client.write(dict(row, op="pulse", verdict=status["verdict"], problems=[p["what"] for p in status["problems"]],
+            checkpoints = [max((int(copy["checkpoint_ms"]) for copy in part["copies"]), default=0) for part in status["ranges"]]
+            client.write(dict(row, op="pulse", verdict=status["verdict"], problems=[p["what"] for p in status["problems"]], checkpoint_ms=min(checkpoints, default=0),
                               **{name: own.get(name) for name in ("cpu_seconds", "rss_bytes", "disk_free_bytes", "refused_clients")}))
 
 
