@@ -34,7 +34,7 @@ Neither showed with that seed at c36c8cf, so 67ab692 is the suspect. It holds a 
 
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own. It ran once more at bc6cd45, on one busy machine with a witness (seed 1042933094, 22 faults, 5.8 million events). It found nothing unsafe,
-but **15 multipliers were late**, by up to 4 s, just after the witness was killed and 9 s after a disk was wiped. That is open, and may be the same fault as the `stale` above.
+but **15 multipliers were late**, by up to 4 s, just after the witness was killed and 9 s after a disk was wiped. [The cause was in smoothing, and not in the witness](witness.md#the-outside-check).
 
 ## The gates
 
