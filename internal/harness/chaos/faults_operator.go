@@ -116,6 +116,7 @@ func (n *nemesis) moveZone() (func() error, error) {
 		return nothing, err
 	}
 	n.say("  %s from %s", zone.Name, from)
+	n.declare(func(c *record.Conditions) { c.Moves++ })
 	finish := n.handOver(from, zone.Name)
 	time.Sleep(n.between(0, 300*time.Millisecond))
 	return func() error {

@@ -31,8 +31,6 @@ const (
 	theNetwork
 	theClocks
 	theWitness
-	// theZones keeps a zone from going there and back unseen, which would look like a takeover.
-	theZones
 )
 
 type kind struct {
@@ -52,7 +50,7 @@ type kind struct {
 }
 
 var kinds = map[string]kind{
-	"zone_move":         {start: (*nemesis).moveZone, stage: 1, claims: theZones, operation: true, sparesLogs: true},
+	"zone_move":         {start: (*nemesis).moveZone, stage: 1, operation: true, sparesLogs: true},
 	"cut":               {start: (*nemesis).cut, stage: 2, claims: theLink, sparesLogs: true},
 	"long_cut":          {start: (*nemesis).longCut, stage: 2, claims: theLink, sparesLogs: true},
 	"one_way_cut":       {start: (*nemesis).oneWayCut, stage: 2, claims: theLink, sparesLogs: true},

@@ -34,12 +34,13 @@ func (c *Checker) checkSuccessions(call *record.Call, seen []sighting, i int) {
 	}
 }
 
-// checkTakeover fails a leap of the zone's term while both regions' logs were running.
+// checkTakeover fails a leap of the zone's term while both regions' logs were running, unless as many moves were ordered.
 func (c *Checker) checkTakeover(call *record.Call, seen []sighting, i int) {
 	earlier, later := seen[i-1], seen[i]
 	from, to := changedBetween(seen, i)
-	running := func(c record.Conditions) bool { return c.Lost == "" && c.Overridden == "" }
-	if zoneTerm(later.Multiplier)-zoneTerm(earlier.Multiplier) > 1 && c.timeline.throughout(from, to, running) {
+	leap := int(zoneTerm(later.Multiplier) - zoneTerm(earlier.Multiplier))
+	unexplained := func(c record.Conditions) bool { return c.Lost == "" && c.Overridden == "" && c.Moves < leap }
+	if leap > 1 && c.timeline.throughout(from, to, unexplained) {
 		c.blame(call, TakenOver, "%+v follows %+v, and no region was lost", later.Multiplier, earlier.Multiplier)
 	}
 }

@@ -94,6 +94,8 @@ type Conditions struct {
 	Lost string `json:"lost,omitempty"`
 	// Wiped names a region whose disks are all destroyed, and its last publications with them.
 	Wiped string `json:"wiped,omitempty"`
+	// Moves counts the moves of a zone that the round has ordered.
+	Moves int `json:"moves,omitempty"`
 	// Note names the faults, for people.
 	Note string `json:"note,omitempty"`
 }
