@@ -199,7 +199,7 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 }
 
 func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Millis, incomplete bool) (*apiv1.Multiplier, error) {
-	r, err := view.At(q.cell, q.To)
+	r, err := view.At(q.cell, g.Cluster.Home(q.cell.Zone()), q.To)
 	if r == nil {
 		r = &history.Record{Publication: board.Publication{Watermark: min(watermark, q.To)}, Region: g.Cluster.Home(q.cell.Zone())}
 		r.Cell, r.Value, r.Previous = q.cell, rule.Par, rule.Par
@@ -212,7 +212,7 @@ func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Mi
 func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*apiv1.ListMultipliersResponse, error) {
 	res, from := &apiv1.ListMultipliersResponse{Partial: incomplete}, q.From
 	if from == 0 {
-		first, err := view.At(q.cell, q.start)
+		first, err := view.At(q.cell, g.Cluster.Home(q.cell.Zone()), q.start)
 		if from = q.start + 1; err != nil {
 			return nil, err
 		} else if first != nil {

@@ -175,8 +175,12 @@ func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 3, func(s *shape) {
-				s.wildClocks, s.weather, s.cluster.MaxAge, s.cluster.Shards, s.cluster.Ranges = false, world.Weather{}, time.Hour, 3, 16
+			shaped := 0
+			scenario(t, 6, func(s *shape) {
+				s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour
+				if shaped++; shaped > 3 {
+					s.cluster.Shards, s.cluster.Ranges = 3, 16
+				}
 			}, func(r *run, east, west *region) {
 				centre, _ := r.border()
 				for _, cell := range around(centre, 1) {

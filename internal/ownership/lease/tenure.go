@@ -17,6 +17,9 @@ func EpochOf(zoneTerm zone.Term, rangeTerm uint64) Epoch {
 	return Epoch(zoneTerm)<<rangeTermBits | Epoch(rangeTerm)
 }
 
+// ZoneTerm returns the first argument of EpochOf.
+func (e Epoch) ZoneTerm() zone.Term { return zone.Term(e >> rangeTermBits) }
+
 // granted is what a shard's last grant allows. It is replaced, never changed.
 type granted struct {
 	Leader    string        // who sent the grant

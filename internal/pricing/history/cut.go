@@ -159,7 +159,7 @@ func (c *Cut) fold(to int) error {
 	}
 	w := newWriter()
 	for _, cell := range slices.Sorted(maps.Keys(inForce)) {
-		if r := inForce[cell]; r.Value != rule.Par || r.Published >= base.to-c.of.keep {
+		if r := inForce[cell]; r.isClaim() || r.Value != rule.Par || r.Published >= base.to-c.of.keep {
 			w.add(r)
 		}
 	}

@@ -32,6 +32,12 @@ type Record struct {
 	Restated bool
 }
 
+// A claim is kept as Records too, one for each entry of its zone.Table, under a name that no cell has.
+// It ends a publication that it doesn't restate, as when a takeover missed a cell's first.
+func claimOn(zone event.Cell) event.Cell { return zone + 2 }
+
+func (r *Record) isClaim() bool { return r.Restated && r.Version == 0 }
+
 // Since returns when it came into force.
 func (r *Record) Since() event.Millis {
 	if r.Restated {
@@ -125,7 +131,7 @@ func Load(pieces []window.Piece, disk window.Disk, keep event.Millis, share *Sha
 
 // Add takes a step that is new to the range, in both its forms. It keeps raw.
 func (h *History) Add(raw *leasepb.Step, step *board.Step) {
-	if len(step.Published)+len(step.Restated) == 0 {
+	if len(step.Published)+len(step.Restated) == 0 && !step.Claims() {
 		return
 	}
 	e := extent{from: step.Commit, to: step.Commit}

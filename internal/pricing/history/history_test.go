@@ -110,7 +110,7 @@ func (g *rig) checkCell(cell event.Cell) {
 	from += event.Millis(g.random.Int64N(int64(max(g.now-from, 1)))) + 1
 	to := from + event.Millis(g.random.Int64N(60_000))
 	want := slices.DeleteFunc(slices.Clone(g.all), func(r Record) bool { return r.Cell != cell || r.Published > to })
-	at, err := v.At(cell, to)
+	at, err := v.At(cell, event.East, to)
 	g.must(err)
 	if last := len(want) - 1; at != nil && *at != want[last] || at == nil && last >= 0 && (want[last].Value != rule.Par || want[last].Published >= to-g.keep && g.share.Bytes == 0) {
 		g.t.Fatalf("%v at %d: got %+v of %+v", cell, to, at, want)
@@ -182,7 +182,7 @@ func TestAPublicationThatATakeoverMissedWasInForceUntilThen(t *testing.T) {
 	g.add(&leasepb.Step{CommitMs: int64(epoch + 2020), Body: (&board.Step{Published: []board.Dated{quote(2)}}).Body()})
 	for range fanIn + 2 {
 		for at, version := range map[event.Millis]uint64{1999: 1, 2000: 2, 4999: 2, 5000: 1} {
-			if got, err := g.View().At(cell, epoch+at); err != nil || got.Version != version {
+			if got, err := g.View().At(cell, event.East, epoch+at); err != nil || got.Version != version {
 				t.Fatalf("at %d: %+v, %v", at, got, err)
 			}
 		}
@@ -213,8 +213,47 @@ func TestBothRegionsGiveTheSamePublicationAfterATakeoverThatMissedOne(t *testing
 		for _, step := range steps {
 			g.add(step)
 		}
-		if got, err := g.View().At(cell, epoch+6000); err != nil || got.Version != 1 || !got.outranks(&g.all[1]) {
+		if got, err := g.View().At(cell, event.East, epoch+6000); err != nil || got.Version != 1 || !got.outranks(&g.all[1]) {
 			t.Errorf("the %v has %+v in force after %+v (%v)", event.Region(region), got, g.all[1], err)
+		}
+	}
+}
+
+func TestATakeoverThatMissedACellsFirstPublicationEndsIt(t *testing.T) {
+	missedCell, movedCell := cellNumbered(0), cellNumbered(1)
+	quote := func(cell event.Cell, term zone.Term, at event.Millis) board.Dated {
+		d := board.Dated{ZoneTerm: term}
+		d.Cell, d.Version, d.Value, d.Published = cell, uint64(term), 15, epoch+at
+		return d
+	}
+	first := &leasepb.Step{CommitMs: int64(epoch + 1020), Body: (&board.Step{Published: []board.Dated{quote(movedCell, 1, 1000)}}).Body()}
+	missed := &leasepb.Step{CommitMs: int64(epoch + 2020), Body: (&board.Step{Published: []board.Dated{quote(missedCell, 1, 2000)}}).Body()}
+	// The other cell moves in the claim's own step, which may date that a little ahead.
+	takeover := &leasepb.Step{Region: uint32(event.West), CommitMs: int64(epoch + 5000),
+		Body: (&board.Step{Claim: zone.Table{zone.AllOf(event.East): 10}, Published: []board.Dated{quote(movedCell, 10, 5250)}}).Body()}
+	for region, steps := range [][]*leasepb.Step{event.East: {first, missed, takeover}, event.West: {first, takeover, missed}} {
+		g := newRig(t, 1, 3_600_000, 0)
+		for _, step := range steps {
+			g.add(step)
+		}
+		for round := range 3 * fanIn { // as steps, and once they are rewritten
+			version := func(cell event.Cell, at event.Millis) uint64 {
+				got, err := g.View().At(cell, event.East, epoch+at)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return cmp.Or(got, new(Record)).Version
+			}
+			got := [...]uint64{version(missedCell, 4999), version(missedCell, 5000), version(movedCell, 5100), version(movedCell, 5250)}
+			if want := [...]uint64{1, 0, 1, 10}; got != want {
+				t.Fatalf("in round %d the %v has the versions %v, not %v", round, event.Region(region), got, want)
+			}
+			page, err := g.View().Next(Query{To: epoch + 10_000, Limit: 100})
+			if err != nil || slices.ContainsFunc(page.Records, func(r Record) bool { return r.isClaim() }) {
+				t.Fatalf("a scan gives %+v (%v)", page.Records, err)
+			}
+			g.add(&leasepb.Step{CommitMs: int64(epoch) + 6000 + int64(round), Body: (&board.Step{Published: []board.Dated{quote(cellNumbered(2), 1, 6000)}}).Body()})
+			g.checkpoint(true, func() {})
 		}
 	}
 }

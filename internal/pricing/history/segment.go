@@ -263,6 +263,7 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 			return err
 		}
 		r.Region, r.Node, r.Commit, r.Watermark = step.Region, step.Node, step.Commit, step.Watermark
+		eachClaimed(&step, only, fn)
 		for i, list := range [...][]board.Dated{step.Restated, step.Published} {
 			for j := range list {
 				if q := &list[j]; only == anyCell || q.Cell == only {
@@ -274,6 +275,20 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 		}
 	}
 	return nil
+}
+
+// eachClaimed passes fn a step's claim. One that carries quotes is left out, since it covers zones that stay with their owner.
+func eachClaimed(step *board.Step, only event.Cell, fn func(*Record)) {
+	if len(step.Claim) == 0 || len(step.Carried) > 0 {
+		return
+	}
+	for _, z := range step.Claim.Zones() {
+		claim := &Record{Region: step.Region, Node: step.Node, Commit: step.Commit, Restated: true}
+		claim.Cell, claim.Epoch, claim.Published, claim.Watermark = claimOn(z), lease.EpochOf(step.Claim[z], step.Term), step.Commit, step.Watermark
+		if only == anyCell || only == claim.Cell {
+			fn(claim)
+		}
+	}
 }
 
 func (s *segment) read(file io.ReaderAt, from, to int64) ([]byte, error) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -89,31 +91,50 @@ func (v View) Between(cell event.Cell, from, to event.Millis, limit int) (found 
 
 // At returns the publication that was in force for a cell at a time from Start on, if it had one. A restated one is given
 // as it was made, unless a takeover passed over a later one, which would then seem to outrank it.
-func (v View) At(cell event.Cell, t event.Millis) (*Record, error) {
-	var made, restated Record // the highest of each kind, since the regions add them in different orders
+func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, error) {
+	var made, restated Record    // the highest of each kind, since the regions add them in different orders
+	var known, claimed zone.Term // the highest under which the cell has a record, and its zone a claim
+	err := v.eachUpTo(t, cell, func(r *Record) {
+		highest := &made
+		if r.Restated {
+			highest = &restated
+		}
+		if r.Since() <= t && r.outranks(highest) {
+			*highest = *r
+		}
+		if min(r.Since(), r.Commit) <= t {
+			known = max(known, r.Epoch.ZoneTerm())
+		}
+	})
+	inForce := &made
+	if restated.outranks(&made) && (restated.Version != made.Version || restated.Published != made.Published) {
+		inForce = &restated
+	}
+	for _, z := range [...]event.Cell{cell.Zone(), zone.AllOf(home)} {
+		if err == nil && inForce.Value > rule.Par {
+			err = v.eachUpTo(t, claimOn(z), func(r *Record) {
+				if r.Commit <= t {
+					claimed = max(claimed, r.Epoch.ZoneTerm())
+				}
+			})
+		}
+	}
+	if err != nil || inForce.Cell != cell || claimed > known {
+		return nil, err
+	}
+	return inForce, nil
+}
+
+// eachUpTo passes fn a cell's records from the parts that begin by a time.
+func (v View) eachUpTo(t event.Millis, cell event.Cell, fn func(*Record)) error {
 	for _, p := range v.parts(Cursor{}) {
-		if p.from > t {
-			continue
-		}
-		if err := p.each(cell, func(r *Record) {
-			highest := &made
-			if r.Restated {
-				highest = &restated
+		if p.from <= t {
+			if err := p.each(cell, fn); err != nil {
+				return err
 			}
-			if r.Since() <= t && r.outranks(highest) {
-				*highest = *r
-			}
-		}); err != nil {
-			return nil, err
 		}
 	}
-	switch {
-	case restated.outranks(&made) && (restated.Version != made.Version || restated.Published != made.Published):
-		return &restated, nil
-	case made.Cell == cell:
-		return &made, nil
-	}
-	return nil, nil
+	return nil
 }
 
 // Page is a stretch of a range's history.
@@ -155,7 +176,7 @@ func (page *Page) pass(last Cursor) {
 // fill reads twice, first to find how far it can go, as a segment is not in order of time and may be far larger than a Page.
 func (page *Page) fill(p part, q *Query) error {
 	wanted := func(r *Record) bool {
-		return r.Commit > q.After[r.Region] && q.From <= r.Since() && r.Since() <= q.To && (q.Zone == 0 || r.Cell.Zone() == q.Zone)
+		return !r.isClaim() && r.Commit > q.After[r.Region] && q.From <= r.Since() && r.Since() <= q.To && (q.Zone == 0 || r.Cell.Zone() == q.Zone)
 	}
 	counts := map[event.Millis]int{}
 	if err := p.each(anyCell, func(r *Record) {

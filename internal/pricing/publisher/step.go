@@ -26,7 +26,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	s := &p.step
 	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
 	if books.unready { // whether or not it knows of a cell that waits: a silent one has no ring yet
-		s.Watermark = r.checkedAt
+		s.Watermark = min(s.Watermark, r.checkedAt)
 	}
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
