@@ -63,22 +63,46 @@ The price: while any range has no holder, a new smoothing policy waits for it, a
 
 ## What it costs
 
-**The aim of 1.5 times the default was missed.** At scale 0.3, in turn, with nodes and senders sharing five cores of a busy machine, data in memory, and only a minute or two in the windows.
-All on is `city.json`, `--products pool,xl` and `--ping-life 30s`.
+**The aim of 1.5 times the default is met for memory, and missed for CPU. The steady gate held in one run of three.** All on is `city.json`, `--products pool,xl` and `--ping-life 30s`.
+These runs were made in turn at 7e10ab8, with the nodes on four cores of their own and their data in memory:
 
-| at c36c8cf | server cores | memory, GiB | the steady gate |
-|---|---|---|---|
-| The default | 1.72, 1.62, 1.83 | 4.1, 4.0, 4.1 | Held twice; once a read p99 of 41 ms |
-| All on | 3.31, 3.63, 3.06 | 8.1, 7.6, 8.5 | Never. A read p99 of 47 ms; overloaded; a fresh p99 of 621 ms |
+    scripts/on-cores 4 DIR --scale 0.3 --fill 1m --duration 50s [--policy deploy/policies/city.json --products pool,xl --ping-life 30s]
 
-That is 1.9 times the CPU and twice the memory. No count was wrong. An earlier run with all on never caught up after its fill on those five cores, and another was stopped for a profile.
-Three runs with full windows, on three cores of a quiet machine, were cut off after 330 s with no report; the default took about 260 s there, and was itself overloaded once. So the ratio with full windows is not known.
+| | server cores | senders' cores | memory, GiB | the steady gate |
+|---|---|---|---|---|
+| The default | 1.69, 2.00, 1.76 | 0.82, 0.91, 0.83 | 4.4, 4.3, 4.2 | Held three times |
+| **All on** | 3.22, 2.86, 3.53 | 1.03, 0.93, 1.10 | 6.0, 5.8, 6.1 | A read p99 of 20.6 ms; held; reads of 25 ms, and of 103 ms for 300 cells |
+| All on, with [the policy as it first was](city-policy.md#one-rider-is-no-surge) | 3.70, 3.05, 2.92 | 1.65, 0.87, 0.86 | 7.9, 8.0, 7.8 | Overloaded throughout; held; held |
 
-In the profile, the publisher's tick took 13% of the CPU, hearing notices 5%, checkpointing prices and rings 6%, and the feed's addressing 2%. The default's own pricing is within those.
-Most of the rest of the difference seems to be [pings](free-drivers.md) and [products](products.md); they were not timed apart at this scale.
+By the medians that is **1.8 times the CPU and 1.4 times the memory**. At c36c8cf, on five shared cores, it was 1.9 and 2.0, and the gate never held. No count was wrong.
 
-This load is hard on smoothing: its cells are scattered, so each one above 1.0 makes six more rings, and one rider is enough to put a cell there. Not tried: a target under which a lone rider is no surge,
-and saving only the rings that changed.
+- The other cores were busy, and the machine's speed varied: the senders' CPU for the same work differs by a quarter. The pairs give 1.9, 1.4 and 2.0, and the profiled pair below 1.3. So the change of policy is shown to save memory, but not CPU.
+- All on leaves four cores too little slack.
+- The windows held about two minutes. Full ones did not fit in the memory that these runs had, so that ratio is not known. At scale 0.1, [pings](free-drivers.md) and [products](products.md) alone took 1.25 times both.
 
-**With none of it on**, the same way: 1.84, 1.78 and 1.90 cores at 98b3198, before any of this, and 1.83, 1.94 and 2.02 at d705b63, with the same memory. The median is 5% higher, the ranges overlap,
-and other changes lie between the two. So a cost of that size is neither shown nor ruled out.
+**Where it goes**, in CPU-seconds of all six nodes over 42 s. Each column is one run, and the first had a minute more in its windows.
+
+| | all on, at first | all on, now | the default |
+|---|--:|--:|--:|
+| Counting events | 26.4 | 26.8 | 17.9 |
+| of which the table of free drivers | 11.7 | 10.8 | |
+| Checkpoints | 28.2 | 16.3 | 8.3 |
+| of which encoding windows and pings | 10.5 | 11.4 | 5.5 |
+| of which copying and encoding rings | 8.5 | 0.7 | |
+| The publisher's tick | 18.1 | 8.3 | 3.0 |
+| of which CEL | 4.6 | 4.0 | |
+| Addressing and hearing notices | 8.9 | 5.4 | 0.3 |
+| Everything | 136.9 | 106.3 | 80.0 |
+
+This load is hard on smoothing: its cells are scattered, so each one above 1.0 makes six more rings. At first those were over half of the live heap, 1.1 GB of 2.0, and now they are 0.2 of 1.0. What changed:
+
+- Under the city policy one or two riders are no surge, so they are announced to nobody. A policy of your own that puts many lone cells above 1.0 costs what the third row does.
+- Rings are encoded under the range's lock, at 12 ns each. Copying them first took 6 ns, and kept a second copy of them all through each checkpoint.
+- A notice stirs a cell only in the region that prices it, and silent cells are looked at in batches.
+
+More than half of what remains is pings: a cache miss for each in every copy, and four times the bytes in checkpoints. Prefetching four lines of their table in place of two gained nothing.
+Not tried: a standby that builds that table only when it is read, a ping's time in its event's own entry of the unsaved log, and saving only the rings that changed.
+
+**With none of it on**, in turn and the same way: 1.86, 1.89 and 1.88 cores at 98b3198, before any of this, and 1.78, 1.96 and 1.95 at d705b63, when the last of the features was in. Memory was 4.3 to 4.4 GiB, and 4.5 to 4.6.
+The means are 1% and 4% apart, and one run of each missed the limit on reads by about 1 ms. An earlier three pairs, on shared cores, were 5% apart in CPU and level in memory. Other changes lie between the two commits.
+So the cost has not moved by more than about 5%, and less than that can't be told here. With every later fix, the default's 1.69 to 2.00 cores and 4.2 to 4.4 GiB above are no higher.
