@@ -20,17 +20,24 @@ For 1429, a zone's term that leaps past the second of a takeover's order now cou
 |---|---|--:|--:|--:|--:|---|
 | c36c8cf | 425718936 | 60 | 221 | 4,469,464 | 4,599,258 | **2**. A `price_stale`, answered by 67ab692. And a `stuck` zone move: its log waited for a node that had died while leaving, [as it should](faults.md#waits), and `chaos` started that node only afterwards. [It no longer waits](../chaos.md#the-last-changes). |
 | c36c8cf, with a witness | 3893908031 | 60 | 211 | 4,461,160 | 4,767,607 | **1** `admission`, fixed in 47d42c5. |
-| 67ab692 | 425718936 | 30 | 110 | 2,285,912 | 2,391,892 | **23, open**: see below. |
+| 67ab692 | 425718936 | 30 | 110 | 2,285,912 | 2,391,892 | **23**: see below. |
 | 67ab692, with a witness | 3893908031 | 30 | 102 | 2,237,939 | 2,401,392 | 0 |
 
-**So there has been no clean hour.** None of the four lost an event, miscounted, put an epoch out of order, or broke a cap or the history. The record of the third was lost before it had been read, and this is all that is known:
+None of the four lost an event, miscounted, put an epoch out of order, or broke a cap or the history. The record of the third was lost before it had been read, so it was traced by new runs on crowded cores, and in the simulator:
 
-- Three `price_inputs`, the first 25.5 minutes in, in calm after `cut+region_power_loss`. It began and ended at one instant, so it was probably a line on a stream. **It may be a wrong answer**, or the checker.
-- Twenty `stale`, 29 minutes in, in calm just after `full_disk+partition`. Multipliers' watermarks were 2 to 3 s old in those that were seen, and 12.9 s at worst.
+- Three `price_inputs`, in calm after `cut+region_power_loss`. **That was a wrong answer.** A newly smoothed cell waited a fixed time for its neighbours, and when that ran out first it was priced as if they were all at 1.0.
+- Twenty `stale`, with watermarks up to 12.9 s old. A new holder whose cell was waiting so went back to the watermark of its range's last step. A three-minute run (seed 674919982) met it too.
 
-Neither showed with that seed at c36c8cf, so 67ab692 is the suspect. It holds a range's watermark where it was last checked while any of its cells waits for its neighbours, and after a fault that is long ago.
+[The wait is now ended by evidence, and not by a timer](../smoothing.md#turning-it-on). These ran while that was being built, most of them beside many other clusters:
 
-    bin/twinsurge chaos --seed 425718936 --duration 30m
+| commit | runs | violations |
+|---|---|---|
+| 4be95cd, on cores that were starved on purpose | several short ones | `stale`, `paused`, `stuck`, and the `price_inputs` that gave the cause |
+| 0cb3c55, seed 425718936, on crowded cores | 30 minutes | 16 `stale`, in two spells. The first came while the machine was starved; the second was not looked into. No `price_inputs` |
+| 0cb3c55 to 21515a4 | about 15 of three minutes | About 12 had none. The others had a few `stale`, while acks took 400 to 700 ms for want of CPU |
+| b0e8ab3, seed 43274 | one | `price_stale`: a range vouched too early for a silent cell. Fixed in 21515a4 |
+| Runs of zone moves alone | | `taken_over`, which was [the checker's mistake](../chaos.md) |
+| 4be95cd to a9f6a08, with a witness | [44](witness.md) | None |
 
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own. It ran once more at bc6cd45, on one busy machine with a witness (seed 1042933094, 22 faults, 5.8 million events). It found nothing unsafe,
