@@ -113,7 +113,7 @@ func (e *Export) copyRange(ctx context.Context, r uint32) error {
 func (e *Export) add(page *apiv1.ScanHistoryResponse, done, complete bool) error {
 	rows := make([]row, 0, len(page.Records))
 	for _, r := range page.Records {
-		if !r.Restated || r.CommitMs <= page.FromMs { // or else the publication itself is there too
+		if !r.Restated { // the publication itself is there too
 			rows = append(rows, rowOf(r.Multiplier))
 		}
 	}

@@ -143,13 +143,18 @@ func (c *Cut) expired() int {
 	return to
 }
 
+// fold keeps a cell's highest publication as it was made, even if it was restated since, as At goes by both.
 func (c *Cut) fold(to int) error {
-	base, inForce := segment{level: baseLevel}, map[event.Cell]*Record{}
+	base, made, restated := segment{level: baseLevel}, map[event.Cell]*Record{}, map[event.Cell]*Record{}
 	for i := range to {
 		base.join(c.segments[i].extent)
 		if err := c.segments[i].each(c.disk, anyCell, func(r *Record) {
-			if last := inForce[r.Cell]; last == nil {
-				inForce[r.Cell] = new(*r)
+			highest := made
+			if r.Restated {
+				highest = restated
+			}
+			if last := highest[r.Cell]; last == nil {
+				highest[r.Cell] = new(*r)
 			} else if r.outranks(last) {
 				*last = *r
 			}
@@ -157,9 +162,18 @@ func (c *Cut) fold(to int) error {
 			return err
 		}
 	}
+	inForce := maps.Clone(made)
+	for cell, r := range restated {
+		if made[cell] == nil || r.outranks(made[cell]) {
+			inForce[cell] = r
+		}
+	}
 	w := newWriter()
 	for _, cell := range slices.Sorted(maps.Keys(inForce)) {
 		if r := inForce[cell]; r.isClaim() || r.Value != rule.Par || r.Published >= base.to-c.of.keep {
+			if r.Restated && made[cell] != nil {
+				w.add(made[cell])
+			}
 			w.add(r)
 		}
 	}

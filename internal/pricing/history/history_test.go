@@ -258,6 +258,35 @@ func TestATakeoverThatMissedACellsFirstPublicationEndsIt(t *testing.T) {
 	}
 }
 
+// Replicas expire their segments at different times, so that must change no answer.
+func TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired(t *testing.T) {
+	g, cell := newRig(t, 1, 20_000, 0), cellNumbered(0)
+	quote := func(cell event.Cell, version uint64, term zone.Term, at event.Millis) []board.Dated {
+		d := board.Dated{ZoneTerm: term}
+		d.Cell, d.Version, d.Value, d.Published = cell, version, 15, at
+		return []board.Dated{d}
+	}
+	g.add(&leasepb.Step{CommitMs: int64(epoch + 1020), Body: (&board.Step{Published: quote(cell, 1, 1, epoch+1000)}).Body()})
+	g.add(&leasepb.Step{Region: uint32(event.West), CommitMs: int64(epoch + 5000),
+		Body: (&board.Step{Claim: zone.Table{zone.AllOf(event.East): 10}, Restated: quote(cell, 1, 10, epoch+1000)}).Body()})
+	expect := func(epochOf zone.Term) {
+		for range 10 {
+			g.now += 10_000
+			g.add(&leasepb.Step{Region: uint32(event.West), CommitMs: int64(g.now), Body: (&board.Step{Published: quote(cellNumbered(1), 1, 10, g.now)}).Body()})
+			g.checkpoint(true, func() {})
+			if got, err := g.View().At(cell, event.East, g.now); err != nil || got == nil || got.Version != 1 || got.Epoch.ZoneTerm() != epochOf {
+				t.Fatalf("with a history from %d: %+v (%v)", g.View().Start(), got, err)
+			}
+		}
+	}
+	if expect(1); g.View().Start() < epoch+5000 {
+		t.Fatal("nothing has expired")
+	}
+	// The east comes back only now, with one that the takeover missed.
+	g.add(&leasepb.Step{CommitMs: int64(epoch + 2020), Body: (&board.Step{Published: quote(cell, 2, 1, epoch+2000)}).Body()})
+	expect(10)
+}
+
 func FuzzSegment(f *testing.F) {
 	g, w := newRig(f, 1, 0, 0), newWriter()
 	g.step(20, 100)
