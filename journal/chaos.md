@@ -171,5 +171,9 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | A second seed for a planted bug that `chaos` misses | **Rejected**, as running until it passes. |
 | A leaving node that a log waits for is started as soon as only operations are left | The old order was wrong: a zone move, if it was ended before the removal, waited 90 s for a log that waited for that node, which nothing had started yet. The node is started on the same conditions, the operations end in the same order, and each has the time that it had. |
 | The outside check's `still_right` and `good_request` | The first follows the deadband's definition. The second was too wide, and now wants `invalid`. |
+| 0d4a850, that change, read by another | As strict. Only faults that are already over can restart a node, so the conditions are the same when they are tested earlier. A round has one removal at most. |
+| 4ce69ca, a term may leap by as many moves as the round ordered | The old rule was wrong: two moves between two sightings are no takeover. It counts the moves of every zone, but a round has three at most, and a takeover leaps by the seconds since the last. Nothing tested the allowance; two doctored histories now do, one on each side of it. |
+| 077d222, four planted bugs are caught without luck | The old runs depended on luck. Three are the same bugs, with longer cuts or with no faults; the two without are no longer shown to be caught under faults. The fourth, a watermark that passes its caps, was made grosser. A finer one than before, which holds caps back for 100 ms in 200, is now planted as well, and the log's seeded test catches it every time. The checker's own test holds `cap_broken` to the millisecond. |
+| 754aa2d, the simulated operator begins a rebuild again when status says that it can't end | Not wrong: seed 42361 was a real bug, and this is its cure. Looser, since a new way into that state would be cured in silence. The tally now has `rebuild that could not end`, and the script must reach it. It fails no seed, so a rise there has to be noticed by whoever reads the tally. |
 
 The same reading found that a price which waits for its neighbours could still be vouched for too far, if its range was loaded a moment before. [That wait has been replaced](smoothing.md#turning-it-on).

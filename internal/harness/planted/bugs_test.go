@@ -11,7 +11,7 @@ import (
 
 // Catching the bugs takes minutes, so this says at once when a change has moved the place of one.
 func TestEveryBugHasItsPlace(t *testing.T) {
-	bugs := slices.Clone(Bugs)
+	bugs := slices.Concat(Bugs, LogBugs)
 	for _, bug := range ChaosBugs {
 		bugs = append(bugs, bug.Bug)
 	}

@@ -61,6 +61,19 @@ func TestSimulatorCatches(t *testing.T) {
 	}
 }
 
+func TestTheLogsTestsCatch(t *testing.T) {
+	for _, bug := range LogBugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "../../log/shard", "-run", "Cap[A-Zs]").CombinedOutput()
+			caught := regexp.MustCompile(bug.Symptom).Find(out)
+			if caught == nil {
+				t.Fatalf("not caught:\n%.4000s", out)
+			}
+			t.Logf("%.200s", caught)
+		})
+	}
+}
+
 // overlay returns the file that has the compiler see the bug.
 func overlay(t *testing.T, bug Bug) string {
 	must := func(err error) {

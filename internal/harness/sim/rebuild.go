@@ -55,6 +55,9 @@ func (g *region) attendRebuild() {
 	if some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "stranded" }) {
 		r.Reached["log stranded"] = 1
 	}
+	if slices.ContainsFunc(status.GetProblems(), func(p *apiv1.Problem) bool { return strings.Contains(p.What, "the rebuild can't end") }) {
+		r.Reached["rebuild that could not end"] = 1
+	}
 	if g.forfeited && g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) {
 		g.forfeit() // overrides have left nothing of that log
 		g.established, g.startedOver = false, true

@@ -114,6 +114,12 @@ func TestARebuildThatLeftALogOpenBeginsAgain(t *testing.T) {
 		})
 		until("rebuilding", func() { west.order(rebuildTwinOrder, func(error) {}) })
 		east.spared = false
+		r.await(func() error {
+			if r.Reached["rebuild that could not end"] == 0 {
+				return errors.New("status has not said that the rebuild can't end")
+			}
+			return nil
+		})
 	})
 }
 

@@ -163,6 +163,8 @@ var doctorings = []struct {
 	}},
 	{"a new owner gives the last version another value", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 8, 49, 8000) }},
 	{"a living region is taken over", TakenOver, func(s *story) { s.takeOver("", 4) }},
+	{"a zone goes there and back unseen", kept, func(s *story) { s.leap(2, 2) }},
+	{"a zone's term rises by more than its moves", TakenOver, func(s *story) { s.leap(3, 2) }},
 	{"a takeover misses what had crossed", PriceReset, func(s *story) { s.takeOver("east", 2) }},
 	{"a takeover costs the survivor a price of its own", PriceReset, func(s *story) { s.takeOver("west", 3) }},
 	{"a zone is handed back at an old price", PriceReset, func(s *story) {

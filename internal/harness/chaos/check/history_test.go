@@ -97,6 +97,12 @@ func (s *story) takeOver(lost string, version uint64) {
 	s.ownedByWest(s.readPrice(west, 4700, 1000<<32, version, 10+5*int64(version), 1000*int64(version)))
 }
 
+// leap has the last price given again, so many zone terms later, in a round with so many moves.
+func (s *story) leap(terms uint64, moves int) {
+	s.under(record.Conditions{Mode: record.Faulty, Moves: moves})
+	s.readPrice(east, 15_000, terms<<32, 8, 50, 8000)
+}
+
 func (s *story) ownedByWest(call *record.Call) {
 	got := priceOf(call)
 	got.OwnerRegion, got.WatermarkMS, got.Partial = "west", t0, true
