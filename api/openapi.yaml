@@ -1359,6 +1359,11 @@ components:
                     items:
                         type: string
                     description: The regions whose log has lost events that it accepted, and that the other holds.
+                lacking_prices:
+                    type: array
+                    items:
+                        type: string
+                    description: The regions whose log has lost no such events, but prices that it published, and that the other holds.
                 differing_origins:
                     type: array
                     items:

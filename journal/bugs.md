@@ -99,6 +99,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/publisher | A holder that had just started, and was waiting for its rings, could date a step by its predecessor's watermark, which might be later than its own. | review of b6e2081 | None: it is a `min` |
 | pricing/history | **A wrong past price.** If a takeover missed a cell's first publication, nothing was restated, so `at_ms` went on giving that one while 1.0 was in force. The history now keeps claims too. | review of b6e2081 | `TestATakeoverThatMissedACellsFirstPublicationEndsIt` |
 | pricing/history | Once a publication and its restatement had expired, `at_ms` gave it under the later owner's epoch and name. Replicas expire at different times, so the regions differed meanwhile. | review of ccb417e, by a random comparison of two regions | `TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired` |
+| log/shard | An override that lost publications and no events left the two histories different, and both regions were called healthy. | review of ccb417e | `TestPricesThatTheTwinHoldsComeBackAfterAnOverride` |
 | pricing/history | After a takeover that had missed a publication, the regions gave the same past price under different epochs, and the taker's was below the missed one. | the outside check, seed 979618222, at 7e10ab8 (`history_at`) | b6e2081 |
 
 ## Gateway and client

@@ -37,6 +37,19 @@ The first log started over. The second had nothing to give up, so it was passed 
 The state is a log that is open, one that is being refilled, no range that runs, and one of which neither replica has anything to load. In a sound rebuild every range runs before the first log opens.
 A stale greeting can still make a log say `refused` until the next one comes. At worst that costs a second rebuild.
 
+## Publications that an override loses
+
+At first a log noticed only lost entries that had events. If an override lost a stretch that had none, while a price was moving, the twin had publications that the region lacked, and both said healthy.
+A script showed it in each of three seeds: a crowd, then two seconds of its climb abandoned, left 32 publications in the east and 37 in the west.
+
+| option | |
+|---|---|
+| Count an entry with steps as one with events | Two lines, and the script passes. But an override that lost no event then looks as bad as one that did, and status can't tell which region holds the only copy, as in seed 712 below. |
+| Put the history in the digests | It expires at each replica in its own time, so there is no equal position to compare at. Not built. |
+| **A receipt also names the last entry with steps, and a log records the worse loss** | Status goes by lost prices only once the counts have been compared and agree, so they never decide against events. |
+
+What it doesn't see: a range that ran on ahead of the log may keep publications that never crossed the link. Only its region lists those, which is within the promise.
+
 ## The comparison
 
 An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show in the logs at all. So at first the digests alone decided, and the region

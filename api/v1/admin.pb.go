@@ -679,6 +679,8 @@ type ShardStatus struct {
 	PolicyConflict string `protobuf:"bytes,52,opt,name=policy_conflict,json=policyConflict,proto3" json:"policy_conflict,omitempty"`
 	// The regions whose log has lost events that it accepted, and that the other holds.
 	Forgetful []string `protobuf:"bytes,41,rep,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// The regions whose log has lost no such events, but prices that it published, and that the other holds.
+	LackingPrices []string `protobuf:"bytes,43,rep,name=lacking_prices,json=lackingPrices,proto3" json:"lacking_prices,omitempty"`
 	// The regions whose own events are counted differently by the two.
 	DifferingOrigins []string `protobuf:"bytes,42,rep,name=differing_origins,json=differingOrigins,proto3" json:"differing_origins,omitempty"`
 	// Empty without a witness. Else "ready" (a dead region would be taken over), "waiting" (to hear both regions),
@@ -944,6 +946,13 @@ func (x *ShardStatus) GetPolicyConflict() string {
 func (x *ShardStatus) GetForgetful() []string {
 	if x != nil {
 		return x.Forgetful
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetLackingPrices() []string {
+	if x != nil {
+		return x.LackingPrices
 	}
 	return nil
 }
@@ -2046,7 +2055,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf8\t\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x9f\n" +
+	"\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2085,7 +2095,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12'\n" +
 	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\x12\x1c\n" +
-	"\tforgetful\x18) \x03(\tR\tforgetful\x12+\n" +
+	"\tforgetful\x18) \x03(\tR\tforgetful\x12%\n" +
+	"\x0elacking_prices\x18+ \x03(\tR\rlackingPrices\x12+\n" +
 	"\x11differing_origins\x18* \x03(\tR\x10differingOrigins\x12\x18\n" +
 	"\awitness\x18F \x01(\tR\awitness\x12 \n" +
 	"\vunsupported\x18G \x01(\bR\vunsupported\x12%\n" +

@@ -43,7 +43,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.region }} and its twin hold different events. 'twinsurge status' says which to rebuild."
+          summary: "{{ $labels.region }} and its twin hold different data. 'twinsurge status' says which to rebuild."
 
       - alert: TwinsurgeRegionsNotCompared
         expr: max by (region) (min by (region, shard) (twinsurge_shard_compared_age_seconds)) > 480

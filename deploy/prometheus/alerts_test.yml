@@ -68,7 +68,7 @@ tests:
         exp_alerts:
           - exp_labels: {region: east, severity: page}
             exp_annotations:
-              summary: "east and its twin hold different events. 'twinsurge status' says which to rebuild."
+              summary: "east and its twin hold different data. 'twinsurge status' says which to rebuild."
       - {eval_time: 7m, alertname: TwinsurgeRegionsDiffer}
 
   - name: a comparison that has stopped is no all-clear

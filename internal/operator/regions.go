@@ -74,7 +74,7 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 		pairing, overridden, differ := make(map[string]int), int64(0), len(status.DifferingRanges) > 0
 		for _, s := range status.Shards {
 			pairing[s.Pairing]++
-			overridden, differ = max(overridden, s.OverriddenMs), differ || len(s.Forgetful) > 0
+			overridden, differ = max(overridden, s.OverriddenMs), differ || len(s.Forgetful) > 0 || slices.Contains(s.LackingPrices, lost.Twin().String())
 		}
 		if status.NeedsRebuild && Emptied(status) {
 			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{})

@@ -94,6 +94,8 @@ func (a *assessment) checkAgreement() {
 		if s.ComparedMs < max(oursAt, theirsAt) {
 			a.add(degraded, "the regions have not been compared since a log went on without some of its replicas",
 				"that takes ten seconds once both are level, with two replicas of every range")
+		} else if max(ours, theirs) < forgetful {
+			a.checkPrices()
 		}
 		return
 	}
@@ -104,8 +106,7 @@ func (a *assessment) checkAgreement() {
 		if theirs > ours {
 			lost = lost.Twin()
 		}
-		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost),
-			fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", lost, lost.Twin()))
+		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost), adviseRebuild(lost))
 	case ours == forgetful:
 		a.add(degraded, differ+", and each has lost events that the other holds",
 			"have senders resend what they sent before the loss, then `twinsurge region rebuild` either region; without that, what only it holds of the other's events is gone")
@@ -113,4 +114,19 @@ func (a *assessment) checkAgreement() {
 		a.add(degraded, differ+", and nothing shows which is wrong",
 			"`twinsurge compare` names the cells, and `twinsurge region rebuild` refills the region that is wrong from the other; unless both were overridden, please report this")
 	}
+}
+
+// checkPrices asks for the rebuild of a region that has lost only prices. It is for regions whose
+// counts are known to agree, since otherwise the counts must decide which of them is copied.
+func (a *assessment) checkPrices() {
+	for _, r := range []event.Region{a.Region, a.Region.Twin()} {
+		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return slices.Contains(s.LackingPrices, r.String()) }); shards != nil {
+			a.status.NeedsRebuild = a.status.NeedsRebuild || r == a.Region
+			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds; their counts agree", named, r, r.Twin()), adviseRebuild(r))
+		}
+	}
+}
+
+func adviseRebuild(r event.Region) string {
+	return fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
 }

@@ -121,6 +121,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 	for _, c := range []struct {
 		ours, theirs, compared int64
 		forgetful, origins     []string
+		lackingPrices          []string
 		differs, needsRebuild  bool
 		says                   string
 	}{
@@ -134,13 +135,18 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{ours: 5, theirs: 4, differs: true, origins: east, forgetful: west, says: "region rebuild west"},
 		{ours: 4, theirs: 5, forgetful: both, needsRebuild: true, says: "have senders resend"},
 		{differs: true, needsRebuild: true, says: "nothing shows which"},
+		{ours: 5, compared: 6, lackingPrices: east, needsRebuild: true, says: "region rebuild east"},
+		{theirs: 5, compared: 6, lackingPrices: west, says: "region rebuild west"},
+		{ours: 4, theirs: 6, compared: 5, lackingPrices: east, says: "not been compared"},
+		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "region rebuild west"},
+		{ours: 5, theirs: 4, differs: true, lackingPrices: east, origins: west, says: "region rebuild west"},
 	} {
 		f := healthy()
 		shard := f.Reports["a"].Shards[0]
 		if shard.OverriddenMs, shard.TwinOverriddenMs, shard.ComparedMs = c.ours, c.theirs, c.compared; c.differs {
 			shard.DifferingRanges = []uint32{0}
 		}
-		shard.Forgetful, shard.DifferingOrigins = c.forgetful, c.origins
+		shard.Forgetful, shard.DifferingOrigins, shard.LackingPrices = c.forgetful, c.origins, c.lackingPrices
 		s, said := Assess(f), ""
 		for _, p := range s.Problems {
 			said += p.What + p.NextStep

@@ -51,7 +51,7 @@ var Bugs = []Bug{
 	{"digests that differ go unnoticed", "log/digest/judge.go",
 		"differ || d.differs && !equal", "false && equal", "(lost|invented|diverged):"},
 	{"a log that has forgotten what its twin holds goes unnoticed", "log/shard/ship.go",
-		"l.open() && !l.ledger.pairing.Forgot", "false && !l.ledger.pairing.Forgot", "stuck: status has not asked"},
+		"l.open() && loss > l.ledger.pairing.Forgot", "false && loss > l.ledger.pairing.Forgot", "stuck: status has not asked"},
 	{"a deposed leader keeps its proposals' identities", "log/shard/leader.go",
 		"l.ledger.dedupe.TakeBack(max(l.ledger.closed, l.ledger.seeded))", "", "lost:"},
 	{"a zone is handed over before its publishers stop", "ownership/lease/table.go",

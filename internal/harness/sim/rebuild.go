@@ -47,7 +47,11 @@ func (g *region) attendRebuild() {
 	if forgetful {
 		r.Reached["a log has forgotten events"] = 1
 	}
-	if len(status.GetDifferingRanges()) > 0 || forgetful {
+	lacksPrices := some(func(s *apiv1.ShardStatus) bool { return len(s.LackingPrices) > 0 })
+	if lacksPrices {
+		r.Reached["a log has forgotten only prices"] = 1
+	}
+	if len(status.GetDifferingRanges()) > 0 || forgetful || lacksPrices {
 		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited && !r.shape.wildClocks {
 			r.fail(fmt.Errorf("false alarm: the %v says that the regions differ: %v", g.id, status.Shards))
 		}

@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
 // abandonBehind has a region go on from the one log replica that missed the last while.
@@ -137,5 +140,35 @@ func TestRegionsNeverBothStartOver(t *testing.T) {
 		if !slices.ContainsFunc(r.regions[:], func(g *region) bool { return g.status().Shards[0].ClosedMs > 0 }) {
 			r.fail(errors.New("neither has its log"))
 		}
+	})
+}
+
+// No event is lost here, but the twin has publications that the region's own history then lacks.
+func TestPricesThatTheTwinHoldsComeBackAfterAnOverride(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		s.wildClocks, s.weather, s.cluster.MaxAge, s.cluster.PriceHistory, s.sendEvery = false, world.Weather{}, time.Hour, time.Hour, 24*time.Hour
+	}, func(r *run, _, _ *region) {
+		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+		owner := r.regions[r.shape.cluster.Home(cell.Zone())]
+		r.crowd(owner, cell, event.RideRequest)
+		r.pass(2 * time.Second) // the price is still climbing
+		owner.abandonBehind(2 * time.Second)
+		r.await(func() error {
+			var held [2][]history.Record
+			for _, n := range r.nodes() {
+				if !n.Running() {
+					continue
+				}
+				if v, _, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges)); err == nil {
+					held[n.Region], _ = v.Between(cell, 0, r.Now(), 1000)
+				}
+			}
+			if len(held[0]) == 0 || !slices.EqualFunc(held[0], held[1], func(a, b history.Record) bool {
+				return a.Epoch == b.Epoch && a.Version == b.Version && a.Value == b.Value && a.Previous == b.Previous && a.Demand == b.Demand && a.Supply == b.Supply && a.Basis == b.Basis && a.Receipt == b.Receipt
+			}) {
+				return fmt.Errorf("the east has %d publications, and the west %d or other ones; %v", len(held[0]), len(held[1]), owner.status().Problems)
+			}
+			return nil
+		})
 	})
 }

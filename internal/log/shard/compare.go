@@ -47,8 +47,8 @@ func (l *leader) recordFindings(p *proposal) {
 	if count, era := l.group.Overrides(); count > 0 && era != ours.OverrideEra {
 		change().OverrideEra, change().OverriddenAt = era, p.Closed
 	}
-	if l.forgot && !ours.Forgot {
-		change().Forgot = true
+	if l.forgot > ours.Forgot {
+		change().Forgot = l.forgot
 	}
 	if theirs.GetIncarnation() != ours.TwinIncarnation {
 		return
@@ -57,9 +57,9 @@ func (l *leader) recordFindings(p *proposal) {
 		change().TwinOverriddenAt = theirs.OverriddenAt
 	}
 	// A further override may have lost our own record of it.
-	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot && !ours.TwinForgot || theirs.TwinForgot && !ours.Forgot) {
+	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot > ours.TwinForgot || theirs.TwinForgot > ours.Forgot) {
 		next := change()
-		next.Forgot, next.TwinForgot = next.Forgot || theirs.TwinForgot, next.TwinForgot || theirs.Forgot
+		next.Forgot, next.TwinForgot = max(next.Forgot, theirs.TwinForgot), max(next.TwinForgot, theirs.Forgot)
 	}
 }
 
@@ -68,11 +68,14 @@ func (l *ledger) describeFindings(status *apiv1.ShardStatus) {
 	status.ComparedMs, status.DifferingRanges = l.verdict.GetComparedMs(), l.verdict.GetDiffering()
 	status.OverriddenMs, status.TwinOverriddenMs = l.pairing.GetOverriddenAt(), l.pairing.GetTwinOverriddenAt()
 	differs := [2]bool{l.verdict.GetInEast(), l.verdict.GetInWest()}
-	var forgot [2]bool
+	var forgot [2]shardpb.Loss
 	forgot[l.region], forgot[l.region.Twin()] = l.pairing.GetForgot(), l.pairing.GetTwinForgot()
 	for r := range event.Region(2) {
-		if forgot[r] {
+		switch forgot[r] {
+		case shardpb.Loss_LOSS_EVENTS:
 			status.Forgetful = append(status.Forgetful, r.String())
+		case shardpb.Loss_LOSS_PRICES:
+			status.LackingPrices = append(status.LackingPrices, r.String())
 		}
 		if differs[r] {
 			status.DifferingOrigins = append(status.DifferingOrigins, r.String())

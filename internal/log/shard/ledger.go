@@ -32,7 +32,20 @@ type frontier struct {
 	verdict                                           *digestpb.Verdict
 	register                                          *register.Register
 
-	twinLastEvents event.Millis // the twin's commit time of the last events merged
+	twinLast latest // of what is merged
+}
+
+// latest has the twin's commit times of its last entry with events, and of its last with steps.
+// By them it finds out whether an override has lost something that we have.
+type latest struct{ events, steps event.Millis }
+
+func (l *latest) note(closed event.Millis, spanBytes, steps int) {
+	if spanBytes > 0 {
+		l.events = closed
+	}
+	if steps > 0 {
+		l.steps = closed
+	}
 }
 
 func (f *frontier) advance(e *shardpb.Entry) {
@@ -44,13 +57,11 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
 	f.register = f.register.Merge(e.Register)
 	for _, m := range e.Merged {
-		if len(m.Fresh)+len(m.Echoes) > 0 {
-			f.twinLastEvents = event.Millis(m.Closed)
-		}
+		f.twinLast.note(event.Millis(m.Closed), len(m.Fresh)+len(m.Echoes), len(m.Steps))
 	}
 	if e.Pairing != nil {
 		if e.Pairing.TwinIncarnation != f.pairing.GetTwinIncarnation() {
-			f.twinLastEvents = 0
+			f.twinLast = latest{}
 		}
 		f.pairing = e.Pairing
 	}
@@ -150,7 +161,8 @@ func (l *ledger) horizon() event.Millis {
 
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
-		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict, TwinLastEvents: int64(l.twinLastEvents),
+		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
+		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps),
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
 }
 
@@ -181,7 +193,8 @@ func (l *ledger) Restore(snapshot []byte) error {
 		snapshot = snapshot[n+int(size):]
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
-		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register), event.Millis(at.TwinLastEvents)}
+		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register),
+		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()

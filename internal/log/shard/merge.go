@@ -24,7 +24,7 @@ type inbox struct {
 	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
-	lastEvents  event.Millis // of the last that had any
+	last        latest // of what is received
 
 	pace    event.Millis
 	backlog backlog
@@ -42,9 +42,7 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 	for _, e := range append(slices.Clip(s.Entries), &shardpb.Shipped{Closed: s.Through, Saw: s.Saw}) {
 		if event.Millis(e.Closed) > l.received {
 			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+sizeOf(e), event.Millis(e.Closed)
-			if len(e.Spans) > 0 {
-				l.lastEvents = l.received
-			}
+			l.last.note(l.received, len(e.Spans), len(e.Steps))
 		}
 	}
 	return true

@@ -38,8 +38,8 @@ type twin struct {
 	theirs   *shardpb.Pairing
 	heardAt  time.Duration
 	discord  string
-	forgot   bool // see Pairing.forgot; not yet in an entry
-	stranded bool // we have lost events of theirs that they have trimmed since
+	forgot   shardpb.Loss // see Pairing.forgot; not yet in an entry
+	stranded bool         // we have lost events of theirs that they have trimmed since
 
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64
@@ -140,7 +140,7 @@ func (l *leader) nextPairing() *shardpb.Pairing {
 func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
-	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, false, false, false
+	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over

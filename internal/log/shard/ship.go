@@ -106,7 +106,8 @@ func (l *leader) sendReceipt(to actor.Addr, restart bool) {
 		lag = max(lag, timing.Overloaded)
 	}
 	l.env.Send(to, &shardpb.Receipt{Greeting: l.greeting(), Merged: int64(l.ledger.twinClosed), Received: int64(l.received), Lag: int64(lag),
-		Restart: restart, Seeded: int64(l.ledger.seeded), LastEvents: int64(max(l.lastEvents, l.ledger.twinLastEvents))})
+		Restart: restart, Seeded: int64(l.ledger.seeded),
+		LastEvents: int64(max(l.last.events, l.ledger.twinLast.events)), LastSteps: int64(max(l.last.steps, l.ledger.twinLast.steps))})
 }
 
 func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
@@ -122,9 +123,9 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 	if l.ledger.closed == 0 || node != l.target && l.linked() && !r.Restart {
 		return
 	}
-	if l.open() && !l.ledger.pairing.Forgot && l.history.lacks(event.Millis(r.LastEvents)) {
-		l.forgot = true
-		return // until that is committed, as the next events that the twin is sent would hide it
+	if loss := l.lossShownBy(r); l.open() && loss > l.ledger.pairing.Forgot {
+		l.forgot = max(l.forgot, loss)
+		return // until that is committed, as the next entries that the twin is sent would hide it
 	}
 	if node != l.target || r.Restart && now-l.rewoundAt > rewindEvery {
 		l.target, l.sent, l.rewoundAt = node, event.Millis(r.Received), now
@@ -135,6 +136,16 @@ func (l *leader) onReceipt(node string, r *shardpb.Receipt) {
 	l.twinLag = event.Millis(r.Lag)
 	l.receiptAt, l.twinStranded = now, false // that may have been a stale receipt's doing
 	l.shipBacklog()
+}
+
+func (l *leader) lossShownBy(r *shardpb.Receipt) shardpb.Loss {
+	switch {
+	case l.history.lacks(event.Millis(r.LastEvents)):
+		return shardpb.Loss_LOSS_EVENTS
+	case l.history.lacks(event.Millis(r.LastSteps)):
+		return shardpb.Loss_LOSS_PRICES
+	}
+	return shardpb.Loss_LOSS_NONE
 }
 
 // tendLink does the link's periodic work.

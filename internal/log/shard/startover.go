@@ -71,7 +71,7 @@ func (l *leader) startOver() {
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
 	l.fence.offers, l.reconciler.own = nil, copies{}
-	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, false, 0, l.newJudge(nil)
+	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, 0, 0, l.newJudge(nil)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})
 }
 

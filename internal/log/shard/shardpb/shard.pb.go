@@ -80,6 +80,56 @@ func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{0}
 }
 
+// In rising order.
+type Loss int32
+
+const (
+	Loss_LOSS_NONE   Loss = 0
+	Loss_LOSS_PRICES Loss = 1
+	Loss_LOSS_EVENTS Loss = 2
+)
+
+// Enum value maps for Loss.
+var (
+	Loss_name = map[int32]string{
+		0: "LOSS_NONE",
+		1: "LOSS_PRICES",
+		2: "LOSS_EVENTS",
+	}
+	Loss_value = map[string]int32{
+		"LOSS_NONE":   0,
+		"LOSS_PRICES": 1,
+		"LOSS_EVENTS": 2,
+	}
+)
+
+func (x Loss) Enum() *Loss {
+	p := new(Loss)
+	*p = x
+	return p
+}
+
+func (x Loss) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Loss) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_shard_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (Loss) Type() protoreflect.EnumType {
+	return &file_twinsurge_shard_shard_proto_enumTypes[1]
+}
+
+func (x Loss) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Loss.Descriptor instead.
+func (Loss) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{1}
+}
+
 // Entry is one Raft entry of a shard. The leader has made every decision;
 // applying it is bookkeeping. docs/formats/log.md has the layout of spans.
 type Entry struct {
@@ -473,9 +523,9 @@ type Pairing struct {
 	OverriddenAt int64  `protobuf:"varint,8,opt,name=overridden_at,json=overriddenAt,proto3" json:"overridden_at,omitempty"`
 	// The twin's overridden_at, as last heard.
 	TwinOverriddenAt int64 `protobuf:"varint,9,opt,name=twin_overridden_at,json=twinOverriddenAt,proto3" json:"twin_overridden_at,omitempty"`
-	// The twin has events that this log accepted and has lost; and the reverse, as last heard.
-	Forgot        bool `protobuf:"varint,10,opt,name=forgot,proto3" json:"forgot,omitempty"`
-	TwinForgot    bool `protobuf:"varint,11,opt,name=twin_forgot,json=twinForgot,proto3" json:"twin_forgot,omitempty"`
+	// The worst that this log has lost of its own, and that the twin has; and the reverse, as last heard.
+	Forgot        Loss `protobuf:"varint,10,opt,name=forgot,proto3,enum=twinsurge.shard.Loss" json:"forgot,omitempty"`
+	TwinForgot    Loss `protobuf:"varint,11,opt,name=twin_forgot,json=twinForgot,proto3,enum=twinsurge.shard.Loss" json:"twin_forgot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,18 +623,18 @@ func (x *Pairing) GetTwinOverriddenAt() int64 {
 	return 0
 }
 
-func (x *Pairing) GetForgot() bool {
+func (x *Pairing) GetForgot() Loss {
 	if x != nil {
 		return x.Forgot
 	}
-	return false
+	return Loss_LOSS_NONE
 }
 
-func (x *Pairing) GetTwinForgot() bool {
+func (x *Pairing) GetTwinForgot() Loss {
 	if x != nil {
 		return x.TwinForgot
 	}
-	return false
+	return Loss_LOSS_NONE
 }
 
 // Greeting heads every message between twins. It tells of no entry that is not committed.
@@ -995,8 +1045,9 @@ type Receipt struct {
 	// The last shipment didn't follow on from `received`, or was a probe.
 	Restart bool  `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
 	Seeded  int64 `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	// The commit time of the last entry with events, up to `received`.
+	// The commit times of the last entry with events, and of the last with steps, up to `received`.
 	LastEvents int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
+	LastSteps  int64 `protobuf:"varint,8,opt,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	// How many milliseconds the region's ranges are behind its log.
 	Lag           int64 `protobuf:"varint,7,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1071,6 +1122,13 @@ func (x *Receipt) GetSeeded() int64 {
 func (x *Receipt) GetLastEvents() int64 {
 	if x != nil {
 		return x.LastEvents
+	}
+	return 0
+}
+
+func (x *Receipt) GetLastSteps() int64 {
+	if x != nil {
+		return x.LastSteps
 	}
 	return 0
 }
@@ -1205,6 +1263,7 @@ type Ledger struct {
 	Verdict        *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
+	TwinLastSteps  int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
 	Holdings       []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1320,6 +1379,13 @@ func (x *Ledger) GetRegister() *registerpb.Records {
 func (x *Ledger) GetTwinLastEvents() int64 {
 	if x != nil {
 		return x.TwinLastEvents
+	}
+	return 0
+}
+
+func (x *Ledger) GetTwinLastSteps() int64 {
+	if x != nil {
+		return x.TwinLastSteps
 	}
 	return 0
 }
@@ -1687,7 +1753,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x99\x03\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xc7\x03\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1698,10 +1764,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\x12!\n" +
 	"\foverride_era\x18\a \x01(\x04R\voverrideEra\x12#\n" +
 	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12,\n" +
-	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\x12\x16\n" +
+	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\x12-\n" +
 	"\x06forgot\x18\n" +
-	" \x01(\bR\x06forgot\x12\x1f\n" +
-	"\vtwin_forgot\x18\v \x01(\bR\n" +
+	" \x01(\x0e2\x15.twinsurge.shard.LossR\x06forgot\x126\n" +
+	"\vtwin_forgot\x18\v \x01(\x0e2\x15.twinsurge.shard.LossR\n" +
 	"twinForgot\"\xa6\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
@@ -1737,7 +1803,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xd9\x01\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xf8\x01\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -1745,7 +1811,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
 	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x1f\n" +
 	"\vlast_events\x18\x06 \x01(\x03R\n" +
-	"lastEvents\x12\x10\n" +
+	"lastEvents\x12\x1d\n" +
+	"\n" +
+	"last_steps\x18\b \x01(\x03R\tlastSteps\x12\x10\n" +
 	"\x03lag\x18\a \x01(\x03R\x03lag\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
@@ -1753,7 +1821,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"3\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
-	"\x06warmup\x18\x02 \x01(\fR\x06warmup\"\x8a\x04\n" +
+	"\x06warmup\x18\x02 \x01(\fR\x06warmup\"\xb2\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -1769,7 +1837,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\averdict\x18\n" +
 	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12(\n" +
-	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x125\n" +
+	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x12&\n" +
+	"\x0ftwin_last_steps\x18\f \x01(\x03R\rtwinLastSteps\x125\n" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\xf3\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1797,7 +1866,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\rPHASE_SEEDING\x10\x01\x12\x13\n" +
 	"\x0fPHASE_SHADOWING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"PHASE_OPEN\x10\x03B;Z9github.com/twinsurge/twinsurge/internal/log/shard/shardpbb\x06proto3"
+	"PHASE_OPEN\x10\x03*7\n" +
+	"\x04Loss\x12\r\n" +
+	"\tLOSS_NONE\x10\x00\x12\x0f\n" +
+	"\vLOSS_PRICES\x10\x01\x12\x0f\n" +
+	"\vLOSS_EVENTS\x10\x02B;Z9github.com/twinsurge/twinsurge/internal/log/shard/shardpbb\x06proto3"
 
 var (
 	file_twinsurge_shard_shard_proto_rawDescOnce sync.Once
@@ -1811,74 +1884,77 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 	return file_twinsurge_shard_shard_proto_rawDescData
 }
 
-var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
-	(*Entry)(nil),              // 1: twinsurge.shard.Entry
-	(*Charge)(nil),             // 2: twinsurge.shard.Charge
-	(*Holdings)(nil),           // 3: twinsurge.shard.Holdings
-	(*Merged)(nil),             // 4: twinsurge.shard.Merged
-	(*Pairing)(nil),            // 5: twinsurge.shard.Pairing
-	(*Greeting)(nil),           // 6: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 7: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 8: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 9: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 10: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 11: twinsurge.shard.Comparison
-	(*Knock)(nil),              // 12: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 13: twinsurge.shard.Ledger
-	(*Order)(nil),              // 14: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 15: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 16: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 17: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 18: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 19: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 20: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 21: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 22: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 23: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 24: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 25: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 26: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 27: twinsurge.register.Reply
+	(Loss)(0),                  // 1: twinsurge.shard.Loss
+	(*Entry)(nil),              // 2: twinsurge.shard.Entry
+	(*Charge)(nil),             // 3: twinsurge.shard.Charge
+	(*Holdings)(nil),           // 4: twinsurge.shard.Holdings
+	(*Merged)(nil),             // 5: twinsurge.shard.Merged
+	(*Pairing)(nil),            // 6: twinsurge.shard.Pairing
+	(*Greeting)(nil),           // 7: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 8: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 9: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 10: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 11: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 12: twinsurge.shard.Comparison
+	(*Knock)(nil),              // 13: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 14: twinsurge.shard.Ledger
+	(*Order)(nil),              // 15: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 16: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 17: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 18: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 19: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 20: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 21: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 22: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 23: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 24: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 25: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 26: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 27: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 28: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
-	4,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
-	5,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	17, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	9,  // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	18, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	19, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	20, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	2,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	19, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	5,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
+	6,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
+	18, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	10, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	19, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	20, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	21, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
+	20, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	5,  // 10: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	21, // 11: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	22, // 12: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	23, // 13: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	6,  // 14: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	8,  // 15: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	9,  // 16: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	20, // 17: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	19, // 18: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	6,  // 19: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	6,  // 20: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	24, // 21: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	5,  // 22: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	25, // 23: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	18, // 24: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	20, // 25: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	3,  // 26: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	15, // 27: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	26, // 28: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	27, // 29: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	1,  // 10: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 11: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	6,  // 12: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	22, // 13: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	23, // 14: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	24, // 15: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 16: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	9,  // 17: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	10, // 18: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	21, // 19: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	20, // 20: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	7,  // 21: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	7,  // 22: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	25, // 23: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	6,  // 24: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	26, // 25: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	19, // 26: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	21, // 27: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	4,  // 28: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	16, // 29: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	27, // 30: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	28, // 31: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -1901,7 +1977,7 @@ func file_twinsurge_shard_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
