@@ -50,6 +50,8 @@ A script showed it in each of three seeds: a crowd, then two seconds of its clim
 
 What it doesn't see: a range that ran on ahead of the log may keep publications that never crossed the link. Only its region lists those, which is within the promise.
 
+`TestOperatorCanGiveUpEntriesThatNoDiskHolds` had been losing such prices all along, and so waited in vain for a healthy east. It now allows that one problem, recounts, and then rebuilds and demands health.
+
 ## The comparison
 
 An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show in the logs at all. So at first the digests alone decided, and the region

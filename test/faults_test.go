@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -85,10 +86,25 @@ func TestOperatorCanGiveUpEntriesThatNoDiskHolds(t *testing.T) {
 	})
 	eventually(t, "east goes on", func() error {
 		execute("", "region", "abandon", "--lost-entries", "--region", east, "--yes", "--dir", c.dir)
-		return execute("", "status", "--wait", "--timeout", "10s", "--dir", c.dir).err
+		return errors.Join(c.lacksOnlyPrices(east), c.lacksOnlyPrices(west))
 	})
 	c.send(l, east, everyday())
+	c.verify(l) // before a rebuild could hide a loss of events
+
+	// A's old disk lacks the prices that the first events moved, if there were any.
+	c.run("region", "rebuild", east, "--timeout", patience.String())
+	c.waitUntilHealthy()
 	c.verify(l)
+}
+
+// lacksOnlyPrices fails unless a region is healthy, but for prices that an override has cost east.
+func (c *cluster) lacksOnlyPrices(region string) error {
+	var s struct{ Problems []struct{ What string } }
+	err := get(c.any(region)+"/v1/status", &s)
+	for _, p := range s.Problems {
+		err = errors.Join(err, unless(strings.Contains(p.What, "the history of east lacks prices"), "%s says: %s", region, p.What))
+	}
+	return err
 }
 
 func TestAFullDiskRefusesEventsOnlyIfMostAre(t *testing.T) {
