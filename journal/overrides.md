@@ -51,6 +51,7 @@ A script showed it in each of three seeds: a crowd, then two seconds of its clim
 What it doesn't see: a range that ran on ahead of the log may keep publications that never crossed the link. Only its region lists those, which is within the promise.
 
 `TestOperatorCanGiveUpEntriesThatNoDiskHolds` had been losing such prices all along, and so waited in vain for a healthy east. It now allows that one problem, recounts, and then rebuilds and demands health.
+`TestAnOverrideThatLosesNothingNeedsNoRebuild` lost nothing only if no price happened to move while its third node was down. Its price now rests first.
 
 ## The comparison
 

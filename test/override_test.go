@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // goOnFromC has east abandon A and B, which acknowledged events while C was down, and start them empty.
@@ -62,9 +63,23 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 func TestAnOverrideThatLosesNothingNeedsNoRebuild(t *testing.T) {
 	long(t)
 	c, l := newCluster(t), new(ledger)
-	c.send(l, east, everyday())
+	// A price that moved while C was down would be lost. So one rests at its most, and the other events move none.
+	trips := func() batch {
+		b := everyday()
+		for i := range b.Events {
+			b.Events[i].Kind = "TRIP_COMPLETED"
+		}
+		return b
+	}
+	crowd := randomBatch(500, cells[0])
+	for i := range crowd.Events {
+		crowd.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cells[0], Kind: "RIDE_REQUEST", Actor: uint64(i)}
+	}
+	c.send(l, east, crowd)
+	c.priceReaches(cells[0], 5)
+	c.send(l, east, trips())
 	c.verify(l)
-	c.goOnFromC(func() { c.send(l, west, everyday()) })
+	c.goOnFromC(func() { c.send(l, west, trips()) })
 	c.waitUntilHealthy()
 	c.verify(l)
 }
