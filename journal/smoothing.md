@@ -23,7 +23,7 @@ Within that:
 | Who makes six of one | The feed. The log has 11 bytes for a change | The holder: 77 bytes |
 | Finding neighbours | By H3's digits, 49 ns for all six; by the library only across base cells and in pentagons | Always the library, through cgo, once for the ring and six times more for the sides |
 | What a range keeps | For each of its cells, the seven targets: one look-up | The neighbours' under their own names: six |
-| After an override has lost notices | Targets are repeated every 64 s, and lapse after three such | Restating them with each new term, which every range would have to hear of, even with nothing to say |
+| After an override has lost notices | Targets are repeated every 64 s, and lapse [once three such have left them out](#when-a-target-lapses) | Restating them with each new term, which every range would have to hear of, even with nothing to say |
 | Caps | Act on the result only | On own targets too: a cap of 2.0 would then pull a surge among quiet cells down to 1.5 |
 | A silent cell | Is priced from a list, without a slot in the windows | A slot each: 250 bytes, for six times as many cells as surge |
 
@@ -60,6 +60,19 @@ We also tried to hold back only the steps of ranges that had a waiting cell (b0e
 Turning it off had the same race the other way: a neighbour that heard first withdrew its target from under a cell that was still smoothed. A target that no longer concerns anybody is now withdrawn only after 64 s.
 
 The price: while any range has no holder, a new smoothing policy waits for it, and moving prices say so by their watermarks.
+
+## When a target lapses
+
+A neighbour's target first lapsed after three periods of the hearer's own ticks. `chaos` found that wrong twice in 20 minutes (seed 907071466, at 5648ecc): a surging neighbour was taken as 1.0, for some seconds in calm.
+Once a log had been without a majority for two minutes, and once a region had restarted twice in a minute. Each replica counted from its own start, so a hearer could age three times while the announcer had no occasion, or no way, to repeat itself.
+
+| option | |
+|---|---|
+| Age by the log's time | All replicas would agree. But a log runs on while it lets in no steps, as in a region that restarts in a cut. Not built. |
+| Never lapse, and have a range withdraw everything after an override | Every range would search all its rings, once for each other range. Not built. |
+| **Age only once every range has said "complete" again, and repeat all targets in any step that says so** | Chosen. A target that is still true is then never more than one period old, however late or often anyone ages. It costs a new holder one repetition. |
+
+It was the same mistake as the timer above: silence was taken for an answer. `TestANeighboursTargetOutlastsItsSilence` has the script.
 
 ## What it costs
 

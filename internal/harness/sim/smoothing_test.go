@@ -307,6 +307,52 @@ func TestASmoothedPriceRestsThroughARestart(t *testing.T) {
 	})
 }
 
+// Targets used to lapse by each replica's own clock, whether or not their ranges had had the chance to repeat them.
+func TestANeighboursTargetOutlastsItsSilence(t *testing.T) {
+	for name, trouble := range map[string]func(r *run, east *region){
+		"no step is let in": func(r *run, east *region) {
+			defer cutRegions(east, 0)()
+			for _, n := range east.nodes {
+				n.Kill()
+			}
+			for _, n := range east.nodes {
+				n.start()
+			}
+			r.pass(4 * time.Minute)
+		},
+		"two nodes are down": func(r *run, east *region) {
+			east.outages++
+			for _, n := range east.nodes[1:] {
+				n.Kill()
+			}
+			r.pass(4 * time.Minute)
+			for _, n := range east.nodes[1:] {
+				n.start()
+			}
+			east.outages--
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, func(s *shape) {
+				s.wildClocks, s.weather, s.sendEvery, s.nodes = false, world.Weather{}, time.Minute, 3
+				s.cluster.MaxAge, s.cluster.Ranges = time.Hour, 8
+			}, func(r *run, east, _ *region) {
+				silent, surging := r.border()
+				east.smooth()
+				r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
+				r.pass(2*r.shape.checkpointEvery + 10*time.Second)
+				before := east.awaitPrice(silent)
+				trouble(r, east)
+				r.await(r.unhealthy)
+				r.pass(5 * time.Second)
+				if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 13 {
+					r.fail(fmt.Errorf("%+v came after %+v", got, before))
+				}
+			})
+		})
+	}
+}
+
 // tameClocks leaves out the fault after which a range's present need not be the reader's.
 func tameClocks(s *shape) {
 	s.wildClocks, s.faults = false, slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == "many clocks jump" })

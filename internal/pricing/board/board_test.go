@@ -173,6 +173,7 @@ func TestReceiptsAndRingsSurviveAnyUseAndACheckpoint(t *testing.T) {
 		b.Rings.Set(q.Cell, grid.Side(random.IntN(7)), rule.Par+rule.Tenths(random.IntN(2)*random.IntN(9990)))
 		if i%100 == 0 {
 			b.Forget(noon)
+			b.Rings.Complete(0, 1, 1)
 			b.Rings.Age()
 			saved, err := reloaded(b)
 			if err != nil || !slices.Equal(saved.Rings.entries, b.Rings.entries) {
@@ -193,6 +194,11 @@ func TestAnAnnouncementThatIsNotRepeatedLapses(t *testing.T) {
 	rings.Set(stadium, 1, 40)
 	for age, want := range []float64{2, 2, 1.5, 1.5} {
 		rings.Set(stadium, 2, 40)
+		for range 5 { // while the other range is silent
+			rings.Complete(0, 2, 1)
+			rings.Age()
+		}
+		rings.Complete(1, 2, 1)
 		stirred, ring := rings.Age(), rings.Of(stadium)
 		if got := ring.Neighbours(stadium).Float(); got != want || len(stirred) > 0 != (age == 2) {
 			t.Fatalf("at age %d the mean is %v, and %v are stirred", age+1, got, stirred)

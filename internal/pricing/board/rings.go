@@ -14,13 +14,14 @@ import (
 // Rings holds the own targets that one region's log has announced for a range's cells and for their neighbours.
 // Only a cell that is off par, or beside one that is, takes any memory beyond the next Age.
 //
-// A target is announced when it changes, and again after each Age. One that nobody
-// repeats lapses, so whatever an operator's override has lost is put right in time.
+// A target is announced when it changes, and again whenever its range says that it is Complete. One that is
+// left out three times lapses, so whatever an operator's override has lost is put right in time. Silence lapses nothing.
 type Rings struct {
 	region event.Region
 	table[ringEntry]
 	policies []uint64 // by range: the version of the highest under which it has announced all its targets
 	least    uint64   // of policies
+	heard    []bool   // by range: it has been Complete since the neighbours' targets last aged
 }
 
 type ringEntry struct {
@@ -80,6 +81,15 @@ func (t *Rings) Cells(yield func(event.Cell) bool) {
 	}
 }
 
+// Announced yields the cells whose own targets are off par.
+func (t *Rings) Announced(yield func(event.Cell) bool) {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.Ring[grid.Centre] != 0 && !yield(e.cell) {
+			return
+		}
+	}
+}
+
 // Set takes an announcement.
 func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, is Ring) {
 	e := t.claim(cell)
@@ -92,7 +102,11 @@ func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, i
 // A new holder that is late to hear of one takes nothing back.
 func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
 	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
-	if int(r) < ranges && t.policies[r] < policy {
+	t.heard = append(t.heard, make([]bool, max(ranges-len(t.heard), 0))...)
+	if int(r) >= ranges {
+		return
+	}
+	if t.heard[r] = true; t.policies[r] < policy {
 		t.policies[r] = policy
 		t.least = slices.Min(t.policies)
 	}
@@ -110,9 +124,14 @@ func (t *Rings) CompleteFor(r event.Range) uint64 {
 func (t *Rings) CompleteForAll() uint64 { return t.least }
 
 // Age returns the cells whose own targets are now due, or for which a neighbour's has lapsed.
+// Those age only once every range has been heard again.
 func (t *Rings) Age() (stirred []event.Cell) {
+	allHeard := len(t.heard) > 0 && !slices.Contains(t.heard, false)
+	if allHeard {
+		clear(t.heard)
+	}
 	t.drop(func(e *ringEntry) bool {
-		if e.age() {
+		if e.age(allHeard) {
 			stirred = append(stirred, e.cell)
 		}
 		return e.Ring == Ring{}
@@ -120,12 +139,13 @@ func (t *Rings) Age() (stirred []event.Cell) {
 	return stirred
 }
 
-func (r *Ring) age() (stirred bool) {
+func (r *Ring) age(neighbours bool) (stirred bool) {
 	for side, a := range r {
 		switch {
 		case a == 0:
 		case grid.Side(side) == grid.Centre:
 			r[side], stirred = a%oneAge+min(a/oneAge+1, 2)*oneAge, true
+		case !neighbours:
 		case a+oneAge >= lapsed:
 			r[side], stirred = 0, true
 		default:

@@ -50,13 +50,13 @@ func (r *priced) announcing() bool { return r.premises.book.Smooths || r.Rings.L
 
 // announce adds a cell's own target to the step, and reports whether it had to. One that has failed stays as it was.
 // One that no longer concerns anybody is withdrawn only after a whole Age, since a neighbour may be late to hear of the policy.
-func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring) bool {
+func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring, declaring bool) bool {
 	said, ages := ring.Own()
 	target := a.own
 	if target == rule.Failed {
 		target = said
 	}
-	if target == said && ages == 0 {
+	if target == said && ages == 0 && (!declaring || said == rule.Par) {
 		return false
 	}
 	if !concernsSmoothing(r.premises.book, a) {
@@ -68,12 +68,11 @@ func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring) bool {
 	return true
 }
 
-// declare ends a step's notices by saying that they are complete, until that has come back by the feed.
-// Each holder says so again now and then, in case an override has lost it.
-func (p *Publisher) declare(id event.Range, r *priced) {
-	if book := r.premises.book; book.Smooths && (!r.declared || r.Rings.CompleteFor(id) < book.Version) {
-		p.notices, r.declared = feed.Complete(id, book.Version).Append(p.notices), true
-	}
+// mustDeclare reports whether a step must repeat all the range's targets, and end its notices by saying that they are complete.
+// Each holder does so for a new policy until that has come back by the feed, and now and then in case an override has lost it.
+func (r *priced) mustDeclare(id event.Range) bool {
+	book := r.premises.book
+	return book.Smooths && (!r.declared || r.Rings.CompleteFor(id) < book.Version)
 }
 
 func concernsSmoothing(book *rule.Book, a *aim) bool {

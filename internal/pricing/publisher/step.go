@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -39,8 +40,13 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
-	p.move(s, r, locked.Windows(), tenure, books)
-	p.declare(id, r)
+	declaring := r.mustDeclare(id)
+	if declaring {
+		r.stirred = slices.AppendSeq(r.stirred, r.Rings.Announced)
+	}
+	if p.move(s, r, locked.Windows(), tenure, books, declaring); declaring {
+		p.notices, r.declared = feed.Complete(id, books.Version).Append(p.notices), true
+	}
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
@@ -116,7 +122,7 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 }
 
 // move fills in the publications of the cells that are off their targets, and the notices.
-func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books) {
+func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
 	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
 	p.notices = p.notices[:0]
@@ -131,7 +137,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 			var off bool
 			if announcing {
 				ring = r.Rings.Of(a.Cell)
-				off = p.announce(r, a, &ring)
+				off = p.announce(r, a, &ring, declaring)
 			}
 			if a.owned && books.waits(a.Cell, a.terms) {
 				off = true
