@@ -53,9 +53,9 @@ def check_steps(record, tally, name, steering):
     for i, p in enumerate(sights):
         before = sights[i - 1] if i else None
         if before and before.owner != p.owner and (faults := record.may_take_over(before.owner, p.t1) or record.may_take_over(before.owner, p.published)):
-            # A takeover may miss publications, though none that its region had when it took over.
+            # A takeover may miss publications, though none that its region had when it took over. One that an earlier takeover overruled is no longer the last.
             crossed = record.crossed(before.owner, faults[0]["start_ms"])
-            had = max((q.published for q in sights[:i] if q.t1 + SKEW_MS <= crossed), default=0)
+            had = next((q.published for q in reversed(sights[:i]) if q.t1 + SKEW_MS <= crossed), 0)
             tally.check("takeover_price", p.published >= had, p.t1, name, "the twin had that of", had, "but gave", p)
             before, recent = None, []
         if before and (identity(before) == identity(p) or not before.published and not p.published):
