@@ -1,6 +1,7 @@
 """Multipliers: their owners, their order, their steps and their history."""
 
 import bisect
+import collections
 import itertools
 
 from check_events import check_partial
@@ -16,6 +17,10 @@ def stamp(price):
 def identity(price):
     """What stays the same when a new owner gives a publication again."""
     return price.published, price.value, price.previous, price.demand, price.supply, price.inputs
+
+
+def same(a, b):
+    return identity(a) == identity(b) if a.published or b.published else a.value == b.value
 
 
 def check_order(record, tally, name):
@@ -55,8 +60,11 @@ def check_steps(record, tally, name, steering):
         if before and before.owner != p.owner and (faults := record.may_take_over(before.owner, p.t1) or record.may_take_over(before.owner, p.published)):
             # A takeover may miss publications, though none that its region had when it took over. One that an earlier takeover overruled is no longer the last.
             crossed = record.crossed(before.owner, faults[0]["start_ms"])
-            had = next((q.published for q in reversed(sights[:i]) if q.t1 + SKEW_MS <= crossed), 0)
-            tally.check("takeover_price", p.published >= had, p.t1, name, "the twin had that of", had, "but gave", p)
+            last = max((j for j in range(i) if sights[j].t1 + SKEW_MS <= crossed), default=None)
+            starts = [p._replace(published=0, value=10)] + sights[:i] if last is None else sights[last:i]
+            again = not p.published or any(same(p, q) for q in sights[:i])
+            goes_on = any(same(p, q) if again else p.previous == q.value and p.published > q.published for q in starts)
+            tally.check("takeover_price", goes_on and p.published >= starts[0].published, p.t1, name, "the twin had", starts[0], "but gave", p)
             before, recent = None, []
         if before and (identity(before) == identity(p) or not before.published and not p.published):
             continue
@@ -113,3 +121,32 @@ def check_history(record, tally, name):
             newer = [q for q in kept if q.published <= row["at_ms"] and q.t1 < row["t0"] and stamp(q) > stamp(p) and identity(q) != identity(p)]
             if not any(record.may_take_over(region, row["at_ms"]) for region in REGIONS):
                 tally.check("history_at", p.published <= row["at_ms"] and not newer, row["t1"], name, "at", row["at_ms"], p, "but", newer[-1:])
+    check_in_force(record, tally, name, set(made) - set(map(identity, kept)))
+
+
+def check_in_force(record, tally, name, lost):
+    """Holds past prices to what clients were given at the time, in a takeover too, and to each other in the end."""
+    sights = first_sights(record.prices[name])
+    stamps, repeats = list(map(stamp, sights)), collections.defaultdict(list)
+    for p in sights:
+        repeats[identity(p) if p.published else None].append(p)
+    reads = sorted((p for p in record.prices[name] if p.via == "prices" and identity(p) not in lost), key=lambda p: p.t1)
+    returned, highest = [p.t1 for p in reads], list(itertools.accumulate(reads, lambda a, b: max(a, b, key=stamp)))
+    asked = dict.fromkeys(stamps, 0)
+    for p in reads:
+        asked[stamp(p)] = max(asked[stamp(p)], p.t0)
+    outlasted = dict(zip(stamps, itertools.accumulate(asked.values(), max, initial=0)))  # the last time that a lower one was given
+    finals = collections.defaultdict(dict)
+    for row in record.answered["price_at"]:
+        if row["cell"] == name and not row["body"]["partial"]:
+            p, at = price_of(row, row["body"]), row["at_ms"]
+            if earlier := bisect.bisect(returned, at - SKEW_MS):
+                given, copies = highest[earlier - 1], repeats[identity(p) if p.published else None]
+                newer = p.published and stamp(copies[0]) > stamp(given)
+                restated = any(stamp(q) > stamp(given) and outlasted[stamp(q)] <= at + SKEW_MS for q in copies)
+                tally.check("history_at", p.published <= at and (same(p, given) or newer or restated), row["t1"], name, "at", at, p, "but clients had", given)
+            if row.get("final"):
+                finals[at][row["region"]] = p
+    for at, both in finals.items():
+        east, west = both.get(EAST), both.get(WEST)
+        tally.check("history_same", east and west and same(east, west) and (not east.published or stamp(east) == stamp(west)), at, name, "at", at, east, west)

@@ -29,6 +29,9 @@ def check_gaps(record, tally, what, where, times, node_limit=None):
 def check_service(record, tally):
     for region in REGIONS:
         check_gaps(record, tally, "acks", region, [row["t1"] for row in record.answered["send"] if row["region"] == region])
+    for row in record.answered["history"] + record.answered["price_at"]:
+        if record.kinds(row["t0"], row["t1"]) <= HARMLESS:
+            tally.check("fresh", not row["body"]["partial"], row["t1"], "the history of", row["cell"], "at", row["node"], "was partial")
     check_drains(record, tally)
     check_checkpoints(record, tally)
 

@@ -145,6 +145,7 @@ breaks("steering_kept")(lambda f: [row["body"]["policies"].pop(0) for row in f.a
 breaks("history_order")(lambda f: f.history().reverse())
 breaks("history_whole")(lambda f: f.history().pop(1))
 breaks("history_same")(lambda f: add(f.history()[1], "epoch", 1))
+breaks("history_same")(lambda f: add(f.one("price_at", lambda row: row.get("final") and row["cell"] == PLAIN_CELL and int(row["body"]["published_ms"]))["body"], "epoch", 1))
 breaks("history_at")(lambda f: f.cells.update(PLAIN) or [add(row, "at_ms", 3000) for row in f.all("price_at")])
 breaks("history_scan")(lambda f: [row["body"].update(records=row["body"]["records"][1:]) for row in f.all("scan")])
 breaks("free_drivers")(lambda f: add(f.final(), "free_drivers", 1))
@@ -170,6 +171,7 @@ breaks("greed_refused")(lambda f: [row.update(status=200) for row in f.all("gree
 breaks("bounded")(lambda f: f.in_greed("pulse").update(cpu_seconds=0.1))
 breaks("bounded")(lambda f: f.in_greed("pulse").update(rss_bytes=5 << 30))
 breaks("fresh")(lambda f: f.price(lambda row, m: f.calm(row)).update(partial=True))
+breaks("fresh")(lambda f: f.one("history", f.calm)["body"].update(partial=True))
 breaks("paused")(lambda f: f.silence("send", f.fault("severed")["start_ms"], 5100))
 breaks("paused")(lambda f: f.silence("cells", f.fault("severed")["start_ms"], 5100))
 breaks("failover")(lambda f: f.silence("prices", f.fault("kill")["start_ms"], 3400))
@@ -192,6 +194,21 @@ def survivor_starts_afresh(f):
     dead = f.fault("silent")["region"]
     for m in f.sights(lambda m: HOMES[zone_of(m["cell"])] == dead != m["owner_region"]):
         m.update(multiplier=1.0, published_ms="0")
+
+
+@breaks("takeover_price")
+def survivor_goes_on_from_another_price(f):
+    f.cells.update(PLAIN)
+    dead = f.fault("silent")["region"]
+    for m in f.sights(lambda m: HOMES[zone_of(m["cell"])] == dead != m["owner_region"] and int(m["published_ms"])):
+        m.update(previous=4.9, published_ms=str(int(m["published_ms"]) + 1))
+
+
+@breaks("history_at")
+def past_price_is_early_in_a_takeover(f):
+    f.cells.update(PLAIN)
+    fault = f.fault("silent")
+    each(f.all("price_at", lambda row: fault["start_ms"] + 5000 < row["at_ms"] < fault["end_ms"] - 3000), "at_ms", 3000)
 
 
 def main():

@@ -296,6 +296,10 @@ def history(client, node, cell, start, end, **notes):
     return client.call("history", node, "GET", path_of(cell, "/multipliers", from_ms=start, to_ms=end), cell=cell, from_ms=start, to_ms=end, **notes)
 
 
+def price_at(client, node, cell, at, **notes):
+    return client.call("price_at", node, "GET", path_of(cell, "/multiplier", at_ms=at), cell=cell, at_ms=at, **notes)
+
+
 def read_history(client, node, stop):
     began = int(now())
     while not stop.wait(1):
@@ -303,7 +307,7 @@ def read_history(client, node, stop):
         at = random.randint(random.choice((began, max(began, t - 5000))), t)
         if history(client, node, cell, max(began, at - 15_000), at)["status"] == 404:
             return
-        client.call("price_at", node, "GET", path_of(cell, "/multiplier", at_ms=at), cell=cell, at_ms=at)
+        price_at(client, node, cell, at)
 
 
 def scan(client, nodes, stop, cursors):
@@ -408,6 +412,10 @@ def read_everything(client, nodes, began, cursors):
         if node is first[node["region"]]:
             for cell in WATCHED:
                 until_level(lambda: history(client, node, cell, began, ended, final=True))
+        peers = [peer for peer in nodes if peer["region"] == node["region"]]
+        for number, cell in list(enumerate(WATCHED))[peers.index(node)::len(peers)]:
+            for at in range(began + number * 47, ended, 2000):  # often enough to fall inside every takeover
+                until_level(lambda: price_at(client, node, cell, at, final=True))
         while now() < deadline and client.call("status", node, "GET", "/v1/status").get("body", {}).get("verdict") != "healthy":
             time.sleep(1)
 
