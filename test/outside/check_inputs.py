@@ -1,22 +1,26 @@
 """Prices against the events that they were made from."""
 
 from check_prices import first_sights, identity, stamp
+from check_timing import CUT
 from evidence import *
 from targets import *
 from world import *
 
 NEIGHBOURS_LAG_MS = 2000  # they come "about half a second" late
-UNHINDERED = {"cut", "one_way_cut", "flapping_cut", "severed", "witness_kill", "rescale", "zone_move"}  # every range keeps a holder
+UNHINDERED = CUT | {"witness_kill", "rescale", "zone_move"}  # every range keeps a holder
 
 
-def mean_span(record, name, cells, steering, watermark, start, stop):
+def mean_span(record, name, cells, steering, owner, when, watermark, start, stop):
     """The least and the most that the mean of the neighbours' own targets may have been."""
-    watermark, start = watermark - NEIGHBOURS_LAG_MS, start - NEIGHBOURS_LAG_MS
+    marks, start = dict.fromkeys(REGIONS, watermark - NEIGHBOURS_LAG_MS), start - NEIGHBOURS_LAG_MS
+    if record.kinds(when - NEIGHBOURS_LAG_MS, when) & CUT:
+        # At a heal the watermark leaps, and a neighbour's target may still be from before the leap.
+        lower(marks, twin(owner), record.crossed(twin(owner), when - NEIGHBOURS_LAG_MS))
     spans = []
     for other in neighbours(name):
         cell = cells(other)
         if record.kinds(start, stop) <= UNHINDERED:
-            possible = [own_span(rule, cell, cell.must(watermark, watermark), cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, watermark, stop)]
+            possible = [own_span(rule, cell, cell.must(marks[EAST], marks[WEST]), cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, min(marks.values()), stop)]
         else:
             possible = [(10, 50)]
         spans.append((min(least for least, _ in possible), max(most for _, most in possible)))
@@ -49,7 +53,7 @@ def check_publications(record, tally, name, cells, steering):
             expected["own_target"] = own / 10
         if rule.smoothing:
             got = expected["neighbours_target"] = inputs.get("neighbours_target", -1)
-            least, most = mean_span(record, name, cells, steering, mark, start, stop)
+            least, most = mean_span(record, name, cells, steering, p.owner, p.published, mark, start, stop)
             tally.check("neighbours", least - 1e-6 <= 10 * got <= most + 1e-6, p.t1, name, "the mean is from", least, "to", most, p)
         tally.check("receipt", inputs == expected, p.t1, name, "expected", expected, rule, p)
 
@@ -64,7 +68,7 @@ def check_rest(record, tally, name, cells, steering):
         for rule in steering.rules_possible(name, start, stop):
             span = own_span(rule, cell, cell.must(start, start), cell.may(p.t1), start, stop)
             if span and rule.smoothing:
-                span = [smoothed(rule, own, mean) for own, mean in zip(span, mean_span(record, name, cells, steering, start, start, stop))]
+                span = [smoothed(rule, own, mean) for own, mean in zip(span, mean_span(record, name, cells, steering, p.owner, start, start, start, stop))]
             least, most = span or (10, rule.max)
             slack = max(0, rule.deadband - 1)
             lows.append(min([least] + caps) - slack)
