@@ -1,7 +1,8 @@
 # The outside check, second edition
 
-[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was then run on separate machines against c36c8cf.
-**No event was lost, no answer was wrong, no epoch went back, and no rule of timing was broken.** An earlier run found one wrong price, which c36c8cf has fixed.
+[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf, and by a second such tester on one machine against [the last commit](#the-last-commit), ccb417e.
+**At neither was an event lost, an answer wrong or late, or an epoch out of order.** At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
+Other runs found a wrong price before c36c8cf, and [late multipliers and a wrong epoch in the history](runs/witness.md#the-outside-check) after it. Those are fixed.
 
 ## What was added
 
@@ -58,6 +59,52 @@ When the east lost every disk, 18 acknowledged requests were not yet known to ha
 | c36c8cf | 4 faults with a witness; the seven trials | Nothing |
 | 70597a8 | All 22 faults with a witness, 5.7M events and 113,738 cell reads; the seven trials | Nothing |
 
+## The last commit
+
+Every run that was started at ccb417e is here. They ran one after another on six cores of a shared machine, with their data in memory.
+
+| run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| With a witness | 1042933094 | 22 | 5,613,073 | 113,808 | 594,894 | 1.1 s | 3.9 s | Nothing. This seed had late multipliers at bc6cd45 |
+| Without | 380261463 | 20 | 4,125,494 | 82,307 | 435,249 | 1.0 s | By hand | Nothing |
+| With a witness | 1523072906 | 22 | 5,646,970 | 115,273 | 625,316 | 1.1 s | 3.6 s | **1 `neighbours`**, and nothing once that rule was mended |
+
+With one node down, a multiplier was missing for 2.6 s at most. The seven trials held.
+`doctor.py` falsified the last record in 82 ways, for 56 rules, and 79 were caught. The other three broke no promise in that record: two pauses fell where two faults overlapped, and checkpoints made 5 s older were still under 15 s.
+They now go into a plain cut, and back by 15 s, and are caught.
+
+The promises were listed once more. The history's rules were weaker than their page said, and are now **stricter**:
+
+- `history_at` judged no time inside a takeover, and would have passed an overruled publication after one. It now also holds each past price to what clients were given at that time.
+- `history_same` compared only the listings. The recorder now ends by asking both regions for every cell's price at every other second, and the answers must agree, epoch and version included.
+  All 19,507 pairs of the last two runs did. In six cases of the last run a takeover had missed a publication. The first run began before this change, so it has no such pairs; its record passed the new `history_at` and `takeover_price`.
+- `fresh` takes in the history, which may not be partial in calm. Only the last run was judged so.
+
+Smaller promises that have no rule were added to [the check's own list](../test/outside/README.md#what-it-doesnt-check).
+
+### The rule on a takeover's price
+
+The change to `takeover_price` in 51f9db9 was reviewed by the second tester, who didn't write it. **The old rule was wrong.** It wanted the publication with the latest time, but by the contract the higher `(epoch, version)` is in force, so a second takeover rightly goes on from what the first one gave.
+The new rule was right in that, but like the old it compared only times, which is less than the contract asks. Made-up sequences, in which version 34 was overruled by 33, show the difference:
+
+| the next takeover gives | which is | the old rule | 51f9db9 | now |
+|---|---|---|---|---|
+| 33 again | right | **objects** | passes | passes |
+| A step from 33 | right | passes | passes | passes |
+| 32, or no publication | wrong | objects | objects | objects |
+| 34 again, a step from 34, or a step from 1.0 | wrong | **passes** | **passes** | objects |
+
+A takeover must now repeat, or step from, the last publication that had surely crossed or one that outranks it. All 222 in the two runs with a witness did, and the 42 in the other.
+
+### The one objection
+
+A cut of 12 s healed at 07:03:24.51. At 25.00 the west published `8929a120007ffff` with a watermark of 24.81 and a neighbours' mean of 1.0, where the rule wanted at least 1.05.
+The one busy neighbour had itself published an own target of 1.0 at 24.50, from a demand of 59 and a supply of 56. That is exactly the recount of what the west had then, with the east's events up to 12.42.
+The backlog raised that target to 1.3 at 25.00, and the cell's next step, at 25.25, had it.
+
+So the neighbour's target came one step late, as [the guide](../docs/guides/caps.md#smoothing) says, and a watermark speaks only for the cell's own events. The rule allowed 2 s, but took them off the watermark, which leaps at a heal.
+Around a cut it now wants of the twin's events only those that the owner's region had 2 s before. That is **looser** there, and the same elsewhere. The same record was judged again, and the run was not repeated.
+
 ## Findings
 
 1. **A price dipped when smoothing was turned on.** For its first step a cell took all its neighbours as 1.0, whatever they were. Since cf94847 it waits for them, and 9,984 smoothed publications on separate machines were right.
@@ -72,7 +119,9 @@ When the east lost every disk, 18 acknowledged requests were not yet known to ha
 
 ## Not covered
 
-- Separate machines ran only c36c8cf. The nodes' code has changed since, in leases, rebuilds, `region abandon` and the disk's reserve, which ran on one machine; 47d42c5 and 67ab692 came later still, and this check has not run on them.
+- **The last commit was checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
+  A run on separate machines at b6e2081 was cut off half way, and its record was lost unjudged. No machine time was left for another.
+- No run aims at a takeover that misses a cell's very first publication, which ccb417e mended.
 - The load is a twentieth of the standard one at most. Windows and prices are recounted for 42 cells; for the other 4,116 only the totals at the end.
 - The greedy client lasts 30 s, so it meets the limits on intake, CPU and request memory, but fills no store and no disk.
 - While a node or a region is down, a smoothed price's neighbours are held only to 1.0 and 5.0. The limit of 3 s on a missing multiplier isn't judged where two faults overlap.
