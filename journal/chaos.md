@@ -175,5 +175,7 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | 4ce69ca, a term may leap by as many moves as the round ordered | The old rule was wrong: two moves between two sightings are no takeover. It counts the moves of every zone, but a round has three at most, and a takeover leaps by the seconds since the last. Nothing tested the allowance; two doctored histories now do, one on each side of it. |
 | 077d222, four planted bugs are caught without luck | The old runs depended on luck. Three are the same bugs, with longer cuts or with no faults; the two without are no longer shown to be caught under faults. The fourth, a watermark that passes its caps, was made grosser. A finer one than before, which holds caps back for 100 ms in 200, is now planted as well, and the log's seeded test catches it every time. The checker's own test holds `cap_broken` to the millisecond. |
 | 754aa2d, the simulated operator begins a rebuild again when status says that it can't end | Not wrong: seed 42361 was a real bug, and this is its cure. Looser, since a new way into that state would be cured in silence. The tally now has `rebuild that could not end`, and the script must reach it. It fails no seed, so a rise there has to be noticed by whoever reads the tally. |
+| b5a3253, `TestOperatorCanGiveUpEntriesThatNoDiskHolds` allows lost prices, and rebuilds | The old test was wrong: it wanted health of a region that had lost prices which its twin holds. As strict: any other problem in either region still fails it, it recounts before the rebuild as well as after, and it ends healthy. It would pass a false alarm about prices, which the next test would not. |
+| dc54235, `TestAnOverrideThatLosesNothingNeedsNoRebuild` lets its price rest first | The old test was wrong: its own events could move prices while C was down, so it did lose something. The assertions and limits are the same. The workload is narrower: the events that the west must send again are all trips, with no riders or drivers. |
 
 The same reading found that a price which waits for its neighbours could still be vouched for too far, if its range was loaded a moment before. [That wait has been replaced](smoothing.md#turning-it-on).

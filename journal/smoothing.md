@@ -74,6 +74,20 @@ Once a log had been without a majority for two minutes, and once a region had re
 
 It was the same mistake as the timer above: silence was taken for an answer. `TestANeighboursTargetOutlastsItsSilence` has the script.
 
+Review then found one more. "Complete" was never taken back. A node that slept from one smoothing policy to the next, through a time with none, took its emptied rings for whole, and a surge dipped.
+A range now takes it back as soon as smoothing is off, so such a node waits as one that has just started does.
+
+| option | |
+|---|---|
+| Have ranges say "complete" under policies that don't smooth, too | A node that is late to hear of one would take that for its own. Not built. |
+| Look in the register for a policy that the node missed | After a cut, a whole region may have missed one that never acted there, and would stop pricing for a moment. Not built. |
+| **"Complete under policy zero"** | Chosen. It lies in the log before the withdrawals that it warns of. |
+
+`TestASteadySurgeIsSmoothedRightlyThroughALongStorm` keeps every own target constant, so that any other mean is wrong. It caught the lapse by the clock in 6 seeds of 12, and found no wrong mean in 24 with both fixes. It did not find the sleeper, which has a script.
+Its seed 10 fails with `price reset`, before that fix and after. Both regions there take over by mistake in a cut, and the west lacks a publication that never crossed the link, which the contract allows. The checker's excuse ends 4 s after the order, while the living east goes on answering. The checker has not been changed.
+
+What is left: while no policy smooths, nothing lapses. So if an override loses a withdrawal, that target stands for the first three rounds of the next smoothing policy.
+
 ## What it costs
 
 **The aim of 1.5 times the default is met for memory, and missed for CPU. The steady gate held in one run of three.** All on is `city.json`, `--products pool,xl` and `--ping-life 30s`.

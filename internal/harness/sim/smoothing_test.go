@@ -23,6 +23,7 @@ import (
 )
 
 var smoothingSeeds = flag.Uint64("smoothing-seeds", 4, "how many storms TestSmoothedPricesComeRightAfterAStorm plays")
+var steadySeeds = flag.Uint64("steady-seeds", 2, "how many storms TestASteadySurgeIsSmoothedRightlyThroughALongStorm plays")
 
 func (g *region) putRules(request uint64, done func(), rules ...*apiv1.Rule) {
 	put := &apiv1.PutPolicyRequest{RequestId: request, Rules: rules}
@@ -381,5 +382,90 @@ func TestSmoothedPricesComeRightAfterAStorm(t *testing.T) {
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)
 		}
+	}
+}
+
+// steadySurge smooths some cells that stay at 5.0 among others at 1.0, and from then on fails the run if a price
+// is made from any other mean than the true one. No own target changes, so no lag can excuse that.
+func (r *run) steadySurge() {
+	centre, _ := r.border()
+	surging, means := around(centre, 1), map[event.Cell]float64{}
+	for _, cell := range surging {
+		r.crowdOf(1000, r.regions[event.East], cell, event.RideRequest, r.Now())
+		r.pass(10 * ms)
+	}
+	r.pass(15 * time.Second)
+	r.regions[event.East].smooth()
+	r.pass(15 * time.Second)
+	cells := around(centre, 2)
+	for _, cell := range cells {
+		quiet := slices.DeleteFunc(around(cell, 1), func(c event.Cell) bool { return c == cell || slices.Contains(surging, c) })
+		means[cell] = rule.MeanOf(rule.Tenths(6*50-40*len(quiet)), 6).Float()
+	}
+	r.every(100*ms, func() {
+		for _, n := range r.nodes() {
+			n.do(func() {
+				for _, cell := range cells {
+					got, _ := n.Prices.Multiplier(cell)
+					if mean, smoothed := got.Receipt.Values()["neighbours_target"]; smoothed && mean != means[cell] {
+						r.fail(fmt.Errorf("%s gives %+v, from neighbours at %v and not %v", n.Name, got.Quote, mean, means[cell]))
+					}
+				}
+			})
+		}
+	})
+}
+
+// Its rings used to count as complete still, though their targets had been withdrawn meanwhile.
+func TestANodeThatSleptWhileSmoothingWasOffWaitsForItsNeighbours(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		s.wildClocks, s.weather, s.sendEvery = false, world.Weather{}, time.Minute
+		s.cluster.MaxAge, s.cluster.Ranges, s.replaceAfter = time.Hour, 8, time.Hour
+	}, func(r *run, east, west *region) {
+		r.steadySurge()
+		sleeper, other := east.nodes[0], east.nodes[1]
+		east.outages++
+		sleeper.Freeze(150 * time.Second)
+		r.pass(5 * time.Second)
+		west.putRules(2, func() {}, &apiv1.Rule{})
+		r.pass(140 * time.Second)
+		east.putRules(3, func() {}, &apiv1.Rule{Smoothing: new(0.5)})
+		for book, _ := other.Prices.Rules.Current(); !book.Smooths; book, _ = other.Prices.Rules.Current() {
+			r.pass(ms)
+		}
+		other.Kill() // before its ranges have announced
+		r.pass(30 * time.Second)
+		other.start()
+		east.outages--
+	})
+}
+
+// Faults here outlast the ages of the rings. With an even seed, smoothing also goes off and on.
+func TestASteadySurgeIsSmoothedRightlyThroughALongStorm(t *testing.T) {
+	const first = 5 // this and the next both catch a target that lapses by the clock
+	for seed := uint64(first); seed < first+*steadySeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			cryptotest.SetGlobalRandom(t, seed)
+			result := play(seed, transcript(), func(s *shape) {
+				tameClocks(s)
+				s.longCut, s.sendEvery, s.cluster.MaxAge, s.cluster.Ranges = 0, 5*time.Second, time.Hour, 4
+			}, func(r *run) {
+				r.await(r.unhealthy)
+				r.steadySurge()
+				r.every(2*time.Second, r.copyDisk)
+				for i := range uint64(4) {
+					r.strike(world.Pick(r.World, r.shape.faults...), world.Pick(r.World, r.regions[:]...), r.Between(time.Minute, 4*time.Minute))
+					if seed%2 == 0 {
+						r.After(r.Between(0, 90*time.Second), func() {
+							world.Pick(r.World, r.regions[:]...).putRules(2+i, func() {}, &apiv1.Rule{Smoothing: new(0.5 * float64(i%2))})
+						})
+					}
+					r.blow(90 * time.Second)
+				}
+			})
+			if result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
 	}
 }

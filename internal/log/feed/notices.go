@@ -22,6 +22,7 @@ const noticeBytes = 11
 const everySide = grid.Sides + 1
 
 // Complete is the Notice by which a range tells all others that it has said everything that a policy calls for.
+// With the policy zero, it takes that back.
 func Complete(r event.Range, policy uint64) Notice {
 	return Notice{event.Cell(policy), everySide, uint16(r)}
 }

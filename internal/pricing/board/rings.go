@@ -99,14 +99,14 @@ func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, i
 }
 
 // Complete notes that one of so many ranges has announced all its targets under a policy.
-// A new holder that is late to hear of one takes nothing back.
+// A new holder that is late to hear of one takes nothing back. The policy zero does: the range has stopped announcing.
 func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
 	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
 	t.heard = append(t.heard, make([]bool, max(ranges-len(t.heard), 0))...)
 	if int(r) >= ranges {
 		return
 	}
-	if t.heard[r] = true; t.policies[r] < policy {
+	if t.heard[r] = policy != 0; policy == 0 || t.policies[r] < policy {
 		t.policies[r] = policy
 		t.least = slices.Min(t.policies)
 	}

@@ -70,9 +70,13 @@ func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring, declaring bool
 
 // mustDeclare reports whether a step must repeat all the range's targets, and end its notices by saying that they are complete.
 // Each holder does so for a new policy until that has come back by the feed, and now and then in case an override has lost it.
-func (r *priced) mustDeclare(id event.Range) bool {
-	book := r.premises.book
-	return book.Smooths && (!r.declared || r.Rings.CompleteFor(id) < book.Version)
+// Once smoothing is off it takes that back, by the policy zero, for a node may never hear that it was.
+func (r *priced) mustDeclare(id event.Range) (policy uint64, must bool) {
+	book, said := r.premises.book, r.Rings.CompleteFor(id)
+	if !book.Smooths {
+		return 0, said != 0
+	}
+	return book.Version, !r.declared || said < book.Version
 }
 
 func concernsSmoothing(book *rule.Book, a *aim) bool {

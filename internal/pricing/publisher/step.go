@@ -40,12 +40,12 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
-	declaring := r.mustDeclare(id)
+	policy, declaring := r.mustDeclare(id)
 	if declaring {
 		r.stirred = slices.AppendSeq(r.stirred, r.Rings.Announced)
 	}
 	if p.move(s, r, locked.Windows(), tenure, books, declaring); declaring {
-		p.notices, r.declared = feed.Complete(id, books.Version).Append(p.notices), true
+		p.notices, r.declared = feed.Complete(id, policy).Append(p.notices), true
 	}
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
