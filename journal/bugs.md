@@ -108,6 +108,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 
 | where | what was wrong | found by | fix |
 |---|---|---|---|
+| gateway | A read of many multipliers waited a second for handovers, first in its own region and then in the twin, and gave the cells that it had got first as partial. The first release had this too. It now asks again for those. | chaos seed 3993953755, at ccb417e (`stale`) | `TestWaitingForOneCellMakesNoOtherPartial` |
 | gateway | A replica 5 s behind gave its stale answer whenever the fresh one took over 150 ms. | `TestAStaleReplicaYieldsToTheFresher` | ae45a91 |
 | gateway | `too_old` became `unavailable` while a hedged append was out, and a hedge that had stored the events could go unnoticed. | `TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer` | 68b2ce8 |
 | gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | review | 1ce0406 |

@@ -75,7 +75,9 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 			ctx, cancel = context.WithTimeout(ctx, time.Duration(req.PatienceMs)*time.Millisecond)
 			defer cancel()
 		}
+		start := time.Now()
 		g.askOwners(ctx, quotes, open)
+		g.renew(ctx, quotes, time.Since(start))
 		visitOf(ctx).resume(len(cells))
 	}
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
@@ -88,6 +90,32 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 		}
 	}
 	return res, nil
+}
+
+// renew asks again for the quotes that a wait for other cells has made partial, or is about to.
+// It has one hedge for that, so a quote whose own lease is moving by now stays as it is.
+func (g *Gateway) renew(ctx context.Context, quotes []quote, waited time.Duration) {
+	if waited < wanHedge {
+		return
+	}
+	now, aged := g.Clock.Now(), []int(nil)
+	for i := range quotes {
+		if q := &quotes[i]; q.refused == nil && partial(q.Watermark, now+millis(wanHedge)) && !partial(q.Watermark, now-millis(waited)) {
+			aged = append(aged, i)
+		}
+	}
+	if aged == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, wanHedge)
+	defer cancel()
+	before := slices.Clone(quotes)
+	g.askOwners(ctx, quotes, aged)
+	for i := range quotes {
+		if quotes[i].refused != nil {
+			quotes[i] = before[i]
+		}
+	}
 }
 
 // quote gets each cell's multiplier from its owner.

@@ -273,6 +273,36 @@ func TestAManyCellReadNeedNotWaitForItsSlowestCell(t *testing.T) {
 	})
 }
 
+// agingPrices has a quote for testCell whose watermark is 1.2 s old, and one for other cells only from a second on.
+type agingPrices struct {
+	Prices
+	since time.Time
+	once  bool // and after that second, none for testCell
+}
+
+func (a agingPrices) Now() event.Millis     { return testNow + millis(a.Uptime()) }
+func (a agingPrices) Uptime() time.Duration { return time.Since(a.since) }
+
+func (a agingPrices) Multiplier(cell event.Cell) (board.Publication, error) {
+	if late := a.Uptime() >= time.Second; cell != testCell && !late || cell == testCell && late && a.once {
+		return board.Publication{}, errElsewhere
+	}
+	return board.Publication{Epoch: 1, Watermark: a.Now() - 1200}, nil
+}
+
+func TestWaitingForOneCellMakesNoOtherPartial(t *testing.T) {
+	for _, once := range []bool{false, true} {
+		inMadeUpTime(t, func(t *testing.T) {
+			prices := &agingPrices{since: time.Now(), once: once}
+			w := newWorld(t, func(c *Config) { c.Prices, c.Clock = prices, prices })
+			res, err := w.nodes[0][1].client.ReadMultipliers(t.Context(), connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: hexes([]event.Cell{testCell, someCells[0]})}))
+			if err != nil || len(res.Msg.Multipliers) != 2 || res.Msg.Multipliers[0].Partial != once || prices.Uptime() > time.Second+2*wanHedge {
+				t.Errorf("once=%t: after %v it got %v, %v", once, prices.Uptime(), res, err)
+			}
+		})
+	}
+}
+
 func TestAHandoverIsWaitedForAndOneThatSticksIsUnavailable(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
