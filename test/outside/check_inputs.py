@@ -7,20 +7,32 @@ from targets import *
 from world import *
 
 NEIGHBOURS_LAG_MS = 2000  # they come "about half a second" late
+KNOWN_LAG_MS = 1000  # the same, but counted from when a client saw that the region had the events
 UNHINDERED = CUT | {"witness_kill", "rescale", "zone_move"}  # every range keeps a holder
+
+
+def read_marks(record, name, region, by):
+    """The highest watermarks that a read of the cell in the region had returned by then."""
+    given = [answer["watermarks"] for row, answer in record.reads[name] if row["region"] == region and row["t1"] <= by]
+    return {side: max((int(marks[side]) for marks in given), default=0) for side in REGIONS}
 
 
 def mean_span(record, name, cells, steering, owner, when, watermark, start, stop):
     """The least and the most that the mean of the neighbours' own targets may have been."""
     marks, start = dict.fromkeys(REGIONS, watermark - NEIGHBOURS_LAG_MS), start - NEIGHBOURS_LAG_MS
-    if record.kinds(when - NEIGHBOURS_LAG_MS, when) & CUT:
+    cut, obeyed = record.kinds(when - NEIGHBOURS_LAG_MS, when) & CUT, 0
+    if cut:
         # At a heal the watermark leaps, and a neighbour's target may still be from before the leap.
         lower(marks, twin(owner), record.crossed(twin(owner), when - NEIGHBOURS_LAG_MS))
+        # In a cut it stands still, but the region goes on by its own events and policies.
+        obeyed = steering.obeyed(owner, when - KNOWN_LAG_MS)
     spans = []
     for other in neighbours(name):
         cell = cells(other)
         if record.kinds(start, stop) <= UNHINDERED:
-            possible = [own_span(rule, cell, cell.must(marks[EAST], marks[WEST]), cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, min(marks.values()), stop)]
+            had = read_marks(record, other, owner, when - KNOWN_LAG_MS) if cut else marks
+            must = cell.must(*(max(marks[side], had[side]) for side in REGIONS))
+            possible = [own_span(rule, cell, must, cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, min(marks.values()), stop, obeyed)]
         else:
             possible = [(10, 50)]
         spans.append((min(least for least, _ in possible), max(most for _, most in possible)))

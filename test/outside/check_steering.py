@@ -46,8 +46,12 @@ class Steering:
             self.rules[cell, version] = self.match(cell, version)
         return self.rules[cell, version]
 
-    def rules_possible(self, cell, watermark, by):
-        least = max((version for commit, version in self.commits if commit <= watermark), default=0)
+    def obeyed(self, region, when):
+        """The highest version that the region had taken 2 s before, which binds it also in a cut."""
+        return max((int(ack["body"]["version"]) for ack in self.policy_acks if ack["region"] == region and ack["t1"] + 2000 <= when), default=0)
+
+    def rules_possible(self, cell, watermark, by, obeyed=0):
+        least = max([obeyed] + [version for commit, version in self.commits if commit <= watermark])
         return {self.rule(cell, version) for version in [least] + [version for version, row in self.policies.items() if version > least and row["t0"] <= by]}
 
     def match(self, cell, version):
