@@ -1,7 +1,8 @@
 # The outside check, second edition
 
-[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf, and by a second such tester on one machine against [the last commit](#the-last-commit), ccb417e.
-**At neither was an event lost, an answer wrong or late, or an epoch out of order.** At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
+[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57).
+**At none was an event lost, a rule of safety broken by the system, or an epoch out of order. At 6bf8f57 [a cap was late](#a-late-cap) after a node froze**, which breaks promise 8's limit of 2 s.
+At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
 Other runs found a wrong price before c36c8cf, and [late multipliers and a wrong epoch in the history](runs/witness.md#the-outside-check) after it. Those are fixed.
 
 ## What was added
@@ -59,7 +60,7 @@ When the east lost every disk, 18 acknowledged requests were not yet known to ha
 | c36c8cf | 4 faults with a witness; the seven trials | Nothing |
 | 70597a8 | All 22 faults with a witness, 5.7M events and 113,738 cell reads; the seven trials | Nothing |
 
-## The last commit
+## At ccb417e
 
 Every run that was started at ccb417e is here. They ran one after another on six cores of a shared machine, with their data in memory.
 
@@ -105,6 +106,42 @@ The backlog raised that target to 1.3 at 25.00, and the cell's next step, at 25.
 So the neighbour's target came one step late, as [the guide](../docs/guides/caps.md#smoothing) says, and a watermark speaks only for the cell's own events. The rule allowed 2 s, but took them off the watermark, which leaps at a heal.
 Around a cut it now wants of the twin's events only those that the owner's region had 2 s before. That is **looser** there, and the same elsewhere. The same record was judged again, and the run was not repeated.
 
+## At 6bf8f57
+
+It has four fixes since ccb417e: to the history after expiry, to the status after an override, and two to smoothing. Each run was made once, on a fresh seed, on six cores of a shared machine with its data in memory.
+The trials ran beside the first, and old records were judged beside both.
+
+| run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| With a witness | 1907283383 | 22 | 5,562,206 | 114,104 | 615,631 | 1.2 s | 3.8 s | Nothing |
+| Without | 836182536 | 20 | 4,090,727 | 81,065 | 415,299 | 1.2 s | By hand | Nothing unsafe, and **3 `cap_in_time`** of 24,002 |
+
+With one node down, a multiplier was missing for 2.7 s at most. The seven trials held.
+
+### A late cap
+
+In a cut, the east took a cap of 1.0. A quarter of a second later east-1 froze, before it had applied the cap to two of its cells, and east-2 took those over. Times are from the cap's commit:
+
+| cell | east-2 first gave the old 1.2, under its own epoch | reads that began after 2 s and got 1.2 | a client first had 1.0 |
+|---|--:|---|--:|
+| `892a102000fffff` | 1.99 s | At 2.03 and 2.04 s | 2.20 s |
+| `892a1020013ffff` | 2.20 s | At 2.24 s | 2.35 s |
+
+**The system was late, and the rule is right.** The contract has every multiplier of the region that took a cap obey it within 2 s, "even in a cut", and neither it nor the guide excepts a failover.
+From outside, a new holder gives out the price that it inherits, and applies the cap only at its first step, about 0.2 s later. The failover itself was no slower than usual.
+The answers were marked partial and their watermarks were below the cap's commit, so the rule of safety, `cap`, held. The run was not repeated, and the rule was not changed.
+
+### The rule on neighbours, read again
+
+The third tester reviewed 5aacf85 and ebd03df. The latter only adds conditions.
+
+**The old rule was wrong.** In the record of [the one objection](#the-one-objection), a read of the neighbour still had the east at 12.42 a third of a second before the publication, and the guide lets a neighbour's target be half a second late.
+**The new rule was looser than the documents allow.** It gave a whole 2 s after a heal. And like the old, it went by a watermark that stands still in a cut, so it would have passed neighbours that ignored all their own region's events and policies since the cut began.
+
+Around a cut, a neighbour's target must now also hold what a read of that neighbour in the owner's region held 1 s before, and obey a policy which that region took 3 s before. That only narrows what passes.
+Of 1,590 smoothed publications around cuts in the three records of ccb417e, the old rule would have caught a false mean of 1.0 in 486, and 5aacf85 in 416. It is now 780, and none of the true ones fails.
+Both records of 6bf8f57 were judged by 5aacf85 and then by this rule, with the same result. `doctor.py` was run only for `neighbours` and `still_right`, and its three forgeries were caught.
+
 ## Findings
 
 1. **A price dipped when smoothing was turned on.** For its first step a cell took all its neighbours as 1.0, whatever they were. Since cf94847 it waits for them, and 9,984 smoothed publications on separate machines were right.
@@ -119,9 +156,11 @@ Around a cut it now wants of the twin's events only those that the owner's regio
 
 ## Not covered
 
-- **The last commit was checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
+- **ccb417e and 6bf8f57 were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
   A run on separate machines at b6e2081 was cut off half way, and its record was lost unjudged. No machine time was left for another.
 - No run aims at a takeover that misses a cell's very first publication, which ccb417e mended.
+- Nor does any aim at the four fixes in 6bf8f57: none outlasts the history's span, has an override lose only prices, or is built to let a neighbour's target lapse. The runs show only that those fixes broke nothing that is checked.
+- No fault aims at a holder that fails just after a cap is set. [The late cap](#a-late-cap) was met by chance, so a run without it doesn't show that it is gone.
 - The load is a twentieth of the standard one at most. Windows and prices are recounted for 42 cells; for the other 4,116 only the totals at the end.
 - The greedy client lasts 30 s, so it meets the limits on intake, CPU and request memory, but fills no store and no disk.
 - While a node or a region is down, a smoothed price's neighbours are held only to 1.0 and 5.0. The limit of 3 s on a missing multiplier isn't judged where two faults overlap.
