@@ -99,6 +99,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/publisher | A holder that had just started, and was waiting for its rings, could date a step by its predecessor's watermark, which might be later than its own. | review of b6e2081 | None: it is a `min` |
 | pricing/board | **A wrong smoothed price.** A neighbour's target lapsed by the hearer's clock, though an outage or restarts had kept its range from repeating it. | chaos seed 907071466, at 5648ecc (`price_inputs`, `price_stale`) | `TestANeighboursTargetOutlastsItsSilence` |
 | pricing/publisher | **A wrong smoothed price.** A node that slept through a time without smoothing took its rings for complete, though their targets had been withdrawn. | review of e4e5112 | `TestANodeThatSleptWhileSmoothingWasOffWaitsForItsNeighbours` |
+| pricing/publisher | In a cut, a new holder gave out the price that it had inherited for up to a tick, though it was above a cap that was by then 2.2 s old. The answers were partial. It now waits for its first step. | the outside check, seed 836182536, at 6bf8f57 (`cap_in_time`) | `TestANewHolderGivesNoPriceAboveItsCeiling` |
 | pricing/history | **A wrong past price.** If a takeover missed a cell's first publication, nothing was restated, so `at_ms` went on giving that one while 1.0 was in force. The history now keeps claims too. | review of b6e2081 | `TestATakeoverThatMissedACellsFirstPublicationEndsIt` |
 | pricing/history | Once a publication and its restatement had expired, `at_ms` gave it under the later owner's epoch and name. Replicas expire at different times, so the regions differed meanwhile. | review of ccb417e, by a random comparison of two regions | `TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired` |
 | log/shard | An override that lost publications and no events left the two histories different, and both regions were called healthy. | review of ccb417e | `TestPricesThatTheTwinHoldsComeBackAfterAnOverride` |

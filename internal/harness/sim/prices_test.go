@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -537,5 +538,39 @@ func TestAZoneTravelsBehindItsLastPrice(t *testing.T) {
 			}
 			r.await(r.ordersUnfinished)
 		}
+	})
+}
+
+// Until its first step, a new holder used to give out the price that it had inherited, and by then a cap may be 2 s old.
+func TestANewHolderGivesNoPriceAboveItsCeiling(t *testing.T) {
+	scenario(t, 6, func(s *shape) {
+		s.wildClocks, s.weather, s.nodes = false, world.Weather{}, 3
+		s.cluster.Lease, s.cluster.MaxAge, s.cluster.Ranges = 2*time.Second, time.Hour, 1
+	}, func(r *run, _, _ *region) {
+		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+		owner := r.regions[r.shape.cluster.Home(cell.Zone())]
+		r.crowd(owner, cell, event.RideRequest)
+		r.pass(15 * time.Second)
+		r.crowd(owner, cell+1<<18, event.RideRequest) // so that the range's last step is a recent one
+		r.pass(2 * time.Second)
+		defer cutRegions(owner, 0)() // and stays so, as the watermark stands still
+		holder := owner.find(owner.holders(0)[0])
+		holder.Kill()
+		defer holder.start()
+		owner.putRules(1, func() {}, &apiv1.Rule{Max: new(4.9)})
+		for range 5000 {
+			for _, n := range owner.nodes {
+				if n == holder {
+					continue
+				}
+				book, _ := n.Prices.Rules.Current()
+				if got, err := n.Prices.Multiplier(cell); err == nil && got.Value > book.For(cell).Ceiling {
+					r.fail(fmt.Errorf("%s gives %+v", n.Name, got))
+					return
+				}
+			}
+			r.pass(ms)
+		}
+		owner.expectPrice(cell, 49)
 	})
 }
