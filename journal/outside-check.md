@@ -1,7 +1,7 @@
 # The outside check, second edition
 
-[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57).
-**At none was an event lost, a rule of safety broken by the system, or an epoch out of order. At 6bf8f57 [a cap was late](#a-late-cap) after a node froze**, which breaks promise 8's limit of 2 s.
+[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57). It ran unchanged against the round's last code, [09400a9](#at-09400a9), and found nothing.
+**At none was an event lost, a rule of safety broken by the system, or an epoch out of order. At 6bf8f57 [a cap was late](#a-late-cap) after a node froze**, which broke promise 8's limit of 2 s, and is fixed.
 At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
 Other runs found a wrong price before c36c8cf, and [late multipliers and a wrong epoch in the history](runs/witness.md#the-outside-check) after it. Those are fixed.
 
@@ -142,6 +142,17 @@ Around a cut, a neighbour's target must now also hold what a read of that neighb
 Of 1,590 smoothed publications around cuts in the three records of ccb417e, the old rule would have caught a false mean of 1.0 in 486, and 5aacf85 in 416. It is now 780, and none of the true ones fails.
 Both records of 6bf8f57 were judged by 5aacf85 and then by this rule, with the same result. `doctor.py` was run only for `neighbours` and `still_right`, and its three forgeries were caught.
 
+## At 09400a9
+
+A new holder now waits for its first step rather than give a price above a cap, and a read of many multipliers asks again for those that its wait has aged. The check was run by the author of those two fixes, with the third tester's scripts unchanged.
+
+| run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Without a witness | 836182536 | 20 | 4,091,570 | 81,733 | 420,876 | 1.2 s | By hand | Nothing |
+| With one | 1458227445 | 22 | 5,734,888 | 117,445 | 631,191 | 1.1 s | 3.7 s | Nothing |
+
+With one node down, a multiplier was missing for 2.6 s at most. The trials were not repeated.
+
 ## Findings
 
 1. **A price dipped when smoothing was turned on.** For its first step a cell took all its neighbours as 1.0, whatever they were. Since cf94847 it waits for them, and 9,984 smoothed publications on separate machines were right.
@@ -156,11 +167,11 @@ Both records of 6bf8f57 were judged by 5aacf85 and then by this rule, with the s
 
 ## Not covered
 
-- **ccb417e and 6bf8f57 were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
+- **ccb417e, 6bf8f57 and 09400a9 were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
   A run on separate machines at b6e2081 was cut off half way, and its record was lost unjudged. No machine time was left for another.
 - No run aims at a takeover that misses a cell's very first publication, which ccb417e mended.
 - Nor does any aim at the four fixes in 6bf8f57: none outlasts the history's span, has an override lose only prices, or is built to let a neighbour's target lapse. The runs show only that those fixes broke nothing that is checked.
-- No fault aims at a holder that fails just after a cap is set. [The late cap](#a-late-cap) was met by chance, so a run without it doesn't show that it is gone.
+- No fault aims at a holder that fails just after a cap is set. [The late cap](#a-late-cap) was met by chance, so a run without it doesn't show that it is gone. `TestANewHolderGivesNoPriceAboveItsCeiling` does.
 - The load is a twentieth of the standard one at most. Windows and prices are recounted for 42 cells; for the other 4,116 only the totals at the end.
 - The greedy client lasts 30 s, so it meets the limits on intake, CPU and request memory, but fills no store and no disk.
 - While a node or a region is down, a smoothed price's neighbours are held only to 1.0 and 5.0. The limit of 3 s on a missing multiplier isn't judged where two faults overlap.
