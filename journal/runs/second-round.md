@@ -1,6 +1,6 @@
 # The second round's last checks
 
-The code went on changing as these ran, since they found bugs. So each names its commit, and **none of the long ones ran on the last**. [bugs.md](../bugs.md) has each fix.
+The code went on changing as these ran, since they found bugs. So each names its commit. The last change to the nodes is 09400a9. [bugs.md](../bugs.md) has each fix.
 
 ## The simulator
 
@@ -11,6 +11,9 @@ The code went on changing as these ran, since they found bugs. So each names its
 | c36c8cf | 1 to 100,050 | 9 | Acks lost after an `abandon` that outlived its node's return (2319, 49791); a rebuild that never ended (633, 86615, and by their symptom 12730 and 82843); an epoch that went back after a suspension (36291). Those were real. Two were the simulator's own (1429, 92357). |
 | 9b6ca99 | 1 to 100,050 | 1 | 42361: a region that was told to start over a second time, in mid-rebuild, was left with a range that no node served. Its twin went on, and no answer was wrong. [Fixed since](../overrides.md#a-rebuild-that-cannot-end). |
 | d6987ed; a9f6a08 | 42,001 to 44,000; 1,001 to 2,500 | 0 | |
+| ccb417e; e4e5112 | 1 to 20,000 | 0 | |
+| 5648ecc; 6bf8f57 | 1 to 40,000 | 0 | |
+| 09400a9 | 1 to 80,000 | 4 | See below. All four fail at ccb417e too. |
 
 For 1429, a zone's term that leaps past the second of a takeover's order now counts as that takeover. For 92357, the simulated operator no longer abandons data while the twin is emptied, which the fault already ruled out at its start.
 
@@ -39,6 +42,18 @@ None of the four lost an event, miscounted, put an epoch out of order, or broke 
 | Runs of zone moves alone | | `taken_over`, which was [the checker's mistake](../chaos.md) |
 | 4be95cd to a9f6a08, with a witness | [44](witness.md) | None |
 
+Then the first seed, and a new one with a witness, were run at each later fix. Each run was stopped when the next fix came.
+
+| commit | minutes | faults | events | reads | violations | with a witness (907071466): faults | events | reads | violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| ccb417e | 12 | 52 | 925,524 | 1,025,723 | 0 | 42 | 912,207 | 984,599 | 0 |
+| 5648ecc | 26 | 102 | 1,965,331 | 2,020,842 | 0 | 94 | 1,965,681 | 2,134,821 | **46** |
+| e4e5112 | 13 | 52 | 943,907 | 1,029,317 | 0 | 43 | 945,579 | 1,008,089 | 0 |
+| 6c54b96 | 20 | 75 | 1,495,865 | 1,506,762 | 0 | 67 | 1,393,559 | 1,530,489 | 0 |
+
+The 46 were 22 `price_stale` and 24 `price_inputs`, and **wrong answers**: a neighbour's target lapsed by the clock, which e4e5112 fixed. A three-minute run at ccb417e (seed 3993953755) had one `stale`, in a read of many multipliers, which 6c54b96 fixed.
+At 09400a9 both seeds had no violation in 43 minutes, when their machine was shut down before the final checks.
+
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own. It ran once more at bc6cd45, on one busy machine with a witness (seed 1042933094, 22 faults, 5.8 million events). It found nothing unsafe,
 but **15 multipliers were late**, by up to 4 s, just after the witness was killed and 9 s after a disk was wiped. [The cause was in smoothing, and not in the witness](witness.md#the-outside-check).
@@ -52,6 +67,9 @@ but **15 multipliers were late**, by up to 4 s, just after the witness was kille
 | | **longest pause 1.5 s; fresh 1,274 ms, ack 157 ms, single read 101 ms** | 1 s; 500, 100, 20 ms |
 
 The concert's 50,000 events a second and its two further nodes shared those four cores, and used three of them on average. At the full load, on separate machines, [it paused nothing for over 0.4 s](catch-up.md). The ten-minute cut is on that page too.
+
+At 09400a9, on a busy machine, the same concert paused nothing for over 0.39 s, added in 25 s and removed in 22 s. Acks took 81 ms, 300 cells 74 and events showed in 306, but **single reads took 40 ms**.
+A steady run at 0.4 on 4 cores of that machine was stopped after three minutes, with **single reads over 20 ms in 5 of 39 spans of 5 s**, and at most 22.
 
 **Thirty minutes at the full load, on 8 cores** (9b6ca99; [the report](results/full-load/steady-8-cores.json)). No answer was wrong in 6.7 billion events, and none was shed. The nodes took 5.0 cores and at most 27.6 GiB, and memory and disk levelled off.
 **The gate was missed**: acks in 32 of 180 intervals, the worst at 8.6 s, with a median of 44 ms. The machine's other cores ran the whole test suite meanwhile, on the same memory, and two nodes' checkpoints were in memory for want of disk.
