@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // crowd sends a hundred people to a cell.
@@ -539,6 +540,39 @@ func TestAZoneTravelsBehindItsLastPrice(t *testing.T) {
 			r.await(r.ordersUnfinished)
 		}
 	})
+}
+
+// A holder that wakes with its lease still running used to give the old price until its next step.
+func TestAHolderThatWakesGivesNoPriceAboveItsCeiling(t *testing.T) {
+	for _, after := range []time.Duration{100 * ms, 200 * ms, 300 * ms} {
+		scenario(t, 8, func(s *shape) {
+			s.wildClocks, s.weather, s.nodes = false, world.Weather{}, 3
+			s.cluster.Lease, s.cluster.MaxAge, s.cluster.Ranges = 3*time.Second, time.Hour, 1
+		}, func(r *run, _, _ *region) {
+			const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+			owner := r.regions[r.shape.cluster.Home(cell.Zone())]
+			r.crowd(owner, cell, event.RideRequest)
+			r.pass(17*time.Second + r.Between(0, time.Second))
+			holder, acked := owner.find(owner.holders(0)[0]), false
+			owner.order(policyOrder(1, &apiv1.Rule{Max: new(4.9)}), func(err error) { acked = err == nil })
+			for i := 0; !acked && i < 2000; i++ {
+				r.pass(ms)
+			}
+			r.pass(after)
+			holder.Freeze(timing.Fresh - after)
+			r.pass(timing.Fresh - after)
+			for range 1000 {
+				r.pass(ms)
+				book, _ := holder.Prices.Rules.Current()
+				if got, err := holder.Prices.Multiplier(cell); err == nil && got.Value > book.For(cell).Ceiling {
+					r.fail(fmt.Errorf("%s gives %+v", holder.Name, got))
+					return
+				}
+			}
+			r.pass(timing.Failover)
+			owner.expectPrice(cell, 49)
+		})
+	}
 }
 
 // Until its first step, a new holder used to give out the price that it had inherited, and by then a cap may be 2 s old.

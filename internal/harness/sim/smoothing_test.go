@@ -26,8 +26,12 @@ var smoothingSeeds = flag.Uint64("smoothing-seeds", 4, "how many storms TestSmoo
 var steadySeeds = flag.Uint64("steady-seeds", 2, "how many storms TestASteadySurgeIsSmoothedRightlyThroughALongStorm plays")
 
 func (g *region) putRules(request uint64, done func(), rules ...*apiv1.Rule) {
+	g.insist(policyOrder(request, rules...), done)
+}
+
+func policyOrder(request uint64, rules ...*apiv1.Rule) *shardpb.Order {
 	put := &apiv1.PutPolicyRequest{RequestId: request, Rules: rules}
-	g.insist(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}}}, done)
+	return &shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}}}
 }
 
 // smooth puts a policy by which half of every target is the neighbours'.

@@ -57,9 +57,9 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
 	case out.Value == terms.Goal(out.Value, target):
-	case r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy && out.Value <= terms.Ceiling:
+	case out.Value <= terms.Ceiling && (r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy):
 		out.Watermark = min(out.Watermark, r.checkedAt)
-	default: // the holder's first step is a moment away, and spares the reader a partial answer, or one above a cap
+	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease
 	}
 	return out, nil
