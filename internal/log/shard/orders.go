@@ -104,7 +104,7 @@ func (l *leader) carryOut(p *proposal) {
 		case *shardpb.Order_ResumePricing:
 			p.Pricing, p.byOperator = true, true
 		case *shardpb.Order_RebuildTwin:
-			if l.theirs.Incarnation != l.tip.pairing.TwinIncarnation && l.theirs.Phase == shardpb.Phase_PHASE_PAIRING {
+			if l.twinStartedOver() {
 				l.adopt(p)
 			}
 		}

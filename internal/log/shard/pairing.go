@@ -36,6 +36,7 @@ const maxSeedBytes = 4 << 20
 // twin is what a leader has heard from the other region.
 type twin struct {
 	theirs   *shardpb.Pairing
+	succeeds uint64 // see Greeting.succeeds
 	heardAt  time.Duration
 	discord  string
 	forgot   shardpb.Loss // see Pairing.forgot; not yet in an entry
@@ -54,7 +55,7 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
-		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.fence.zonesAt), Held: l.held, Draining: l.draining()}
+		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.fence.zonesAt), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
@@ -69,7 +70,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	if ours == nil || theirs.GetIncarnation() == 0 || g.Settings != l.settings {
 		return false
 	}
-	l.theirs, l.heardAt, l.discord = theirs, l.env.Uptime(), ""
+	l.theirs, l.succeeds, l.heardAt, l.discord = theirs, g.Succeeds, l.env.Uptime(), ""
 	known := theirs.Incarnation == ours.TwinIncarnation
 	switch {
 	case theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !l.open()):
@@ -134,6 +135,13 @@ func (l *leader) nextPairing() *shardpb.Pairing {
 	}
 	next.TwinIncarnation = theirs.Incarnation
 	return next
+}
+
+// twinStartedOver reports whether the last greeting was from a new log that came after the recorded
+// one. It may instead be a late greeting from one that came before, and is gone.
+func (l *leader) twinStartedOver() bool {
+	recorded := l.tip.pairing.TwinIncarnation
+	return l.theirs.Phase == shardpb.Phase_PHASE_PAIRING && l.theirs.Incarnation != recorded && l.succeeds == recorded
 }
 
 // adopt records, in an entry, a twin that has started again from nothing.

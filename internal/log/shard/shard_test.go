@@ -94,6 +94,46 @@ func TestARebuiltRegionReportsTheClashesOfItsTwin(t *testing.T) {
 	}
 }
 
+// The survivor used to adopt the dead one, and so disowned a twin that may have acknowledged events by then.
+func TestALateGreetingFromAnEarlierRebuildIsNotAdopted(t *testing.T) {
+	w := newTwins(t, 1)
+	wipe := func() (greeting *shardpb.Greeting) {
+		for _, n := range w.nodes[west] {
+			w.kill(n)
+			n.disk = vfs.NewMem()
+			w.start(n)
+		}
+		w.await("the west to be refused", time.Minute, func() bool {
+			for _, n := range w.nodes[west] {
+				if n.replica != nil && n.leader != nil && n.leader.discord == disowned {
+					greeting = n.leader.greeting()
+				}
+			}
+			return greeting != nil
+		})
+		return greeting
+	}
+	// order reports whether the east adopts a twin whose greeting is the last that it hears.
+	order := func(id uint64, greeting *shardpb.Greeting) bool {
+		w.cut = true
+		defer func() { w.cut = false }()
+		for range timing.Failover / timing.Heartbeat {
+			l := w.leader(east)
+			l.greeted(greeting)
+			w.Tell(l.env.Self(), &shardpb.Order{Id: id, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
+			w.Run(timing.Heartbeat)
+		}
+		return w.leader(east).ledger.pairing.TwinIncarnation == greeting.Pairing.Incarnation
+	}
+	first := wipe()
+	if !order(1, first) || !order(2, wipe()) {
+		t.Fatal("a new log was not adopted")
+	}
+	if order(3, first) {
+		t.Fatal("a log that is gone was adopted")
+	}
+}
+
 // A merge is one step of the leader's. If that took seconds, the leader would be
 // deposed in the middle of it, and so would each of its successors.
 func TestMergingAResendOfManyBatchesTakesLinearWork(t *testing.T) {

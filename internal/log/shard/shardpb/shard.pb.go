@@ -656,8 +656,10 @@ type Greeting struct {
 	ZonesAt        int64  `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
 	RegisterDigest uint64 `protobuf:"fixed64,20,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
 	// Timed support, each way. Left out by regions that have never had a witness.
-	Ask           *witnesspb.Ask    `protobuf:"bytes,17,opt,name=ask,proto3" json:"ask,omitempty"`
-	Answer        *witnesspb.Answer `protobuf:"bytes,18,opt,name=answer,proto3" json:"answer,omitempty"`
+	Ask    *witnesspb.Ask    `protobuf:"bytes,17,opt,name=ask,proto3" json:"ask,omitempty"`
+	Answer *witnesspb.Answer `protobuf:"bytes,18,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The twin's Pairing.twin_incarnation, as last heard. A new log can only name one that came before it.
+	Succeeds      uint64 `protobuf:"varint,21,opt,name=succeeds,proto3" json:"succeeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +776,13 @@ func (x *Greeting) GetAnswer() *witnesspb.Answer {
 		return x.Answer
 	}
 	return nil
+}
+
+func (x *Greeting) GetSucceeds() uint64 {
+	if x != nil {
+		return x.Succeeds
+	}
+	return 0
 }
 
 // Shipment holds every event that the sender accepted in (after, through].
@@ -1768,7 +1777,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06forgot\x18\n" +
 	" \x01(\x0e2\x15.twinsurge.shard.LossR\x06forgot\x126\n" +
 	"\vtwin_forgot\x18\v \x01(\x0e2\x15.twinsurge.shard.LossR\n" +
-	"twinForgot\"\xa6\x03\n" +
+	"twinForgot\"\xc2\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -1781,7 +1790,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\x12'\n" +
 	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x12(\n" +
 	"\x03ask\x18\x11 \x01(\v2\x16.twinsurge.witness.AskR\x03ask\x121\n" +
-	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\"\xcb\x02\n" +
+	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\x12\x1a\n" +
+	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\"\xcb\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
