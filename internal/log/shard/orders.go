@@ -199,7 +199,7 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}
 	}
-	h.env.After(timing.Heartbeat, func() { h.repeat(id, deadline) })
+	h.env.After(timing.Poll, func() { h.repeat(id, deadline) })
 }
 
 func (h *Dispatcher) finish(id uint64, err error) {
