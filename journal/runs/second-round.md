@@ -1,6 +1,6 @@
 # The second round's last checks
 
-The code went on changing as these ran, since they found bugs. So each names its commit. The last change to the nodes is 09400a9. [bugs.md](../bugs.md) has each fix.
+The code went on changing as these ran, since they found bugs. So each names its commit. The last change to the nodes is 1829226. [bugs.md](../bugs.md) has each fix.
 
 ## The simulator
 
@@ -16,6 +16,23 @@ The code went on changing as these ran, since they found bugs. So each names its
 | 09400a9 | 1 to 80,000 | 4 | See below. All four fail at ccb417e too. |
 
 For 1429, a zone's term that leaps past the second of a takeover's order now counts as that takeover. For 92357, the simulated operator no longer abandons data while the twin is emptied, which the fault already ruled out at its start.
+
+Of the four at 09400a9, none lost an event or miscounted:
+
+- 52816, a rebuild that never ended, and 45829, a takeover that was carried out but not reported in time, led to [the last fixes](#the-last-three-fixes).
+- 58554: a clock that was an hour ahead while other nodes were frozen carried a log's commit time with it, and a rebuild then waits for that hour. Real nodes also have `clock.Steady` in the way, which the simulated ones lack. It is left.
+- 47496, **an epoch that went back**: a machine was suspended for 2.9 s, and its time of day set back by 2.99 s meanwhile. Both of its clocks had thus stood still, which no lease survives. It is outside the assumption that clocks run at nearly the same rate, and a known limit. The seed still fails.
+
+## The last three fixes
+
+- **A late greeting** (90e402c). The survivor of a rebuild adopted whichever new log it had last heard. In 52816 that was one from the rebuild before, in a message 8 s late. I took it for a loss of time only.
+  A second reader injected such a greeting after the new log had opened, and 100 to 250 ms of acknowledged events were left in a region that status then said to empty. Incarnations are random, so they have no order.
+  A new log now names the one that it found recorded, and is adopted only if that is still so. No timer is involved.
+- **A cap and a holder that wakes** (d31a061). My first try refused a price above the cap only if the holder's last finished tick was over 1 s old, to spare reads a wait after every cap. It took two more fields, and failed 3 of the test's 24 runs, presumably as a tick can finish between waking and hearing of the cap.
+  The rule that stayed has no time in it: a holder gives no price above a cap that it knows of. Those reads wait for one step. A holder that wakes and has *not* yet heard can still give the old price, marked partial, for as long as its lease runs.
+- **Orders are asked after every 100 ms**, not 200 (1829226). A takeover takes 1.8 s, and in 45829 the simulated operator's limit of 2 s fell just before the next question, every time. This only adds margin. The real command allows 4 s.
+
+That last change shifts every seed's schedule, so that 45829, 52816 and 58554 now pass shows little. The first two fixes have tests that fail without them.
 
 ## Chaos
 
@@ -52,7 +69,7 @@ Then the first seed, and a new one with a witness, were run at each later fix. E
 | 6c54b96 | 20 | 75 | 1,495,865 | 1,506,762 | 0 | 67 | 1,393,559 | 1,530,489 | 0 |
 
 The 46 were 22 `price_stale` and 24 `price_inputs`, and **wrong answers**: a neighbour's target lapsed by the clock, which e4e5112 fixed. A three-minute run at ccb417e (seed 3993953755) had one `stale`, in a read of many multipliers, which 6c54b96 fixed.
-At 09400a9 both seeds had no violation in 43 minutes, when their machine was shut down before the final checks.
+At 09400a9 both seeds had no violation in 43 minutes, when their machine was shut down before the final checks, and none in 20 minutes more (76 and 77 faults).
 
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own. It ran once more at bc6cd45, on one busy machine with a witness (seed 1042933094, 22 faults, 5.8 million events). It found nothing unsafe,
