@@ -1,6 +1,6 @@
 # The outside check, second edition
 
-[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57). It ran unchanged against the round's last code, [09400a9](#at-09400a9), and found nothing.
+[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57). It ran unchanged against [09400a9](#at-09400a9) and the round's last code, [1829226](#at-1829226), and found nothing.
 **At none was an event lost, a rule of safety broken by the system, or an epoch out of order. At 6bf8f57 [a cap was late](#a-late-cap) after a node froze**, which broke promise 8's limit of 2 s, and is fixed.
 At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
 Other runs found a wrong price before c36c8cf, and [late multipliers and a wrong epoch in the history](runs/witness.md#the-outside-check) after it. Those are fixed.
@@ -153,6 +153,26 @@ A new holder now waits for its first step rather than give a price above a cap, 
 
 With one node down, a multiplier was missing for 2.6 s at most. The trials were not repeated.
 
+## At 1829226
+
+After [the last three fixes](runs/second-round.md#the-last-three-fixes), a tester who had written none of the system ran the scripts unchanged, once each, on one machine.
+
+| run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Without a witness | 1303340650 | 20 | 4,178,770 | 83,720 | 435,465 | 1.3 s | By hand | Nothing |
+| With one | 1504228600 | 22 | 5,619,753 | 114,942 | 582,390 | 1.3 s | 3.9 s | Nothing |
+
+All seven trials held. With one node down, a multiplier was missing for 2.6 s at most. Four reads from the other region, with a patience of 500 ms, had 24 cells refused just after a cap or a lower `max`. That is very likely the wait that d31a061 brought.
+
+The tester then read the three fixes, and found one thing: a region that is emptied and started on a build from before 90e402c is never adopted. No release is affected, as the first can't run beside this one.
+
+Held against the contract, the judge lacks these rules:
+
+- A region obeys its own *policy* within 2 s. Checked by hand for `max` on these two records, it did, in 343,415 reads.
+- A watch stream delivers at all. Only the order and content of what arrives is judged.
+- The refusal in a cut is `not_owner`, where any 503 passes. By hand, it was.
+- Freshness with a node down, and full windows within 20 s of a restart, which `bench` times; `/readyz`, `twinsurge compare`, and two rebuilds in a row.
+
 ## Findings
 
 1. **A price dipped when smoothing was turned on.** For its first step a cell took all its neighbours as 1.0, whatever they were. Since cf94847 it waits for them, and 9,984 smoothed publications on separate machines were right.
@@ -167,7 +187,7 @@ With one node down, a multiplier was missing for 2.6 s at most. The trials were 
 
 ## Not covered
 
-- **ccb417e, 6bf8f57 and 09400a9 were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
+- **ccb417e, 6bf8f57, 09400a9 and 1829226 were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
   A run on separate machines at b6e2081 was cut off half way, and its record was lost unjudged. No machine time was left for another.
 - No run aims at a takeover that misses a cell's very first publication, which ccb417e mended.
 - Nor does any aim at the four fixes in 6bf8f57: none outlasts the history's span, has an override lose only prices, or is built to let a neighbour's target lapse. The runs show only that those fixes broke nothing that is checked.
