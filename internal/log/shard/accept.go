@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -122,9 +123,9 @@ func (l *leader) accept(p *proposal) {
 			continue
 		}
 		ack := pendingAck{Ack: Ack{Commit: event.Millis(p.Closed)}, done: request.Done}
-		before := len(p.Accepted)
+		accepted, reshipped := len(p.Accepted), len(p.Reshipped)
 		l.acceptSpans(p, request, &ack)
-		stored := weighAll(p.Accepted[before:])
+		stored := weighAll(p.Accepted[accepted:]) + weighAll(p.Reshipped[reshipped:])
 		cost := stored + max(request.size()-stored, 0)/duplicateDiscount
 		l.throttle.spend(cost)
 		l.waiting.clients.Charge(request.Client, int64(cost), l.throttle.memory())
@@ -183,4 +184,29 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 				"use new seqs, or a new source", s.Source, first, first+uint64(to-from-1))
 		}
 	}
+	if !slices.ContainsFunc(overlaps, l.twinMayLack) {
+		return
+	}
+	// Of the duplicates, ship again those that no other record vouches for.
+	for i, verdict := range dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(overlaps, l.twinMayLack)) {
+		if verdict == dedupe.Duplicate {
+			verdicts[i] = dedupe.New
+		}
+	}
+	for from, to := range dedupe.Runs(verdicts) {
+		if verdicts[from] == dedupe.Duplicate {
+			l.budgets.reship(p, tab, key, new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])))
+		}
+	}
+}
+
+// twinMayLack reports whether this region accepted a span before its latest override. An earlier override
+// may have gone on from a replica that lacked it, and then the twin has merged past it without it.
+// So the ack of a resend doesn't rest on that record: the events are shipped again, and the twin drops those that it has.
+func (l *leader) twinMayLack(r dedupe.Record) bool {
+	since := event.Millis(l.tip.pairing.GetOverriddenAt())
+	if l.newlyOverridden() {
+		since = l.tip.closed + 1
+	}
+	return r.Region == l.ledger.region && r.Stamp < since
 }

@@ -143,10 +143,7 @@ func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 		a.ledger.add(key, s, a.ledger.region, event.Millis(p.Closed))
 	}
 	switch {
-	case used.charged[budget.Identities] >= t.limit.charged[budget.Identities]:
-		t.refused = errNoIdentities
-	case used.charged[budget.Disk] >= t.limit.charged[budget.Disk]:
-		t.refused = errNoDisk
+	case !t.allowsSpan():
 	case used.events >= t.limit.events:
 		t.refused = errNoWindows
 	case a.watchCells(used.events + int64(s.Count)):
@@ -155,6 +152,31 @@ func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 		used.cells += int64(s.Count)
 		add(s)
 	}
+}
+
+// reship adds a span of stored events to an entry, for the twin alone. Its new record keeps it from being sent a third time.
+func (a *accountant) reship(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
+	if !t.allowsSpan() {
+		return
+	}
+	before := len(p.Reshipped)
+	p.Reshipped = appendSpan(p.Reshipped, s)
+	t.used.charged[budget.Identities] += int64(a.ledger.dedupe.Cost(key))
+	t.used.charged[budget.Disk] += int64(len(p.Reshipped) - before)
+	a.ledger.add(key, s, a.ledger.region, event.Millis(p.Closed))
+}
+
+// allowsSpan reports whether there is room to log one more, and notes the refusal if there isn't.
+func (t *tab) allowsSpan() bool {
+	switch {
+	case t.used.charged[budget.Identities] >= t.limit.charged[budget.Identities]:
+		t.refused = errNoIdentities
+	case t.used.charged[budget.Disk] >= t.limit.charged[budget.Disk]:
+		t.refused = errNoDisk
+	default:
+		return true
+	}
+	return false
 }
 
 func (a *accountant) closeTab(t *tab, at event.Millis) {

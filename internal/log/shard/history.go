@@ -63,13 +63,13 @@ func (h *History) reset(at *frontier) {
 func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	steps := stepsOf(e)
-	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(e.Accepted)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
+	spans, steps := spansToShip(e), stepsOf(e)
+	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(spans)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
 	}
-	h.accepted.bytes += int64(len(e.Accepted) + weighSteps(e.Steps))
-	h.accepted.weight += int64(weighAll(e.Accepted))
+	h.accepted.bytes += int64(len(spans) + weighSteps(e.Steps))
+	h.accepted.weight += int64(weighAll(spans))
 	for _, m := range e.Merged {
 		h.accepted.merged += int64(len(m.Fresh) + len(m.Echoes) + weighSteps(m.Steps))
 	}

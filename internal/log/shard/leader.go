@@ -267,11 +267,16 @@ func (l *leader) commit() {
 // merged, and nothing says how far those went. It would never be sent an entry stamped among them.
 // If it is silent, the time of day must do, unless that is plainly behind.
 func (l *leader) mayCommitBehindTwin() bool {
-	count, era := l.group.Overrides()
-	if l.twinHas != 0 || count == 0 || era == l.tip.pairing.GetOverrideEra() {
+	if l.twinHas != 0 || !l.newlyOverridden() {
 		return false
 	}
 	return l.env.Uptime()-l.ledAt < timing.LinkSilence || l.group.Time() < l.tip.closed
+}
+
+// newlyOverridden reports whether there has been an override that no entry records yet.
+func (l *leader) newlyOverridden() bool {
+	count, era := l.group.Overrides()
+	return count > 0 && era != l.tip.pairing.GetOverrideEra()
 }
 
 func (l *leader) propose(p *proposal) {

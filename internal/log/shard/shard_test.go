@@ -266,6 +266,43 @@ func TestAChangedResendOfWhatTheTwinForgotCountsOnlyTheChange(t *testing.T) {
 	}
 }
 
+// The first override drops an entry that the twin never got, and the second brings it back, behind
+// what the twin has merged. A resend of its events used to be acknowledged, and never shipped.
+func TestAResendReachesTheTwinAfterAnOverrideHasUndoneAnother(t *testing.T) {
+	for _, cutMeanwhile := range []bool{false, true} {
+		w := newTwins(t, 1)
+		a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+		goOnAlone := func(n *testNode, without ...string) {
+			w.start(n)
+			w.Run(time.Second)
+			n.Receive(n.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: without}}})
+			w.Run(5 * time.Second)
+		}
+		w.send(east, []event.Span{span("s", 0, 5)})
+		w.send(west, []event.Span{span("s", 5, 10)})
+		w.settle()
+		w.kill(c)
+		w.cut = true
+		w.send(east, []event.Span{span("s", 10, 20)})
+		w.kill(a)
+		w.kill(b)
+		w.cut = false
+		goOnAlone(c, "a", "b")
+		w.settle()
+		w.kill(c)
+		w.cut = cutMeanwhile
+		goOnAlone(a, "b", "c")
+
+		if w.cut { // the west can't know that the east has these
+			w.send(west, []event.Span{span("s", 18, 20)})
+		}
+		w.send(east, []event.Span{span("s", 2, 15)}, []event.Span{span("s", 12, 22)}, []event.Span{span("s", 12, 22)})
+		w.cut = false
+		w.settle()
+		w.wantEachOnce(22)
+	}
+}
+
 // reportCheckpoints tells a region's leader that three disks hold all of its log.
 func (w *twins) reportCheckpoints(region event.Region) {
 	l := w.leader(region)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -185,10 +186,18 @@ func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
 		return
 	}
 	s := &shardpb.Shipment{After: int64(before), Through: e.Closed, Saw: e.TwinClosed}
-	if len(e.Accepted)+len(e.Steps) > 0 {
-		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: e.Accepted, Steps: stepsToShip(e)}}
+	if spans := spansToShip(e); len(spans)+len(e.Steps) > 0 {
+		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: spans, Steps: stepsToShip(e)}}
 	}
 	l.ship(s)
+}
+
+// spansToShip returns all of an entry's spans that are this region's.
+func spansToShip(e *shardpb.Entry) []byte {
+	if len(e.Reshipped) == 0 {
+		return e.Accepted
+	}
+	return slices.Concat(e.Accepted, e.Reshipped)
 }
 
 func (l *leader) ship(s *shardpb.Shipment) {
@@ -229,9 +238,9 @@ func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 			return
 		}
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
-		if len(e.Accepted)+len(e.Steps) > 0 {
-			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted, Steps: stepsToShip(e)})
-			bytes += weighAll(e.Accepted) + weighSteps(e.Steps)
+		if spans := spansToShip(e); len(spans)+len(e.Steps) > 0 {
+			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: spans, Steps: stepsToShip(e)})
+			bytes += weighAll(spans) + weighSteps(e.Steps)
 		}
 	}
 }

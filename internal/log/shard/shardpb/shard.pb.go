@@ -161,7 +161,9 @@ type Entry struct {
 	// Caps and policies, from either region.
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// What clients were charged since the last entry that said.
-	Charges       []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
+	Charges []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
+	// Resent spans that this region accepted before an override. They are shipped again, and not counted again.
+	Reshipped     []byte `protobuf:"bytes,26,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *Entry) GetRegister() *registerpb.Records {
 func (x *Entry) GetCharges() []*Charge {
 	if x != nil {
 		return x.Charges
+	}
+	return nil
+}
+
+func (x *Entry) GetReshipped() []byte {
+	if x != nil {
+		return x.Reshipped
 	}
 	return nil
 }
@@ -1728,7 +1737,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x83\x05\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xa1\x05\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -1748,7 +1757,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
-	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\":\n" +
+	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
+	"\treshipped\x18\x1a \x01(\fR\treshipped\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\x03R\aamounts\"\x82\x01\n" +
