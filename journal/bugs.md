@@ -57,6 +57,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/checkpoint | In a rebuild, a keeper's checkpoint of the old log was too early to replace what the replicas had fetched, yet hid the twin's newer ones from them. The rebuild never ended. | simulator, seeds 633 and 86615 | `TestARebuildPassesOverAKeepersCheckpointOfTheOldLog` |
 | cluster/health | A rebuild was started over when one log had opened and another was about to. That one was passed over, and then opened, so no checkpoint of the twin's suited both. Status said to wait, for ever. | simulator, seed 42361 | `TestARebuildThatLeftALogOpenBeginsAgain`; [why so](overrides.md#a-rebuild-that-cannot-end) |
 | log/shard | After two rebuilds in quick succession, a late greeting from the first could be adopted. That disowned the second, with any events that it had acknowledged and not yet shipped. | simulator seed 52816, and review | 90e402c |
+| log/shard | **A lost event.** After [one override had undone another](overrides.md#an-override-that-undoes-another), a resend was acknowledged as a duplicate of an entry that the twin had passed over. | simulator seed 17210 | e8fa5f0 |
 
 ## Prices
 

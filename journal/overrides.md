@@ -53,6 +53,21 @@ What it doesn't see: a range that ran on ahead of the log may keep publications 
 `TestOperatorCanGiveUpEntriesThatNoDiskHolds` had been losing such prices all along, and so waited in vain for a healthy east. It now allows that one problem, recounts, and then rebuilds and demands health.
 `TestAnOverrideThatLosesNothingNeedsNoRebuild` lost nothing only if no price happened to move while its third node was down. Its price now rests first.
 
+## An override that undoes another
+
+Seed 17210 **lost an acknowledged event for good**, once in 24,000 seeds at 1829226. One override went on from a replica that lacked an entry, and the twin merged past that entry's time. A later override went on from the abandoned replica, which had it.
+The sender had had no answer, and resent. The log knew the identity, and acknowledged a duplicate. But the twin asks only for what is past its position, so the event was never shipped, the drain found nothing left to send, and the rebuild dropped it.
+
+The ack of a duplicate rests on this: what a log holds, the twin has or will be sent. After an override that is not known of any earlier entry.
+
+| option | |
+|---|---|
+| Refuse such resends until the twin has confirmed the log | The twin may be dead or cut off, and the last events before a crash are the very ones that get resent. Not built. |
+| Ship everything again that the twin had not confirmed | It would save events that nobody resends, too. But it may be a long cut's worth, and must be merged ahead of every later entry, through changes of leader in both regions. Not built. |
+| **Ship the resend itself again** (e8fa5f0) | It goes in the entry that acknowledges it, so the twin's watermark covers it. The twin already drops what it is sent twice. It needs nothing from the twin, and is no larger than the request. |
+
+What is left: if nobody resends such an event, the first override has given it up, and the rebuild drops it although the region held it again for a time. The regions differ meanwhile, and status says so.
+
 ## The comparison
 
 An idle log commits ten entries a second, so by positions every override loses something, and 3 doesn't show in the logs at all. So at first the digests alone decided, and the region
