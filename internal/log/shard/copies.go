@@ -101,7 +101,7 @@ func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) erro
 		return nil
 	}
 	if accepted == rc.ledger.region {
-		return eachSpan(spansToShip(e), keep)
+		return eachSpan(ownSpans(e), keep)
 	}
 	for _, m := range e.Merged {
 		err = errors.Join(err, eachSpan(m.Fresh, keep), eachSpan(m.Echoes, keep))

@@ -63,7 +63,7 @@ func (h *History) reset(at *frontier) {
 func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	spans, steps := spansToShip(e), stepsOf(e)
+	spans, steps := ownSpans(e), stepsOf(e)
 	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(spans)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil

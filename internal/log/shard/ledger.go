@@ -103,7 +103,7 @@ func (l *ledger) Apply(c quorum.Committed) error {
 	for _, m := range e.Merged {
 		err = errors.Join(err, l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
 	}
-	if err = errors.Join(err, l.remember(spansToShip(e), l.region, stamp)); err == nil {
+	if err = errors.Join(err, l.remember(ownSpans(e), l.region, stamp)); err == nil {
 		_, err = l.enter(c, e)
 	}
 	return err

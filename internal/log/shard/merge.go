@@ -48,11 +48,12 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 	return true
 }
 
-func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighSteps(e.Steps) }
+func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + len(e.Reshipped) + weighSteps(e.Steps) }
 
 func wellFormed(s *shardpb.Shipment) bool {
+	check := func(s *event.Span) error { return event.CheckBlock(s.Block) }
 	for _, e := range s.Entries {
-		if eachSpan(e.Spans, func(s *event.Span) error { return event.CheckBlock(s.Block) }) != nil {
+		if eachSpan(e.Spans, check) != nil || eachSpan(e.Reshipped, check) != nil {
 			return false
 		}
 	}
@@ -84,7 +85,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		if !live && !l.backlog.allows() {
 			break
 		}
-		weight := weighAll(l.queue[0].Spans)
+		weight := weighAll(l.queue[0].Spans) + weighAll(l.queue[0].Reshipped)
 		if !l.throttle.merge(weight) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
@@ -112,14 +113,14 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
 	steps := l.fence.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
-	if len(theirs.Spans)+len(steps) == 0 {
+	if len(theirs.Spans)+len(theirs.Reshipped)+len(steps) == 0 {
 		return nil
 	}
 	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
 	p.Merged = append(p.Merged, merged)
 	// The twin knew of our entries up to Saw, and would have turned a copy away.
 	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
-	return l.reconciler.reconcile(p, merged, theirs.Spans, known)
+	return l.reconciler.reconcile(p, merged, theirs, known)
 }
 
 // entryAt returns this log's entry at a commit time, also if it is only proposed.

@@ -21,8 +21,8 @@ type reconciler struct {
 }
 
 // reconcile adds the spans of one of the twin's entries to merged.
-func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged, spans []byte, known event.Millis) error {
-	err := eachSpan(spans, func(s *event.Span) error {
+func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged, theirs *shardpb.Shipped, known event.Millis) error {
+	err := eachSpan(theirs.Spans, func(s *event.Span) error {
 		key := dedupe.KeyOf(s.Source, s.FirstSeq)
 		overlaps := rc.ledger.dedupe.Overlaps(key, s)
 		if slices.ContainsFunc(overlaps, rc.fromTwin) {
@@ -30,7 +30,8 @@ func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged, spans []byt
 		}
 		return rc.mergeSpan(p, merged, key, s, overlaps, known)
 	})
-	return errors.Join(err, rc.settleContests(p, merged))
+	again := eachSpan(theirs.Reshipped, func(s *event.Span) error { return rc.mergeReshipped(p, merged, s, known) })
+	return errors.Join(err, again, rc.settleContests(p, merged))
 }
 
 func (rc *reconciler) fromTwin(r dedupe.Record) bool { return r.Region != rc.ledger.region }
@@ -52,7 +53,6 @@ func (rc *reconciler) mergeSpan(p *proposal, merged *shardpb.Merged, key dedupe.
 // one again if it lost the end of its log, when a replica was abandoned, and
 // then took the resend for new.
 func (rc *reconciler) mergeRepeated(p *proposal, merged *shardpb.Merged, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
-	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	events, _ := event.DecodeBlock(nil, s.Block)
 	verdicts := make([]dedupe.Verdict, len(events))
 	for _, r := range slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !rc.fromTwin(r) }) {
@@ -61,6 +61,24 @@ func (rc *reconciler) mergeRepeated(p *proposal, merged *shardpb.Merged, s *even
 		}
 	}
 	p.noteClashes(s, verdicts)
+	return rc.mergeAllButDuplicates(p, merged, s, events, verdicts, known)
+}
+
+// mergeReshipped leaves out the seqs that the twin has shipped before. It doesn't compare their
+// content, since the twin took them for duplicates, and counts the first version alone.
+func (rc *reconciler) mergeReshipped(p *proposal, merged *shardpb.Merged, s *event.Span, known event.Millis) error {
+	events, _ := event.DecodeBlock(nil, s.Block)
+	verdicts := make([]dedupe.Verdict, len(events))
+	for _, r := range rc.ledger.dedupe.Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), s) {
+		for i, to := r.Within(s.FirstSeq, len(events)); i < to && rc.fromTwin(r); i++ {
+			verdicts[i] = dedupe.Duplicate
+		}
+	}
+	return rc.mergeAllButDuplicates(p, merged, s, events, verdicts, known)
+}
+
+func (rc *reconciler) mergeAllButDuplicates(p *proposal, merged *shardpb.Merged, s *event.Span, events []event.Event, verdicts []dedupe.Verdict, known event.Millis) error {
+	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	for from, to := range dedupe.Runs(verdicts) {
 		if verdicts[from] == dedupe.Duplicate {
 			continue

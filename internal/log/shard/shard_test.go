@@ -218,10 +218,7 @@ func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
 	})
 	w.kill(w.nodes[east][0])
 	w.kill(w.nodes[east][1])
-	w.start(stale)
-	w.Run(time.Second)
-	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: names[:2]}}})
-	w.Run(5 * time.Second)
+	w.goOnAlone(stale)
 
 	for range 10 {
 		w.Run(130 * time.Millisecond)
@@ -249,10 +246,7 @@ func TestAChangedResendOfWhatTheTwinForgotCountsOnlyTheChange(t *testing.T) {
 	w.merged(west, 10*time.Second)
 	w.kill(w.nodes[east][0])
 	w.kill(w.nodes[east][1])
-	w.start(stale)
-	w.Run(time.Second)
-	stale.Receive(stale.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: names[:2]}}})
-	w.Run(5 * time.Second)
+	w.goOnAlone(stale)
 
 	events, _ := event.DecodeBlock(nil, span("s", 0, 10).Block)
 	events[4].Actor = 10
@@ -272,12 +266,6 @@ func TestAResendReachesTheTwinAfterAnOverrideHasUndoneAnother(t *testing.T) {
 	for _, cutMeanwhile := range []bool{false, true} {
 		w := newTwins(t, 1)
 		a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
-		goOnAlone := func(n *testNode, without ...string) {
-			w.start(n)
-			w.Run(time.Second)
-			n.Receive(n.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: without}}})
-			w.Run(5 * time.Second)
-		}
 		w.send(east, []event.Span{span("s", 0, 5)})
 		w.send(west, []event.Span{span("s", 5, 10)})
 		w.settle()
@@ -287,20 +275,31 @@ func TestAResendReachesTheTwinAfterAnOverrideHasUndoneAnother(t *testing.T) {
 		w.kill(a)
 		w.kill(b)
 		w.cut = false
-		goOnAlone(c, "a", "b")
+		w.goOnAlone(c)
 		w.settle()
 		w.kill(c)
 		w.cut = cutMeanwhile
-		goOnAlone(a, "b", "c")
+		w.goOnAlone(a)
 
 		if w.cut { // the west can't know that the east has these
 			w.send(west, []event.Span{span("s", 18, 20)})
 		}
-		w.send(east, []event.Span{span("s", 2, 15)}, []event.Span{span("s", 12, 22)}, []event.Span{span("s", 12, 22)})
+		changed, _ := event.DecodeBlock(nil, span("s", 1, 3).Block)
+		changed[0].Actor = 99 // which a part of a batch doesn't show, so it passes for a duplicate
+		w.send(east, []event.Span{event.NewSpan("s", 1, changed)}, []event.Span{span("s", 2, 15)}, []event.Span{span("s", 12, 22)}, []event.Span{span("s", 12, 22)})
 		w.cut = false
 		w.settle()
 		w.wantEachOnce(22)
 	}
+}
+
+// goOnAlone starts a replica, and has it abandon the others, which must be down.
+func (w *twins) goOnAlone(n *testNode) {
+	w.start(n)
+	w.Run(time.Second)
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == n.addr.Node })
+	n.Receive(n.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: others}}})
+	w.Run(5 * time.Second)
 }
 
 // reportCheckpoints tells a region's leader that three disks hold all of its log.

@@ -186,14 +186,21 @@ func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
 		return
 	}
 	s := &shardpb.Shipment{After: int64(before), Through: e.Closed, Saw: e.TwinClosed}
-	if spans := spansToShip(e); len(spans)+len(e.Steps) > 0 {
-		s.Entries = []*shardpb.Shipped{{Closed: e.Closed, Saw: e.TwinClosed, Spans: spans, Steps: stepsToShip(e)}}
-	}
+	addShipped(s, e)
 	l.ship(s)
 }
 
-// spansToShip returns all of an entry's spans that are this region's.
-func spansToShip(e *shardpb.Entry) []byte {
+// addShipped adds what the twin needs of an entry, if anything, and returns its weight.
+func addShipped(s *shardpb.Shipment, e *shardpb.Entry) int {
+	spans := ownSpans(e)
+	if len(spans)+len(e.Steps) > 0 {
+		s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted, Reshipped: e.Reshipped, Steps: stepsToShip(e)})
+	}
+	return weighAll(spans) + weighSteps(e.Steps)
+}
+
+// ownSpans returns all of an entry's spans that are this region's.
+func ownSpans(e *shardpb.Entry) []byte {
 	if len(e.Reshipped) == 0 {
 		return e.Accepted
 	}
@@ -238,9 +245,6 @@ func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 			return
 		}
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
-		if spans := spansToShip(e); len(spans)+len(e.Steps) > 0 {
-			s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: spans, Steps: stepsToShip(e)})
-			bytes += weighAll(spans) + weighSteps(e.Steps)
-		}
+		bytes += addShipped(s, e)
 	}
 }

@@ -35,7 +35,7 @@ func (l *leader) draining() bool { return l.env.Uptime() < l.drainUntil }
 func (l *leader) drained() bool {
 	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom &&
 		l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
-		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(spansToShip(p.Entry))+len(p.Steps) > 0 })
+		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
 }
 
 // prepareRebuild carries out an order to drain or to start over.

@@ -908,11 +908,13 @@ func (x *Shipment) GetRegister() *registerpb.Records {
 }
 
 type Shipped struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Closed        int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	Saw           int64                  `protobuf:"varint,2,opt,name=saw,proto3" json:"saw,omitempty"`
-	Spans         []byte                 `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
-	Steps         []*leasepb.Step        `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Closed int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	Saw    int64                  `protobuf:"varint,2,opt,name=saw,proto3" json:"saw,omitempty"`
+	Spans  []byte                 `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
+	Steps  []*leasepb.Step        `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
+	// See Entry.reshipped.
+	Reshipped     []byte `protobuf:"bytes,9,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +973,13 @@ func (x *Shipped) GetSpans() []byte {
 func (x *Shipped) GetSteps() []*leasepb.Step {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *Shipped) GetReshipped() []byte {
+	if x != nil {
+		return x.Reshipped
 	}
 	return nil
 }
@@ -1811,12 +1820,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
 	"\atrimmed\x18\b \x01(\x03R\atrimmed\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"v\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"\x94\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
 	"\x05spans\x18\x03 \x01(\fR\x05spans\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x89\x01\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x1c\n" +
+	"\treshipped\x18\t \x01(\fR\treshipped\"\x89\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
