@@ -57,7 +57,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | state/checkpoint | In a rebuild, a keeper's checkpoint of the old log was too early to replace what the replicas had fetched, yet hid the twin's newer ones from them. The rebuild never ended. | simulator, seeds 633 and 86615 | `TestARebuildPassesOverAKeepersCheckpointOfTheOldLog` |
 | cluster/health | A rebuild was started over when one log had opened and another was about to. That one was passed over, and then opened, so no checkpoint of the twin's suited both. Status said to wait, for ever. | simulator, seed 42361 | `TestARebuildThatLeftALogOpenBeginsAgain`; [why so](overrides.md#a-rebuild-that-cannot-end) |
 | log/shard | After two rebuilds in quick succession, a late greeting from the first could be adopted. That disowned the second, with any events that it had acknowledged and not yet shipped. | simulator seed 52816, and review | 90e402c |
-| log/shard | **A lost event.** After [one override had undone another](overrides.md#an-override-that-undoes-another), a resend was acknowledged as a duplicate of an entry that the twin had passed over. | simulator seed 17210 | e8fa5f0 |
+| log/shard | **A lost event.** After [one override had undone another](overrides.md#an-override-that-undoes-another), a resend was acknowledged as a duplicate of an entry that the twin had passed over. | simulator seed 17210 | e8fa5f0, 644b3db |
 
 ## Prices
 
@@ -102,7 +102,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | pricing/board | **A wrong smoothed price.** A neighbour's target lapsed by the hearer's clock, though an outage or restarts had kept its range from repeating it. | chaos seed 907071466, at 5648ecc (`price_inputs`, `price_stale`) | `TestANeighboursTargetOutlastsItsSilence` |
 | pricing/publisher | **A wrong smoothed price.** A node that slept through a time without smoothing took its rings for complete, though their targets had been withdrawn. | review of e4e5112 | `TestANodeThatSleptWhileSmoothingWasOffWaitsForItsNeighbours` |
 | pricing/publisher | In a cut, a new holder gave out the price that it had inherited for up to a tick, though it was above a cap that was by then 2.2 s old. The answers were partial. It now waits for its first step. | the outside check, seed 836182536, at 6bf8f57 (`cap_in_time`) | `TestANewHolderGivesNoPriceAboveItsCeiling` |
-| pricing/publisher | So did a holder that woke from a freeze with its lease still running, up to 2.05 s after the cap. [No holder gives a price above a cap that it knows of now](runs/second-round.md#the-last-three-fixes). | review of 09400a9 | d31a061 |
+| pricing/publisher | So did a holder that woke from a freeze with its lease still running, up to 2.05 s after the cap. [No holder gives a price above a cap that it knows of now](runs/second-round.md#three-fixes-after-review). | review of 09400a9 | d31a061 |
 | pricing/history | **A wrong past price.** If a takeover missed a cell's first publication, nothing was restated, so `at_ms` went on giving that one while 1.0 was in force. The history now keeps claims too. | review of b6e2081 | `TestATakeoverThatMissedACellsFirstPublicationEndsIt` |
 | pricing/history | Once a publication and its restatement had expired, `at_ms` gave it under the later owner's epoch and name. Replicas expire at different times, so the regions differed meanwhile. | review of ccb417e, by a random comparison of two regions | `TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired` |
 | log/shard | An override that lost publications and no events left the two histories different, and both regions were called healthy. | review of ccb417e | `TestPricesThatTheTwinHoldsComeBackAfterAnOverride` |

@@ -155,7 +155,7 @@ With one node down, a multiplier was missing for 2.6 s at most. The trials were 
 
 ## At 1829226
 
-After [the last three fixes](runs/second-round.md#the-last-three-fixes), a tester who had written none of the system ran the scripts unchanged, once each, on one machine.
+After [three more fixes](runs/second-round.md#three-fixes-after-review), a tester who had written none of the system ran the scripts unchanged, once each, on one machine.
 
 | run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|--:|---|

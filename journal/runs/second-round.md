@@ -1,6 +1,6 @@
 # The second round's last checks
 
-The code went on changing as these ran, since they found bugs. So each names its commit. The last change to the nodes is 1829226. [bugs.md](../bugs.md) has each fix.
+The code went on changing as these ran, since they found bugs. So each names its commit. The last change to the nodes is 644b3db. [bugs.md](../bugs.md) has each fix.
 
 ## The simulator
 
@@ -14,16 +14,18 @@ The code went on changing as these ran, since they found bugs. So each names its
 | ccb417e; e4e5112 | 1 to 20,000 | 0 | |
 | 5648ecc; 6bf8f57 | 1 to 40,000 | 0 | |
 | 09400a9 | 1 to 80,000 | 4 | See below. All four fail at ccb417e too. |
+| 1829226 | 1 to 24,000 | 1 | 17210: **an acknowledged event was lost** after [one override had undone another](../overrides.md#an-override-that-undoes-another). Fixed in e8fa5f0 and 644b3db. |
+| e8fa5f0 | 1 to 6,000 | 0 | |
 
 For 1429, a zone's term that leaps past the second of a takeover's order now counts as that takeover. For 92357, the simulated operator no longer abandons data while the twin is emptied, which the fault already ruled out at its start.
 
 Of the four at 09400a9, none lost an event or miscounted:
 
-- 52816, a rebuild that never ended, and 45829, a takeover that was carried out but not reported in time, led to [the last fixes](#the-last-three-fixes).
+- 52816, a rebuild that never ended, and 45829, a takeover that was carried out but not reported in time, led to [fixes](#three-fixes-after-review).
 - 58554: a clock that was an hour ahead while other nodes were frozen carried a log's commit time with it, and a rebuild then waits for that hour. Real nodes also have `clock.Steady` in the way, which the simulated ones lack. It is left.
 - 47496, **an epoch that went back**: a machine was suspended for 2.9 s, and its time of day set back by 2.99 s meanwhile. Both of its clocks had thus stood still, which no lease survives. It is outside the assumption that clocks run at nearly the same rate, and a known limit. The seed still fails.
 
-## The last three fixes
+## Three fixes after review
 
 - **A late greeting** (90e402c). The survivor of a rebuild adopted whichever new log it had last heard. In 52816 that was one from the rebuild before, in a message 8 s late. I took it for a loss of time only.
   A second reader injected such a greeting after the new log had opened, and 100 to 250 ms of acknowledged events were left in a region that status then said to empty. Incarnations are random, so they have no order.
@@ -71,6 +73,12 @@ Then the first seed, and a new one with a witness, were run at each later fix. E
 The 46 were 22 `price_stale` and 24 `price_inputs`, and **wrong answers**: a neighbour's target lapsed by the clock, which e4e5112 fixed. A three-minute run at ccb417e (seed 3993953755) had one `stale`, in a read of many multipliers, which 6c54b96 fixed.
 At 09400a9 both seeds had no violation in 43 minutes, when their machine was shut down before the final checks, and none in 20 minutes more (76 and 77 faults).
 
+| commit | seed | minutes | faults | events | reads | oldest multiplier in calm | violations |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1829226 | 425718936 | 60 | 232 | 4,482,792 | 4,576,040 | 1.6 s | 0 |
+| 1829226, with a witness | 907071466 | 60 | 213 | 4,541,117 | 4,851,942 | 1.4 s | 0 |
+| e8fa5f0 | 425718936 | 8 | 36 | 677,226 | 733,077 | 1.1 s | 0 |
+
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own. It ran once more at bc6cd45, on one busy machine with a witness (seed 1042933094, 22 faults, 5.8 million events). It found nothing unsafe,
 but **15 multipliers were late**, by up to 4 s, just after the witness was killed and 9 s after a disk was wiped. [The cause was in smoothing, and not in the witness](witness.md#the-outside-check).
@@ -88,9 +96,17 @@ The concert's 50,000 events a second and its two further nodes shared those four
 At 09400a9, on a busy machine, the same concert paused nothing for over 0.39 s, added in 25 s and removed in 22 s. Acks took 81 ms, 300 cells 74 and events showed in 306, but **single reads took 40 ms**.
 A steady run at 0.4 on 4 cores of that machine was stopped after three minutes, with **single reads over 20 ms in 5 of 39 spans of 5 s**, and at most 22.
 
-**Thirty minutes at the full load, on 8 cores** (9b6ca99; [the report](results/full-load/steady-8-cores.json)). No answer was wrong in 6.7 billion events, and none was shed. The nodes took 5.0 cores and at most 27.6 GiB, and memory and disk levelled off.
+**Thirty minutes at the full load, on 8 cores** (9b6ca99; [the report](results/full-load/steady-8-cores-9b6ca99.json)). No answer was wrong in 6.7 billion events, and none was shed. The nodes took 5.0 cores and at most 27.6 GiB, and memory and disk levelled off.
 **The gate was missed**: acks in 32 of 180 intervals, the worst at 8.6 s, with a median of 44 ms. The machine's other cores ran the whole test suite meanwhile, on the same memory, and two nodes' checkpoints were in memory for want of disk.
 A bare loop of syncs had a p99 of 5 ms in a minute in which the gate held; it did not run in the others, so the cause is not known. It should be run again on a quiet machine. An earlier try was stopped after three minutes, as its disk was filling.
+
+**Three more tries at the full load**, on 8 cores of a machine whose others ran `chaos`, the simulator and tests, with 83 GB of disk. No recount was wrong.
+
+| commit | settings | |
+|---|---|---|
+| [09400a9](results/full-load/steady-8-cores-09400a9.json) | the defaults | Every limit on latency held in the first 158 intervals: acks 46 ms, single reads 11, fresh 307. Then **the disk was full**, and 45 million events were shed. Disk grew by 6.8%, against 5. |
+| 1829226 | `--price-history-share 0.01` | I blamed the history of prices, and was wrong: a node had 0.8 GB of it, among 8.4 GB of checkpoints. Those hold 31 minutes of events, and the sizing guide had said 15. I stopped it after 20 minutes, with 5.6 GB left. One read's p99 had been 38 ms, and acks were at 110 to 142 ms in its last minute. |
+| [1829226](results/full-load/steady-8-cores-1829226.json) | `--history 5m` | Memory and disk levelled off, but **acks missed in 23 intervals**, by up to 7.8 s, and a multiplier's watermark was 2.9 s old. The first miss came as packages were being installed on the same disk. Nothing timed the disk, so the cause of the others is not known. |
 
 A third pair of the timed runs against the first release, on another machine of the same kind, gave 489,000 events per CPU-second for c3c671e and 508,000 for f277dcd. The host held the first up for 48 s of CPU, and the second for 4.
 
