@@ -1,6 +1,6 @@
 # The outside check, second edition
 
-[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57). It ran unchanged against [09400a9](#at-09400a9) and the round's last code, [1829226](#at-1829226), and found nothing.
+[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57). It ran unchanged against [09400a9](#at-09400a9) and [1829226](#at-1829226), and found nothing. At [644b3db](#at-644b3db) it found one late multiplier.
 **At none was an event lost, a rule of safety broken by the system, or an epoch out of order. At 6bf8f57 [a cap was late](#a-late-cap) after a node froze**, which broke promise 8's limit of 2 s, and is fixed.
 At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
 Other runs found a wrong price before c36c8cf, and [late multipliers and a wrong epoch in the history](runs/witness.md#the-outside-check) after it. Those are fixed.
@@ -173,6 +173,20 @@ Held against the contract, the judge lacks these rules:
 - The refusal in a cut is `not_owner`, where any 503 passes. By hand, it was.
 - Freshness with a node down, and full windows within 20 s of a restart, which `bench` times; `/readyz`, `twinsurge compare`, and two rebuilds in a row.
 
+## At 644b3db
+
+Another tester ran the scripts unchanged, once each, with the nodes and the recorder on six cores of a machine whose others were all busy.
+
+| run | seed | faults | events | cell reads | multipliers | slowest takeover | result |
+|---|---|--:|--:|--:|--:|--:|---|
+| Without a witness | 692596223 | 20 | 4,030,706 | 81,107 | 419,093 | By hand | Nothing |
+| With one | 1166049258 | 22 | 5,890,673 | 111,569 | 608,435 | 3.7 s | **One `fresh`** |
+
+All seven trials held, and no rule of safety was broken. The late answer was one multiplier, read in the west, 2,154 ms old, while east-1 was being removed. The planner had changed 2.6 s before, a policy 1.3 s before, a log's leader 0.7 s before and a cap 0.1 s before.
+**Its cause has not been found**, and the run was not repeated.
+
+Reading e8fa5f0 and 644b3db, the tester found nothing wrong for honest resends, and two small things that are left. If an identity is reused with other content in both regions, and resent after an override, the regions can differ, which the digests should report. And events that are shipped again count in status as accepted.
+
 ## Findings
 
 1. **A price dipped when smoothing was turned on.** For its first step a cell took all its neighbours as 1.0, whatever they were. Since cf94847 it waits for them, and 9,984 smoothed publications on separate machines were right.
@@ -187,7 +201,7 @@ Held against the contract, the judge lacks these rules:
 
 ## Not covered
 
-- **ccb417e, 6bf8f57, 09400a9 and 1829226 were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
+- **ccb417e, 6bf8f57, 09400a9, 1829226 and 644b3db were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.
   A run on separate machines at b6e2081 was cut off half way, and its record was lost unjudged. No machine time was left for another.
 - No run aims at a takeover that misses a cell's very first publication, which ccb417e mended.
 - Nor does any aim at the four fixes in 6bf8f57: none outlasts the history's span, has an override lose only prices, or is built to let a neighbour's target lapse. The runs show only that those fixes broke nothing that is checked.
