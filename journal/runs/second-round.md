@@ -16,6 +16,7 @@ The code went on changing as these ran, since they found bugs. So each names its
 | 09400a9 | 1 to 80,000 | 4 | See below. All four fail at ccb417e too. |
 | 1829226 | 1 to 24,000 | 1 | 17210: **an acknowledged event was lost** after [one override had undone another](../overrides.md#an-override-that-undoes-another). Fixed in e8fa5f0 and 644b3db. |
 | e8fa5f0 | 1 to 6,000 | 0 | |
+| 644b3db | 1 to 100,000 | 3 | 63611: **an acknowledged event was lost**, [which is still open](../overrides.md#an-override-that-undoes-another). 47496, as below. 47822: a rebuild waits for a commit time that is an hour ahead, as in 58554. |
 
 For 1429, a zone's term that leaps past the second of a takeover's order now counts as that takeover. For 92357, the simulated operator no longer abandons data while the twin is emptied, which the fault already ruled out at its start.
 
@@ -78,6 +79,8 @@ At 09400a9 both seeds had no violation in 43 minutes, when their machine was shu
 | 1829226 | 425718936 | 60 | 232 | 4,482,792 | 4,576,040 | 1.6 s | 0 |
 | 1829226, with a witness | 907071466 | 60 | 213 | 4,541,117 | 4,851,942 | 1.4 s | 0 |
 | e8fa5f0 | 425718936 | 8 | 36 | 677,226 | 733,077 | 1.1 s | 0 |
+| 644b3db | 425718936 | 60 | 223 | 4,416,737 | 4,554,429 | 1.5 s | 0 |
+| 644b3db, with a witness | 907071466 | 60 | 213 | 4,530,414 | 4,768,459 | 1.4 s | 0 |
 
 Earlier long runs of this round, at 0b6e0f9, found `published_ms` trailing its inputs ([prices in the log](../prices-in-the-log.md)). Those at 86b1b9f could not get their ports, and four at bfcdf82 and e4f1492 were cut off, with no violation until then.
 [The outside check](../outside-check.md) has a page of its own. It ran once more at bc6cd45, on one busy machine with a witness (seed 1042933094, 22 faults, 5.8 million events). It found nothing unsafe,
@@ -107,6 +110,12 @@ A bare loop of syncs had a p99 of 5 ms in a minute in which the gate held; it di
 | [09400a9](results/full-load/steady-8-cores-09400a9.json) | the defaults | Every limit on latency held in the first 158 intervals: acks 46 ms, single reads 11, fresh 307. Then **the disk was full**, and 45 million events were shed. Disk grew by 6.8%, against 5. |
 | 1829226 | `--price-history-share 0.01` | I blamed the history of prices, and was wrong: a node had 0.8 GB of it, among 8.4 GB of checkpoints. Those hold 31 minutes of events, and the sizing guide had said 15. I stopped it after 20 minutes, with 5.6 GB left. One read's p99 had been 38 ms, and acks were at 110 to 142 ms in its last minute. |
 | [1829226](results/full-load/steady-8-cores-1829226.json) | `--history 5m` | Memory and disk levelled off, but **acks missed in 23 intervals**, by up to 7.8 s, and a multiplier's watermark was 2.9 s old. The first miss came as packages were being installed on the same disk. Nothing timed the disk, so the cause of the others is not known. |
+
+**At 644b3db, at scale 0.3**, with every other core of the machine busy. Neither recount was wrong, and both gates were missed. The concert was not run again.
+
+- [Steady, on 3 cores](results/full-load/steady-3-cores-644b3db.json). For 8 minutes it took 1.9 cores, with acks near 62 ms and **single reads near 21**. Then **it was overloaded for 20 minutes, and shed 91 million events**, on 2.7 cores.
+  That began about when the machine's last idle cores were given work, and ended about when two runs of `chaos` did. The senders, on cores of their own, fell up to 139 ms behind too, so the cores had probably become slower. But an overload that sustains itself is not ruled out. A bare sync never took over 216 ms.
+- A cut of 10 minutes, on 4 cores with the data in memory. It **drained in 275 s**, and shed nothing. In the drain acks took up to 98 ms, **single reads 45 and 300 cells 143**. The worst 10 s were in the cut, during that same busy spell: **403, 483 and 547 ms**.
 
 A third pair of the timed runs against the first release, on another machine of the same kind, gave 489,000 events per CPU-second for c3c671e and 508,000 for f277dcd. The host held the first up for 48 s of CPU, and the second for 4.
 
