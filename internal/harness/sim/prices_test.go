@@ -542,16 +542,33 @@ func TestAZoneTravelsBehindItsLastPrice(t *testing.T) {
 	})
 }
 
+// surgeScenario runs a script once a crowd has come to a cell, in a cluster of one range.
+func surgeScenario(t *testing.T, seeds uint64, lease time.Duration, script func(r *run, owner *region, cell event.Cell)) {
+	scenario(t, seeds, func(s *shape) {
+		s.wildClocks, s.weather, s.nodes = false, world.Weather{}, 3
+		s.cluster.Lease, s.cluster.MaxAge, s.cluster.Ranges = lease, time.Hour, 1
+	}, func(r *run, _, _ *region) {
+		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
+		owner := r.regions[r.shape.cluster.Home(cell.Zone())]
+		r.crowd(owner, cell, event.RideRequest)
+		script(r, owner, cell)
+	})
+}
+
+// keepsCeiling fails the run if a node gives a price above a ceiling that it knows of.
+func (r *run) keepsCeiling(n *server, cell event.Cell) bool {
+	book, _ := n.Prices.Rules.Current()
+	if got, err := n.Prices.Multiplier(cell); err == nil && got.Value > book.For(cell).Ceiling {
+		r.fail(fmt.Errorf("%s gives %+v", n.Name, got))
+		return false
+	}
+	return true
+}
+
 // A holder that wakes with its lease still running used to give the old price until its next step.
 func TestAHolderThatWakesGivesNoPriceAboveItsCeiling(t *testing.T) {
 	for _, after := range []time.Duration{100 * ms, 200 * ms, 300 * ms} {
-		scenario(t, 8, func(s *shape) {
-			s.wildClocks, s.weather, s.nodes = false, world.Weather{}, 3
-			s.cluster.Lease, s.cluster.MaxAge, s.cluster.Ranges = 3*time.Second, time.Hour, 1
-		}, func(r *run, _, _ *region) {
-			const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
-			owner := r.regions[r.shape.cluster.Home(cell.Zone())]
-			r.crowd(owner, cell, event.RideRequest)
+		surgeScenario(t, 8, 3*time.Second, func(r *run, owner *region, cell event.Cell) {
 			r.pass(17*time.Second + r.Between(0, time.Second))
 			holder, acked := owner.find(owner.holders(0)[0]), false
 			owner.order(policyOrder(1, &apiv1.Rule{Max: new(4.9)}), func(err error) { acked = err == nil })
@@ -562,10 +579,7 @@ func TestAHolderThatWakesGivesNoPriceAboveItsCeiling(t *testing.T) {
 			holder.Freeze(timing.Fresh - after)
 			r.pass(timing.Fresh - after)
 			for range 1000 {
-				r.pass(ms)
-				book, _ := holder.Prices.Rules.Current()
-				if got, err := holder.Prices.Multiplier(cell); err == nil && got.Value > book.For(cell).Ceiling {
-					r.fail(fmt.Errorf("%s gives %+v", holder.Name, got))
+				if r.pass(ms); !r.keepsCeiling(holder, cell) {
 					return
 				}
 			}
@@ -577,13 +591,7 @@ func TestAHolderThatWakesGivesNoPriceAboveItsCeiling(t *testing.T) {
 
 // Until its first step, a new holder used to give out the price that it had inherited, and by then a cap may be 2 s old.
 func TestANewHolderGivesNoPriceAboveItsCeiling(t *testing.T) {
-	scenario(t, 6, func(s *shape) {
-		s.wildClocks, s.weather, s.nodes = false, world.Weather{}, 3
-		s.cluster.Lease, s.cluster.MaxAge, s.cluster.Ranges = 2*time.Second, time.Hour, 1
-	}, func(r *run, _, _ *region) {
-		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
-		owner := r.regions[r.shape.cluster.Home(cell.Zone())]
-		r.crowd(owner, cell, event.RideRequest)
+	surgeScenario(t, 6, 2*time.Second, func(r *run, owner *region, cell event.Cell) {
 		r.pass(15 * time.Second)
 		r.crowd(owner, cell+1<<18, event.RideRequest) // so that the range's last step is a recent one
 		r.pass(2 * time.Second)
@@ -594,12 +602,7 @@ func TestANewHolderGivesNoPriceAboveItsCeiling(t *testing.T) {
 		owner.putRules(1, func() {}, &apiv1.Rule{Max: new(4.9)})
 		for range 5000 {
 			for _, n := range owner.nodes {
-				if n == holder {
-					continue
-				}
-				book, _ := n.Prices.Rules.Current()
-				if got, err := n.Prices.Multiplier(cell); err == nil && got.Value > book.For(cell).Ceiling {
-					r.fail(fmt.Errorf("%s gives %+v", n.Name, got))
+				if n != holder && !r.keepsCeiling(n, cell) {
 					return
 				}
 			}

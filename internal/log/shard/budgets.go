@@ -135,12 +135,8 @@ var (
 func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 	used := &t.used
 	add := func(s *event.Span) {
-		before := len(p.Accepted)
-		p.Accepted, used.events = appendSpan(p.Accepted, s), used.events+int64(s.Count)
+		p.Accepted, used.events = a.record(p.Accepted, t, key, s, event.Millis(p.Closed)), used.events+int64(s.Count)
 		used.charged[budget.Windows] += int64(s.Count) * budget.EventBytes
-		used.charged[budget.Identities] += int64(a.ledger.dedupe.Cost(key))
-		used.charged[budget.Disk] += int64(len(p.Accepted) - before)
-		a.ledger.add(key, s, a.ledger.region, event.Millis(p.Closed))
 	}
 	switch {
 	case !t.allowsSpan():
@@ -156,14 +152,18 @@ func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 
 // reship adds a span of stored events to an entry, for the twin alone. Its new record keeps it from being sent a third time.
 func (a *accountant) reship(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
-	if !t.allowsSpan() {
-		return
+	if t.allowsSpan() {
+		p.Reshipped = a.record(p.Reshipped, t, key, s, event.Millis(p.Closed))
 	}
-	before := len(p.Reshipped)
-	p.Reshipped = appendSpan(p.Reshipped, s)
+}
+
+// record appends a span to an entry's spans, remembers its identities, and charges the tab for both.
+func (a *accountant) record(spans []byte, t *tab, key dedupe.Key, s *event.Span, commit event.Millis) []byte {
+	longer := appendSpan(spans, s)
 	t.used.charged[budget.Identities] += int64(a.ledger.dedupe.Cost(key))
-	t.used.charged[budget.Disk] += int64(len(p.Reshipped) - before)
-	a.ledger.add(key, s, a.ledger.region, event.Millis(p.Closed))
+	t.used.charged[budget.Disk] += int64(len(longer) - len(spans))
+	a.ledger.add(key, s, a.ledger.region, commit)
+	return longer
 }
 
 // allowsSpan reports whether there is room to log one more, and notes the refusal if there isn't.

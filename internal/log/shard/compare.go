@@ -44,7 +44,7 @@ func (l *leader) recordFindings(p *proposal) {
 		}
 		return p.Pairing
 	}
-	if count, era := l.group.Overrides(); count > 0 && era != ours.OverrideEra {
+	if _, era := l.group.Overrides(); l.newlyOverridden() {
 		change().OverrideEra, change().OverriddenAt = era, p.Closed
 	}
 	if l.forgot > ours.Forgot {

@@ -75,11 +75,7 @@ func TestAClashCountsBothVersionsInBothRegions(t *testing.T) {
 func TestARebuiltRegionReportsTheClashesOfItsTwin(t *testing.T) {
 	w := newTwins(t, 1)
 	w.clash()
-	for _, n := range w.nodes[west] {
-		w.kill(n)
-		n.disk = vfs.NewMem()
-		w.start(n)
-	}
+	w.wipe(west)
 	survivor := w.leader(east)
 	w.await("the east to miss its twin", time.Minute, func() bool { return survivor.discord == twinLost })
 	for range timing.Failover / timing.Heartbeat { // as the Dispatcher does, since the leader may change
@@ -98,11 +94,7 @@ func TestARebuiltRegionReportsTheClashesOfItsTwin(t *testing.T) {
 func TestALateGreetingFromAnEarlierRebuildIsNotAdopted(t *testing.T) {
 	w := newTwins(t, 1)
 	wipe := func() (greeting *shardpb.Greeting) {
-		for _, n := range w.nodes[west] {
-			w.kill(n)
-			n.disk = vfs.NewMem()
-			w.start(n)
-		}
+		w.wipe(west)
 		w.await("the west to be refused", time.Minute, func() bool {
 			for _, n := range w.nodes[west] {
 				if n.replica != nil && n.leader != nil && n.leader.discord == disowned {

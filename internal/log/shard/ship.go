@@ -190,13 +190,11 @@ func (l *leader) shipFresh(before event.Millis, e *shardpb.Entry) {
 	l.ship(s)
 }
 
-// addShipped adds what the twin needs of an entry, if anything, and returns its weight.
-func addShipped(s *shardpb.Shipment, e *shardpb.Entry) int {
-	spans := ownSpans(e)
-	if len(spans)+len(e.Steps) > 0 {
+// addShipped adds what the twin needs of an entry, if anything.
+func addShipped(s *shardpb.Shipment, e *shardpb.Entry) {
+	if len(ownSpans(e))+len(e.Steps) > 0 {
 		s.Entries = append(s.Entries, &shardpb.Shipped{Closed: s.Through, Saw: s.Saw, Spans: e.Accepted, Reshipped: e.Reshipped, Steps: stepsToShip(e)})
 	}
-	return weighAll(spans) + weighSteps(e.Steps)
 }
 
 // ownSpans returns all of an entry's spans that are this region's.
@@ -245,6 +243,7 @@ func (h *History) fill(s *shardpb.Shipment, from event.Millis) {
 			return
 		}
 		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
-		bytes += addShipped(s, e)
+		addShipped(s, e)
+		bytes += weighAll(ownSpans(e)) + weighSteps(e.Steps)
 	}
 }

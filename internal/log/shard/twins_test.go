@@ -70,6 +70,15 @@ func (w *twins) kill(n *testNode) {
 	n.Shard = nil
 }
 
+// wipe restarts a region on empty disks.
+func (w *twins) wipe(region event.Region) {
+	for _, n := range w.nodes[region] {
+		w.kill(n)
+		n.disk = vfs.NewMem()
+		w.start(n)
+	}
+}
+
 func (w *twins) await(what string, limit time.Duration, done func() bool) {
 	w.t.Helper()
 	if !w.RunUntil(limit, done) {
