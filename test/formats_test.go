@@ -145,7 +145,7 @@ func TestDataOfVersionOneUpgradesAndCannotGoBack(t *testing.T) {
 	c.waitUntilHealthy()
 	c.crashAll()
 
-	c.refusesToStart(old, "version-2")
+	c.refusesToStart(old, "owner.version-")
 	c.launch()
 	c.verify(l)
 }

@@ -26,7 +26,7 @@ type Format struct {
 // The stored formats. Directory stands for all that has no version of its own, such
 // as the fields of log entries, and its version is the cluster's: see plan.View.Allows.
 var (
-	Directory  = Format{"data directory", 1, 2}
+	Directory  = Format{"data directory", 1, 3}
 	Segment    = Format{"log segment", 1, 1}
 	Snapshot   = Format{"log snapshot", 1, 1}
 	Checkpoint = Format{"checkpoint", 1, 1}
