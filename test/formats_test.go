@@ -16,8 +16,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
 
-// versionOne is the last commit whose data directories have version 1.
-const versionOne = "c3c671e"
+// The last commits whose data directories have at most version 1, and 2.
+const versionOne, versionTwo = "c3c671e", "03d6772"
 
 // buildCommit builds twinsurge as it was at a commit of this repository.
 func buildCommit(t *testing.T, commit string) string {

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -53,21 +52,6 @@ func TestTheBackupGuide(t *testing.T) {
 	c.startReaders().awaitOwner(east, regions...)
 }
 
-// buildNextRelease builds twinsurge as if it read one more cluster version.
-func buildNextRelease(t *testing.T) string {
-	source, err := filepath.Abs("../internal/platform/format/format.go")
-	must(t, err)
-	text, err := os.ReadFile(source)
-	must(t, err)
-	dir := t.TempDir()
-	changed, overlay, program := filepath.Join(dir, "format.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "twinsurge")
-	must(t, os.WriteFile(changed, []byte(strings.Replace(string(text), `"data directory", 1, 2}`, `"data directory", 1, 3}`, 1)), 0o644))
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{source: changed}})
-	must(t, os.WriteFile(overlay, replace, 0o644))
-	shell(t, fmt.Sprintf("go build -overlay '%s' -o '%s' ../cmd/twinsurge", overlay, program))
-	return program
-}
-
 func TestTheUpgradingGuide(t *testing.T) {
 	long(t)
 	t.Parallel()
@@ -75,7 +59,7 @@ func TestTheUpgradingGuide(t *testing.T) {
 	steps := shellBlocks(t, "upgrading.md", 4, "/tmp/rehearsal/cluster", dir, "/tmp/rehearsal", dir)
 	defer exec.Command(binary, "cluster", "down", "--dir", dir).Run()
 	event := fmt.Sprintf(`n=$((n + 1)); echo '{"time_ms": '$(date +%%s)'000, "cell": "%s", "kind": "RIDE_REQUEST", "actor": '$n'}' | twinsurge send -`+"\n", cells[0])
-	out := shell(t, strings.Join(steps, event)+"twinsurge get "+cells[0], "OLD="+binary, "NEW="+buildNextRelease(t), "n=0")
+	out := shell(t, strings.Join(steps, event)+"twinsurge get "+cells[0], "OLD="+buildCommit(t, versionTwo), "NEW="+binary, "n=0")
 	contains(t, out, "at cluster version 2") // held, though every node has the new release
 	must(t, unless(regexp.MustCompile(`all time +0 +0 +3 `).MatchString(out), "three events were sent:\n%s", out))
 	eventually(t, "both regions have the new version", func() error {
@@ -86,7 +70,7 @@ func TestTheUpgradingGuide(t *testing.T) {
 
 func TestTheClusterVersionRisesOnlyWithTheLastNode(t *testing.T) {
 	t.Parallel()
-	next := buildNextRelease(t)
+	old, next := buildCommit(t, versionTwo), binary
 	c := &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge")}
 	restartAs := func(program string, names ...string) {
 		c.kill(names...)
@@ -99,7 +83,7 @@ func TestTheClusterVersionRisesOnlyWithTheLastNode(t *testing.T) {
 		log, _ := os.ReadFile(c.Node(name).Log)
 		contains(t, string(log), words...)
 	}
-	restartAs(binary)
+	restartAs(old)
 	c.launch()
 	oldDisk := c.backUp("west-3")
 
@@ -109,14 +93,14 @@ func TestTheClusterVersionRisesOnlyWithTheLastNode(t *testing.T) {
 		status := c.run("status")
 		return unless(strings.Contains(status, "stays at version 2 for west-3") && strings.Count(status, "at cluster version 2") == 2, "%s", status)
 	})
-	restartAs(binary, "east-1") // which it would refuse, had the others gone ahead
+	restartAs(old, "east-1") // which it would refuse, had the others gone ahead
 	c.waitUntilHealthy()
 
 	restartAs(next, "east-1", "west-3")
 	for _, region := range regions {
 		c.waitForStatus(region, "the version rises", func(s status) bool { return s.ClusterVersion == 3 })
 	}
-	restartAs(binary, "east-1")
+	restartAs(old, "east-1")
 	refuses("east-1", "owner.version-3", "reads versions 1 to 2")
 	c.wipe("east-1")
 	c.start("east-1")
