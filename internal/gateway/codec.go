@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -201,7 +202,9 @@ func (d decoder) rest(r *http.Request, path map[string]string, req proto.Message
 		}
 	}
 	for field, value := range path {
-		if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
+		if notText(value) {
+			return invalid(field, "it is not UTF-8")
+		} else if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
 			return invalid(field, "%v", err)
 		}
 	}
@@ -221,6 +224,8 @@ func decodeQuery(raw string, path map[string]string, req proto.Message) error {
 		}
 		if _, inPath := path[field.TextName()]; inPath || req.ProtoReflect().Has(field) {
 			return invalid(name, "it is given twice")
+		} else if slices.ContainsFunc(query[name], notText) {
+			return invalid(name, "it is not UTF-8")
 		}
 		if err := runtime.PopulateQueryParameters(req, url.Values{name: query[name]}, &utilities.DoubleArray{}); err != nil {
 			return invalid(name, "%v", err)
@@ -228,6 +233,9 @@ func decodeQuery(raw string, path map[string]string, req proto.Message) error {
 	}
 	return nil
 }
+
+// notText reports whether a message that held the value could not be marshalled. A body's parser sees to that by itself.
+func notText(value string) bool { return !utf8.ValidString(value) }
 
 // oversizedJSON reports whether there are more objects than a request within the limits can have.
 func oversizedJSON(request []byte) bool {

@@ -127,6 +127,10 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 			{"/v1/cells/892a100d2c3ffff?min_watermark_ms=soon", "", 400, "invalid", "min_watermark_ms"},
 			{"/v1/multipliers:watch?zone=892a100d2c3ffff", "", 400, "invalid", "832a10fffffffff"},
 			{"/v1/ranges/8/cells", "", 400, "invalid", "range"},
+			{"/v1/caps?reason=Gl%E4tte", `{"max":1.5}`, 400, "invalid", "reason: it is not UTF-8"},
+			{"/v1/region:abandon?nodes=a&nodes=%ff", "{}", 400, "invalid", "nodes: it is not UTF-8"},
+			{"/v1/nodes/%ff:remove", "{}", 400, "invalid", "name: it is not UTF-8"},
+			{"/v1/ranges/0/multipliers?cursor=0-0%ff", "", 400, "invalid", "cursor: it is not UTF-8"},
 			{"/v1/events", "", 405, "invalid", "no call"},
 			{"/v1/nothing", "", 404, "invalid", "no call"},
 		} {

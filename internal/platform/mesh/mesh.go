@@ -192,8 +192,10 @@ func (m *Mesh) writeFrames(conn net.Conn, frames []frame, buf []byte) (_ []byte,
 	m.messages.Add(uint64(len(frames)))
 	for i, f := range frames {
 		f.wall, f.vouched = m.Clock.Wall()
-		if buf, err = f.appendTo(buf); err != nil {
-			return nil, err
+		if longer, err := f.appendTo(buf); err == nil {
+			buf = longer
+		} else { // it is lost alone, and not with the heartbeats around it
+			m.Logger.Error("dropping a message that can't be marshalled", "type", proto.MessageName(f.msg), "error", err)
 		}
 		if len(buf) >= 256<<10 || i == len(frames)-1 {
 			const slowestBytesPerSecond = 1 << 20

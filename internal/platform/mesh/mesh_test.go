@@ -78,6 +78,24 @@ func TestWhatANewerNodeAddsIsPassedOver(t *testing.T) {
 	}
 }
 
+func TestAMessageThatCannotBeMarshalledIsLostAlone(t *testing.T) {
+	got := make(chan any, 3)
+	server := httptest.NewServer(newMesh(t, "b", func(_, _ actor.Addr, msg any, _ int) { got <- msg }))
+	defer server.Close()
+	a := newMesh(t, "a", nil)
+	a.SetView(viewOf(server.Listener.Addr().String()))
+	for _, text := range []string{"before", "Gl\xe4tte", "after"} {
+		a.Send(sender, receiver, wrapperspb.String(text))
+	}
+	for range 2 {
+		select {
+		case <-got:
+		case <-time.After(20 * time.Second):
+			t.Fatal("a sound message was lost with it")
+		}
+	}
+}
+
 func TestACallerThatNoViewListsGetsItsAnswer(t *testing.T) {
 	answered := make(chan struct{})
 	a := newMesh(t, "a", func(_, _ actor.Addr, _ any, _ int) { close(answered) })

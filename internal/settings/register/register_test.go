@@ -136,6 +136,17 @@ func TestABadRequestIsRefusedByItsField(t *testing.T) {
 	}
 }
 
+// The log's leader would panic on its entry.
+func TestARequestThatCannotBeMarshalledIsRefused(t *testing.T) {
+	byNobody := liftCap(CapID(1))
+	byNobody.By = "\xff"
+	for _, request := range []*pb.Request{setCap(&apiv1.SetCapRequest{Id: CapID(1), Max: 2, Reason: "temp\xeate"}), byNobody} {
+		if err := Check(request, new(settings.Default())); refusal.ReasonOf(err) != refusal.Invalid {
+			t.Errorf("%v: got %v, want a refusal", request, err)
+		}
+	}
+}
+
 func TestAReaderEndsACapByTheLogsTimeAndNeverGoesBack(t *testing.T) {
 	r, _ := (*Register)(nil).Amend(setCap(&apiv1.SetCapRequest{Id: CapID(7), Max: 1.5, Areas: []string{cell}, UntilMs: 300}), Stamp{Commit: 100})
 	source := new(rule.Source)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -48,6 +50,9 @@ func Check(request *pb.Request, cluster *settings.Cluster) (err error) {
 		_, err = parseCapID(call.LiftCap.GetId())
 	case *pb.Request_PutPolicy:
 		_, err = parseRules(call.PutPolicy.GetRules(), cluster)
+	}
+	if err == nil { // a request from the leader's own node has never been marshalled, and its entry must be
+		_, err = proto.Marshal(request)
 	}
 	if err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)

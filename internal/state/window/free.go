@@ -112,7 +112,11 @@ func (f *fleet) free(slot Slot, last event.Second) uint32 {
 	if f == nil || slot == 0 {
 		return 0
 	}
-	if bySlot := f.census(last); int(slot) < len(bySlot) {
+	return freeIn(f.census(last), slot)
+}
+
+func freeIn(bySlot []uint32, slot Slot) uint32 {
+	if int(slot) < len(bySlot) {
 		return bySlot[slot]
 	}
 	return 0
@@ -134,10 +138,10 @@ func (f *fleet) census(last event.Second) []uint32 {
 
 // noteChanges marks the cells whose free drivers are not as at the last call.
 func (f *fleet) noteChanges(cells *cellTable) {
-	now := f.census(f.present)
-	f.reported = append(f.reported, make([]uint32, len(now)-len(f.reported))...)
-	for slot, n := range now {
-		if n != f.reported[slot] {
+	now := f.census(f.present) // shorter than reported, if a reader had it taken ahead of its second
+	f.reported = append(f.reported, make([]uint32, max(len(now)-len(f.reported), 0))...)
+	for slot, was := range f.reported {
+		if n := freeIn(now, Slot(slot)); n != was {
 			f.reported[slot] = n
 			cells.changed.addIf(Slot(slot), cells.used.has(Slot(slot)))
 		}
