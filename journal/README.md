@@ -60,6 +60,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
 | [outside-check](outside-check.md) | What a tester who read only the documents checked on separate machines, and found |
 | [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |
+| [bugs/](bugs/README.md) | The bugs found since 03d6772, fixed or open, and how an open one's test is marked |
 | [benchmark](benchmark.md) | How the benchmark knows the right answer |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [wake-ups](wake-ups.md) | Why the cost was in waking threads, and how it was cut |

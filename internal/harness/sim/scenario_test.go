@@ -18,19 +18,22 @@ import (
 // Afterwards the usual checks apply.
 func scenario(t *testing.T, seeds uint64, bend func(*shape), script func(r *run, east, west *region)) {
 	for seed := range seeds {
-		cryptotest.SetGlobalRandom(t, seed)
-		result := play(seed, transcript(), func(s *shape) {
-			s.nodes, s.logReplicas, s.cluster.Shards, s.longCut, s.repeats = 3, 0, 1, 0, false
-			bend(s)
-		}, func(r *run) {
-			r.await(r.unhealthy)
-			r.pass(time.Second)
-			script(r, r.regions[event.East], r.regions[event.West])
-		})
-		if result.Err != nil {
-			t.Errorf("seed %d: %v", seed, result.Err)
+		if err := playScenario(t, seed, bend, script); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+func playScenario(t *testing.T, seed uint64, bend func(*shape), script func(r *run, east, west *region)) error {
+	cryptotest.SetGlobalRandom(t, seed)
+	return play(seed, transcript(), func(s *shape) {
+		s.nodes, s.logReplicas, s.cluster.Shards, s.longCut, s.repeats = 3, 0, 1, 0, false
+		bend(s)
+	}, func(r *run) {
+		r.await(r.unhealthy)
+		r.pass(time.Second)
+		script(r, r.regions[event.East], r.regions[event.West])
+	}).Err
 }
 
 func asDrawn(*shape) {}

@@ -1,0 +1,86 @@
+package known
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	repository = os.DirFS("../../..")
+
+	markOfBug  = regexp.MustCompile(`(?:Bug|ByChance)\(\w+(?:\.t)?, "([A-Z]+-\d+)"`)
+	fileOfBug  = regexp.MustCompile(`journal/bugs/([A-Z]+-\d+)-[\w-]+\.md`)
+	nameOfTest = regexp.MustCompile(`\bTest[A-Z]\w+`)
+)
+
+func TestOpenBugsAreListed(t *testing.T) {
+	tests := readTests(t)
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	marked, listed := idsIn(tests, markOfBug), idsIn(issues, fileOfBug)
+	for id := range marked {
+		if !listed[id] {
+			t.Errorf("%s has a marked test, but the README's known issues have no link to its file in journal/bugs", id)
+		}
+	}
+	for id := range listed {
+		if !marked[id] {
+			t.Errorf("%s is among the README's known issues, but no test is marked with it", id)
+		}
+	}
+	files, _ := fs.Glob(repository, "journal/bugs/*.md")
+	for _, file := range files {
+		id, text := fileOfBug.FindStringSubmatch(file), read(t, file)
+		if id == nil || !strings.Contains(text, "\n**Open.**") {
+			continue
+		}
+		if !marked[id[1]] {
+			t.Errorf("%s says that the bug is open, but no test is marked with it", file)
+		}
+		for _, name := range nameOfTest.FindAllString(text, -1) {
+			if !strings.Contains(tests, "func "+name+"(") {
+				t.Errorf("%s names %s, and there is no such test", file, name)
+			}
+		}
+	}
+}
+
+func idsIn(text string, pattern *regexp.Regexp) map[string]bool {
+	ids := map[string]bool{}
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		ids[match[1]] = true
+	}
+	return ids
+}
+
+// readTests returns the source of every Go test but this package's own.
+func readTests(t *testing.T) string {
+	var all strings.Builder
+	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && (name == "internal/harness/known" || path.Base(name) == "node_modules" || len(name) > 1 && name[0] == '.'):
+			return fs.SkipDir
+		case strings.HasSuffix(name, "_test.go"):
+			all.WriteString(read(t, name))
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return all.String()
+}
+
+func read(t *testing.T, name string) string {
+	text, err := fs.ReadFile(repository, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}

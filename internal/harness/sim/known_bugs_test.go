@@ -1,0 +1,181 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+// showBug is scenario for a bug that is still open. Some seed must fail with those words, and none with others.
+// Once the bug is fixed, call scenario in its place.
+func showBug(t *testing.T, id, symptom string, bend func(*shape), script func(r *run, east, west *region)) {
+	bug := known.Bug(t, id)
+	for seed := range uint64(3) {
+		switch err := playScenario(t, seed, bend, script); {
+		case err == nil:
+		case strings.Contains(err.Error(), symptom):
+			bug.Errorf("seed %d: %v", seed, err)
+			return
+		default:
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// calmRegions have right clocks, a sound network, the default lease, and hardly any events but the script's.
+func calmRegions(nodes, ranges int) func(*shape) {
+	return func(s *shape) {
+		s.wildClocks, s.weather, s.skew, s.sendEvery = false, world.Weather{}, 0, time.Minute
+		s.local, s.far, s.disk, s.replaceAfter = ms, 40*ms, ms, time.Hour
+		s.nodes, s.cluster.Ranges, s.cluster.Lease, s.cluster.MaxAge = nodes, ranges, 2*time.Second, time.Hour
+	}
+}
+
+// holdStill lets the leases settle, keeps the plan as it is until release, and returns cells that the region prices.
+func (g *region) holdStill() (cells []event.Cell, release func()) {
+	r := g.run
+	r.pass(15 * time.Second)
+	centre, _ := r.border()
+	return slices.DeleteFunc(around(centre, 6), func(c event.Cell) bool { return r.shape.cluster.Home(c.Zone()) != g.id }), stopCoordinator(g, 0)
+}
+
+// askEveryNode has every node asked for a price, which a frozen one answers as it wakes.
+func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(10 * ms) {
+		for _, n := range r.nodes() {
+			n.do(func() { r.readPrice(n, cell) })
+		}
+	}
+}
+
+// pauseWithClocks is what a hypervisor may do: neither of the machine's clocks moves meanwhile.
+func (n *server) pauseWithClocks(d time.Duration) {
+	n.Suspend(d)
+	n.region.run.After(d, func() { n.ClockError -= d })
+	n.region.run.After(d+5*time.Second, func() { n.ClockError += d })
+}
+
+func TestAPausedMachineGivesNoOldEpoch(t *testing.T) {
+	showBug(t, "PRICE-9", "went back", calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		east.find(east.holders(0)[0]).pauseWithClocks(5 * time.Second)
+		r.askEveryNode(cells[0], 12*time.Second)
+	})
+}
+
+// The region's own log would confirm the lease here, as all its replicas were paused too.
+func TestAPausedRegionGivesNoOldEpoch(t *testing.T) {
+	showBug(t, "PRICE-9", "went back", func(s *shape) {
+		s.wildClocks, s.weather, s.witness, s.cluster.Lease = false, world.Weather{}, true, 2*time.Second
+	}, func(r *run, east, _ *region) {
+		cell, _ := r.border()
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			n.pauseWithClocks(8 * time.Second)
+		}
+		r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+		r.askEveryNode(cell, 15*time.Second)
+	})
+}
+
+// The clocks were wrong at one takeover long ago. They are right at the two that know nothing of each other.
+func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
+	bug := known.Bug(t, "PRICE-12")
+	const day = 24 * 3600 * 1000
+	z, now := event.Cell(0x832a10fffffffff), world.Dawn
+	known := zone.Table{}.Seize(event.West, now+365*day)
+	known = known.Merge(known.Give(zone.AllOf(event.East), event.East, event.East))
+	first, second := known.Seize(event.West, now+30*day).Term(z, event.East), known.Seize(event.East, now+31*day).Term(z, event.East)
+	if second < first {
+		bug.Errorf("the west took over under term %d, and the east a day later under %d", first, second)
+	}
+}
+
+// The word is true: two of the log's three nodes are gone for good, with some prices that the third never had.
+// The range's replicas are on other nodes, and have those prices. No event is lost.
+func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
+	showBug(t, "PRICE-14", "the histories differ", calmRegions(7, 32), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		west, logNodes := east.twin(), east.plan.LogNodes(0)
+		inLog := func(name string) bool { return slices.Contains(logNodes, name) }
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+			return !slices.ContainsFunc(east.plan.Ranges[c.Range(r.shape.cluster.Ranges)].Replicas, inLog)
+		})]
+		r.clients.closing = true
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(2 * time.Second)
+		heal, stale := cutRegions(east, 0), east.find(logNodes[2])
+		stale.Kill()
+		r.pass(10 * time.Second)
+		east.forfeit()
+		for _, name := range logNodes[:2] {
+			east.find(name).Kill()
+			east.find(name).gone = true
+		}
+		stale.start()
+		heal()
+		east.outages--
+		defer func() { east.outages++ }()
+		r.await(east.leaderless)
+		r.pass(60 * time.Second)
+		r.await(r.unhealthy)
+		listed := func(g *region) (values []rule.Tenths) {
+			for _, n := range g.present() {
+				if v, _, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges)); err == nil {
+					records, _ := v.Between(cell, 1, r.Now()-20_000, 1000)
+					for _, p := range records {
+						values = append(values, p.Value)
+					}
+					break
+				}
+			}
+			return values
+		}
+		if a, b := listed(east), listed(west); !slices.Equal(a, b) && !east.status().NeedsRebuild {
+			r.fail(fmt.Errorf("the histories differ, and status asks for no rebuild: the east has %v, and the west %v", a, b))
+		}
+	})
+}
+
+// The east is dead, and the operator says so truthfully while the west can't reach the witness.
+// The east then returns behind a cut, and the witness, which heard of no takeover, lets it price again.
+func TestATruthfulTakeoverKeepsEpochsInOrder(t *testing.T) {
+	showBug(t, "AUD-3", "went back", withWitness, func(r *run, east, west *region) {
+		r.pass(15 * time.Second)
+		r.awaitWitness()
+		site := r.thirdSite.Machine
+		heal := r.Network.Sever(func(from, to *world.Machine) bool {
+			return (from.Region == west.id) != (to.Region == west.id) && (from == site || to == site)
+		})
+		r.pass(5 * time.Second)
+		for _, n := range east.nodes {
+			n.Kill()
+		}
+		done := false
+		west.insist(takeOverOrder, func() { done = true })
+		for !done {
+			r.pass(time.Second)
+		}
+		west.expectTakeover()
+		r.pass(10 * time.Second)
+		healLink := cutRegions(east, 0)
+		for _, n := range east.nodes {
+			n.start()
+		}
+		r.pass(15 * time.Second)
+		healLink()
+		heal()
+	})
+}

@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+)
+
+// Both regions took the same events, in other batches. The twin's larger record then vouches for anything within its times.
+func TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho(t *testing.T) {
+	bug := known.Bug(t, "LOG-7")
+	w := newTwins(t, 1)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.send(west, []event.Span{span("s", 0, 20)})
+	w.cut = false
+	w.settle()
+	changed, _ := event.DecodeBlock(nil, span("s", 0, 10).Block)
+	changed[3].Actor = 99
+	var answered bool
+	w.Tell(w.leader(east).env.Self(), &Append{Spans: []event.Span{event.NewSpan("s", 0, changed)}, Done: func(ack Ack, err error) {
+		if answered = true; err == nil {
+			bug.Errorf("other content, with the same bounds as the first batch, is acknowledged: %+v", ack)
+		}
+	}})
+	w.await("the answer", time.Minute, func() bool { return answered })
+}
+
+// The disk that went on alone is replaced by an empty one, and the log runs on three disks again. Later that node
+// comes back on its old disk, which has the higher lineage, and then one other replica restarts.
+func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
+	bug := known.Bug(t, "LOG-9")
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(c)
+	w.kill(c)
+	old := c.disk
+	c.disk = vfs.NewMem()
+	for _, n := range w.nodes[east] {
+		w.start(n)
+	}
+	w.settle()
+	w.Run(time.Minute)
+
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.kill(c)
+	c.disk = old
+	w.start(c)
+	w.Run(10 * time.Second)
+	w.kill(a)
+	w.start(a)
+	w.Run(10 * time.Second)
+	if acked := span("s", 0, 10); b.ledger.dedupe.Overlaps(dedupe.KeyOf("s", 0), &acked) == nil {
+		bug.Errorf("a replica that never stopped, on a sound disk, has deleted acknowledged events with no word from an operator")
+	}
+}
+
+// A client takes its share of the cells, and keeps them all in memory with an event now and then. It must not get a second share.
+func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
+	bug := known.Bug(t, "SEC-7")
+	const limit, greedy = 6000, admission.Client("greedy")
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	var cells []event.Cell
+	seq := uint64(0)
+	send := func(cells ...event.Cell) error {
+		events := make([]event.Event, len(cells))
+		for i, cell := range cells {
+			events[i] = event.Event{Time: w.leader(east).ledger.closed, Cell: cell}
+		}
+		seq += 1 << event.PageBits
+		_, err := w.try(east, greedy, event.NewSpan("s", seq, events))
+		return err
+	}
+	// report does what the ranges would.
+	report := func() {
+		w.reportRoom(east, &feedpb.Room{Cells: int64(len(cells)), FreeCells: int64(limit - len(cells)), FreeBytes: 1 << 40})
+		for r := range w.cluster.Ranges {
+			set := budget.NewCellSet(len(cells)+256, 7)
+			for _, cell := range cells {
+				set.Add(cell)
+			}
+			w.leader(east).Receive(w.nodes[east][0].addr, &feedpb.KnownCells{Range: uint32(r), Room: 256, Salt: set.Salt, Slots: set.Slots})
+		}
+		w.Run(2 * time.Second)
+	}
+	for end := w.Uptime() + 60*time.Minute; w.Uptime() < end; w.Run(4 * time.Minute) {
+		for {
+			report()
+			var more []event.Cell
+			for i := range 20 {
+				more = append(more, event.Cell(len(cells)+i+1))
+			}
+			if send(more...) != nil {
+				break
+			}
+			cells = append(cells, more...)
+		}
+		if err := send(cells...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(cells) > limit*4/5 {
+		bug.Errorf("after an hour one client, sending to one region, holds %d of the %d cells that there is room for", len(cells), limit)
+	}
+}

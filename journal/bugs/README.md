@@ -1,0 +1,28 @@
+# Bugs, one file each
+
+A file here is named for a bug's ID, and says how the bug shows, what causes it, and which test shows it.
+A fixed bug's file adds the fix and what it cost. An open one's begins with **Open.**, and says what was tried.
+[bugs.md](../bugs.md) has those that were fixed before 03d6772, and [recorded-earlier.md](recorded-earlier.md) the older failures that have no test.
+
+## The marks
+
+An open bug has a test that is expected to fail, and a line under [Known issues](../../README.md#known-issues). The test asks for the right behaviour, and reports the symptom to its mark:
+
+```go
+bug := known.Bug(t, "ID")
+...
+if got != want {
+	bug.Errorf("...")
+}
+```
+
+Such a test runs like any other. It fails if its set-up breaks, and also if the symptom is gone. `known.ByChance` is for a bug that shows only in some runs.
+In the simulator, `showBug` takes the place of `scenario`, and is given the words that the run must fail with. `go test -v` prints each symptom.
+
+When you fix a bug:
+
+1. Take out its marks, so that its tests report to `t`, and move them from `known_bugs_test.go` to their neighbours.
+2. Take out its line in the README.
+3. Rewrite its file here, and note the fix in the changelog.
+
+`TestOpenBugsAreListed` in internal/harness/known checks that the marks, the README and these files agree.

@@ -1,0 +1,43 @@
+# Failures that were recorded earlier, and left
+
+A review of 03d6772 went through the journal for every failure that is not clearly fixed. These are the ones that have no file of their own.
+None was reproduced again, none has a test, and nothing has been tried beyond what its page says. The numbers are the review's.
+
+## Loss, wrong answers and order
+
+| | what | recorded in |
+|---|---|---|
+| 5 | A region that is lost while its clocks are ahead has given out watermarks that don't cover later acks. The checker was changed, and not the system (6652b7b). Seeds 36276 and 98516 at 9233f05. | [simulation](../simulation.md) |
+| 6 | An epoch goes back when both regions take over in turn, with wrong clocks. The simulator checks no order there. PRICE-12 is the same with right ones. | [edge cases](../../docs/reference/edge-cases.md) |
+| 7 | `region abandon` at a stale node that can reach nobody starts a second log. `POST /v1/region:abandon` makes no check at all. From seed 78426. | [edge cases](../../docs/reference/edge-cases.md) |
+| 8 | After an override, a reused identity makes the twin count the batch's unchanged events twice, once it has trimmed the first copy. Or the regions differ. | [outside-check](../outside-check.md) |
+| 9 | After an override, a resend can be refused for its client's share, and counts as accepted in status. | [overrides](../overrides.md) |
+| 10 | If both regions lack prices, the first rebuild drops the other's, with no warning. | only here |
+| 12 | If an override loses a withdrawal, a stale neighbour's target stands for about three minutes of the next policy that smooths. | [smoothing](../smoothing.md) |
+| 13 | Damage to the last write or two of every replica goes unseen. That is more than the promises assume of disks. | [versions](../versions.md) |
+| 14 | If every seed is wiped while the other nodes are down, the seeds found a new region. The twin refuses to pair with it. | [control-plane](../control-plane.md) |
+
+## Work that stops
+
+| | what | recorded in |
+|---|---|---|
+| 17 | A steady load of 0.3 on three cores was overloaded for 20 minutes, and shed 91M events. The cause was not found. | [second-round](../runs/second-round.md) |
+| 18 | After an overload on 360 machines, some logs took only a trickle for 90 s in an idle region. It may be the same as 17. | [scaling](../runs/scaling.md) |
+| 19 | A ten-minute cut at the full load shed 101M events for want of disk. It was not run again with enough. | [catch-up](../runs/catch-up.md) |
+| 20 | Cells that ever existed, and their checkpoints, are charged to no client. | [budgets](../budgets.md) |
+| 21 | A region with smaller machines than its twin has no defence for its identities. | [budgets](../budgets.md) |
+| 22 | Damage within a value of etcd's database keeps new nodes out until its leader changes. | [control-plane](../control-plane.md) |
+| 23 | In a start that overlapped the last cluster, 178 of 180 nodes joined. It was not looked into. | [scaling](../runs/scaling.md) |
+
+## Freshness and time
+
+| | what | recorded in |
+|---|---|---|
+| 24 | A multiplier was 2,154 ms old in a removal. PRICE-7 is the likeliest cause, but that is not proved. | [outside-check](../outside-check.md) |
+| 25 | On 360 machines, 106 of 86,464 multipliers were partial in calm. Zones went home 4 s too soon, and were priced from windows 22 s old. | [scaling](../runs/scaling.md) |
+| 26 | `chaos` reported `stale`, `paused` and `stuck` on starved cores. The last two have no explanation beyond the starving. | [second-round](../runs/second-round.md) |
+| 27 | At the full load, acks took up to 8.6 s, and a multiplier was 2.9 s old. The disk is suspected. | [second-round](../runs/second-round.md) |
+| 28 | Twenty machines stalled for 2.2 s before a cut, for a reason not found. | [catch-up](../runs/catch-up.md) |
+| 29 | In a flood's first seconds an ordinary client's write was refused, and reads were partial. | [admission](../admission.md) |
+| 30 | A restarted region refuses a few requests after 60 s, and takes up to 111 s to be healthy. Acks took 11 s in a slow restart. | [faults](../runs/faults.md) |
+| 31 | At 16a0b70 an add held a multiplier for 2.6 s, and one waited 2.45 s with no fault. Pricing has been rewritten since. | [faults](../runs/faults.md) |
