@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -30,6 +31,7 @@ type twins struct {
 	memory  budget.Memory
 	nodes   [2][]*testNode
 	cut     bool
+	version format.Version
 }
 
 type testNode struct {
@@ -39,7 +41,7 @@ type testNode struct {
 }
 
 func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
-	w := &twins{World: actortest.NewWorld(seed), t: t, cluster: settings.Default(), tuning: DefaultTuning()}
+	w := &twins{World: actortest.NewWorld(seed), t: t, cluster: settings.Default(), tuning: DefaultTuning(), version: format.Directory.Newest}
 	w.cluster.Shards, w.cluster.Ranges = 1, 1
 	w.Lose = func(from, to actor.Addr, _ proto.Message) bool { return w.cut && from.Region != to.Region }
 	for _, option := range options {
@@ -61,7 +63,7 @@ func (w *twins) start(n *testNode) {
 		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning})
 		return n.Shard
 	})
-	p := &plan.Plan{Shards: []plan.Shard{{Nodes: names, Founders: names}}}
+	p := &plan.Plan{Raised: w.version, Shards: []plan.Shard{{Nodes: names, Founders: names}}}
 	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
 }
 

@@ -34,7 +34,7 @@ func (s *Shard) warmLinks() {
 	}
 }
 
-// sendWarmups keeps the idle connections to the twin's replicas fit for a change
+// warmups keep the idle connections to the twin's replicas fit for a change
 // of leader. TCP starts slowly, and across the long link a connection that has
 // only carried knocks takes up to two seconds to reach a busy shard's rate. So
 // each carries one burst of that size beforehand, and another if the rate doubles.
@@ -45,11 +45,18 @@ type warmup struct {
 	at    time.Duration
 }
 
+// sendWarmups sends one at a time: all together weigh seconds of the log, which a narrow link would take long to make up.
 func (s *Shard) sendWarmups() {
 	maps.DeleteFunc(s.warmups, func(_ string, b warmup) bool { return s.env.Uptime()-b.at > timing.Lately })
+	for _, b := range s.warmups {
+		if s.env.Uptime()-b.at < timing.Report {
+			return
+		}
+	}
 	for _, node := range s.twinReplicas() {
 		if due := s.warmupFor(node, 2*s.warmups[node].bytes); due != nil {
 			s.env.Send(s.twinAt(node), &shardpb.Knock{Warmup: due})
+			return
 		}
 	}
 }
@@ -66,7 +73,8 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 // warmupFor returns nil if the message would weigh less than least, or hold up real shipments.
 func (s *Shard) warmupFor(node string, least int64) []byte {
 	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(warmupSpan)), mostWarmup)
-	if bytes < max(least, leastWarmup) || s.leader != nil && s.leader.target == node {
+	behind := s.ledger.closed-s.ledger.twinSaw > timing.Overloaded
+	if bytes < max(least, leastWarmup) || behind || s.leader != nil && s.leader.target == node {
 		return nil
 	}
 	s.warmups[node] = warmup{bytes, s.env.Uptime()}

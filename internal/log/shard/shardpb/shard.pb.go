@@ -803,11 +803,13 @@ type Shipment struct {
 	// The sender's twin_closed at `through`.
 	Saw     int64      `protobuf:"varint,4,opt,name=saw,proto3" json:"saw,omitempty"`
 	Entries []*Shipped `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Asks for a Receipt at once, and carries nothing.
+	// Asks for a Receipt at once, and carries nothing. Its `after` is how far the sender has sent, or zero if it doesn't say.
 	Probe bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	Seed  *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// In a probe: the sender has dropped its events up to here.
 	Trimmed int64 `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// How often the sender has gone back. A gap makes the twin refuse all that is on its way, and by this the sender heeds only the first refusal.
+	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
 	// What the twin's register lacks of ours, unless this is a probe.
 	Register      *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -896,6 +898,13 @@ func (x *Shipment) GetSeed() *Seed {
 func (x *Shipment) GetTrimmed() int64 {
 	if x != nil {
 		return x.Trimmed
+	}
+	return 0
+}
+
+func (x *Shipment) GetRewinds() uint32 {
+	if x != nil {
+		return x.Rewinds
 	}
 	return 0
 }
@@ -1069,9 +1078,11 @@ type Receipt struct {
 	Merged int64 `protobuf:"varint,2,opt,name=merged,proto3" json:"merged,omitempty"`
 	// Held in memory: where to go on from.
 	Received int64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
-	// The last shipment didn't follow on from `received`, or was a probe.
-	Restart bool  `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
-	Seeded  int64 `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	// A shipment or a probe didn't follow on from `received`.
+	Restart bool `protobuf:"varint,4,opt,name=restart,proto3" json:"restart,omitempty"`
+	// As in that shipment.
+	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
+	Seeded  int64  `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	// The commit times of the last entry with events, and of the last with steps, up to `received`.
 	LastEvents int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
 	LastSteps  int64 `protobuf:"varint,8,opt,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
@@ -1137,6 +1148,13 @@ func (x *Receipt) GetRestart() bool {
 		return x.Restart
 	}
 	return false
+}
+
+func (x *Receipt) GetRewinds() uint32 {
+	if x != nil {
+		return x.Rewinds
+	}
+	return 0
 }
 
 func (x *Receipt) GetSeeded() int64 {
@@ -1810,7 +1828,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x12(\n" +
 	"\x03ask\x18\x11 \x01(\v2\x16.twinsurge.witness.AskR\x03ask\x121\n" +
 	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\x12\x1a\n" +
-	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\"\xcb\x02\n" +
+	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\"\xe5\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -1819,7 +1837,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x18.twinsurge.shard.ShippedR\aentries\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\x03R\atrimmed\x127\n" +
+	"\atrimmed\x18\b \x01(\x03R\atrimmed\x12\x18\n" +
+	"\arewinds\x18\t \x01(\rR\arewinds\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"\x94\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
@@ -1833,12 +1852,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xf8\x01\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\x92\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x03R\breceived\x12\x18\n" +
-	"\arestart\x18\x04 \x01(\bR\arestart\x12\x16\n" +
+	"\arestart\x18\x04 \x01(\bR\arestart\x12\x18\n" +
+	"\arewinds\x18\t \x01(\rR\arewinds\x12\x16\n" +
 	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x1f\n" +
 	"\vlast_events\x18\x06 \x01(\x03R\n" +
 	"lastEvents\x12\x1d\n" +

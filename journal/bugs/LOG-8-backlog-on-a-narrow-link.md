@@ -1,0 +1,13 @@
+# LOG-8: a backlog never drained over a narrow link
+
+**How it showed.** With live traffic at 30% of the link's rate, the backlog of a 15 s cut never drained: the link ran full, and watermarks grew older for good. At 40% that began with no cut.
+
+**Cause.** A region's receipts wait behind its own shipments. The twin took that silence for a cut, and at the next receipt went back to a position that was seconds old and sent its window again, which silenced the other side in turn.
+At a high use the warm-ups of idle connections did harm too: all eight went at once, and weighed several seconds of the log.
+
+**Fix.** A sender goes back only for a new leader of the twin's, or on proof of a gap. A probe says how far the sender has sent, and comes behind all that, so it is such proof.
+Rewinds are numbered, so the many refusals that one gap causes lead to one. A replica sends one warm-up a second at most, and none while the twin is behind.
+
+**Cost.** One field in `Shipment` and `Receipt`, from cluster version 3. Idle connections are warm about two seconds later.
+
+**Test.** `TestABacklogDrainsOverALinkWithRoomToSpare` in `internal/log/shard`, at 30% and 80%.
