@@ -17,8 +17,8 @@ type Bug struct {
 var Bugs = []Bug{
 	{"ack before fsync", "log/wal/segment.go",
 		"t.file.SyncData()", "error(nil)", "lost:"},
-	{"no cross-region dedupe", "log/shard/reconcile.go",
-		"if len(ours) > 0 {", "if false {", "invented:"},
+	{"no cross-region dedupe", "log/shard/study.go",
+		"!rc.fromTwin(r) && r.Stamp <= known })", "!rc.fromTwin(r) })", "invented:"},
 	{"distinct counts summed", "state/window/distinct.go",
 		"l.record(min(at, last), actorTally(s.slot, role, -1))", "", "(invented|lost): .* (drivers|riders)"},
 	{"no lease check", "ownership/lease/tenure.go",

@@ -145,6 +145,8 @@ func (in *reader) run(oldest event.Millis) iter.Seq[Record] {
 	}
 }
 
+func (b *block) count(r run) uint64 { return (&reader{rest: b.data[int(r.at)+keyBytes:]}).unsigned() }
+
 func (b *block) records(r run) iter.Seq[Record] {
 	return (&reader{rest: b.data[int(r.at)+keyBytes:]}).run(b.oldest)
 }

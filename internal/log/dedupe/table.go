@@ -54,6 +54,8 @@ type Table struct {
 	archive archive
 	stamp   event.Millis
 	sealAt  int
+	crowded directories
+	work    int
 }
 
 // draft holds the records that are in no block yet.
@@ -102,6 +104,7 @@ func (t *Table) Add(key Key, r Record) {
 		t.seal()
 	}
 	t.draft.add(key, r)
+	t.crowded.add(key, r)
 	t.stamp = r.Stamp
 }
 
@@ -123,18 +126,40 @@ func (t *Table) seal() {
 	}
 }
 
-// Overlaps returns the records that share a seq with a span of that page.
-func (t *Table) Overlaps(key Key, s *event.Span) []Record {
+// Overlaps returns the records that share a seq with a span of that page. It is quickest if a page's spans come together.
+func (t *Table) Overlaps(key Key, s *event.Span) (found []Record) {
 	first, last := uint16(s.FirstSeq), uint16(s.FirstSeq)+uint16(s.Count-1)
-	found := t.archive.overlaps(key, first, last)
-	if p := t.draft.pages[key]; first <= p.top {
-		for _, r := range p.records {
-			if r.overlaps(first, last) {
-				found = append(found, r)
-			}
+	if d := t.crowded.pages[key]; d != nil {
+		found, work := d.overlaps(first, last)
+		t.work += work
+		return found
+	}
+	work := t.search(key, first, last, func(r Record) {
+		if r.overlaps(first, last) {
+			found = append(found, r)
 		}
+	})
+	t.work += work
+	if work > longSearch && t.crowded.paidFor(key, work, int(t.archive.heads[key].records)+len(t.draft.pages[key].records)) {
+		t.crowded.open(key)
+		t.work += listingCost * t.search(key, 0, 1<<event.PageBits-1, func(r Record) { t.crowded.add(key, r) })
 	}
 	return found
+}
+
+// Work returns what all calls of Overlaps have cost so far, in records read. One call reads a page a few times at most.
+func (t *Table) Work() int { return t.work }
+
+// search passes fn at least those of a page's records that reach into [first, last], and returns its work.
+func (t *Table) search(key Key, first, last uint16, fn func(Record)) (work int) {
+	work = t.archive.search(key, first, last, fn)
+	if p := t.draft.pages[key]; first <= p.top {
+		for _, r := range p.records {
+			fn(r)
+		}
+		work += len(p.records)
+	}
+	return work
 }
 
 // TakeBack removes the records with a stamp after keep, as a deposed leader must.
@@ -142,7 +167,7 @@ func (t *Table) TakeBack(keep event.Millis) {
 	if t.stamp <= keep {
 		return
 	}
-	t.stamp = keep
+	t.stamp, t.crowded = keep, directories{}
 	pages := maps.Clone(t.draft.pages)
 	t.draft.clear()
 	for key, p := range pages {
@@ -170,7 +195,8 @@ func (d *draft) addBlock(b *block, after, through event.Millis) {
 
 // Forget drops records whose events all happened before horizon, a block at a time.
 func (t *Table) Forget(horizon event.Millis) {
-	if t.archive.forget(horizon); len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
+	if t.archive.forget(horizon, t.crowded.drop); len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
 		t.draft.clear()
+		t.crowded = directories{}
 	}
 }

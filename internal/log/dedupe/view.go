@@ -60,6 +60,7 @@ func (t *Table) Load(buf []byte) error {
 		}
 		t.seal()
 		t.archive.push(b)
+		t.crowded = directories{}
 		t.stamp, buf = max(t.stamp, b.newest), buf[len(b.data):]
 	}
 	return nil

@@ -17,6 +17,8 @@ const (
 	maxWaitingBytes     = 16 << 20
 	// An event that is already stored is only compared, which costs a small part of counting it.
 	duplicateDiscount = 8
+	// A client's turn comes later by a byte for this much of Tuning.StepWork.
+	workPerByte = 2
 )
 
 // intake holds the requests that wait for the next entry.
@@ -33,6 +35,13 @@ type pendingAck struct {
 	Ack
 	err  error
 	done func(Ack, error)
+}
+
+// progress is how far a request has come.
+type progress struct {
+	pendingAck
+	left    []int // its spans that are still to be judged, by index
+	refused error // why some events were left out
 }
 
 func (a *Append) size() (bytes int) {
@@ -115,21 +124,20 @@ func (l *leader) accept(p *proposal) {
 	if l.mayAccept() {
 		p.Accepted = make([]byte, 0, min(l.waiting.bytes, maxAcceptedPerEntry))
 	}
-	for spans, rest := 0, l.waiting.bytes-maxAcceptedPerEntry; l.mayAccept() && l.waiting.bytes > rest && spans < maxSpansPerEntry; {
+	until := l.ledger.dedupe.Work() + l.StepWork
+	for spans, rest := 0, l.waiting.bytes-maxAcceptedPerEntry; l.mayAccept() && l.waiting.bytes > rest && spans < maxSpansPerEntry && l.ledger.dedupe.Work() < until; {
 		request := l.waiting.pop(l.next())
 		spans += len(request.Spans)
 		if !l.timely(request.Spans, event.Millis(p.Closed)) {
 			request.Done(Ack{}, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
 			continue
 		}
-		ack := pendingAck{Ack: Ack{Commit: event.Millis(p.Closed)}, done: request.Done}
-		accepted, reshipped := len(p.Accepted), len(p.Reshipped)
-		l.acceptSpans(p, request, &ack)
+		accepted, reshipped, work := len(p.Accepted), len(p.Reshipped), l.ledger.dedupe.Work()
+		judged := l.acceptSpans(p, request, until)
 		stored := weighAll(p.Accepted[accepted:]) + weighAll(p.Reshipped[reshipped:])
-		cost := stored + max(request.size()-stored, 0)/duplicateDiscount
+		cost := stored + max(judged-stored, 0)/duplicateDiscount
 		l.throttle.spend(cost)
-		l.waiting.clients.Charge(request.Client, int64(cost), l.throttle.memory())
-		p.acks = append(p.acks, ack)
+		l.waiting.clients.Charge(request.Client, int64(max(cost, (l.ledger.dedupe.Work()-work)/workPerByte)), l.throttle.memory())
 	}
 	l.heldBack = !l.waiting.empty()
 }
@@ -145,27 +153,57 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 	return true
 }
 
-func (l *leader) acceptSpans(p *proposal, request *Append, ack *pendingAck) {
-	tab := l.budgets.openTab(request.Client)
-	for i := range request.Spans {
-		known := ack.Duplicates
-		if l.acceptSpan(p, &request.Spans[i], &tab, ack); ack.Duplicates > known {
-			if ack.DuplicatesBySpan == nil {
-				ack.DuplicatesBySpan = make([]uint32, len(request.Spans))
-			}
-			ack.DuplicatesBySpan[i] = uint32(ack.Duplicates - known)
+// acceptSpans judges a request's spans until the dedupe table's work reaches until, and returns
+// their weight. If any are left, the request waits for another entry, and is answered after the last.
+func (l *leader) acceptSpans(p *proposal, request *Append, until int) (judged int) {
+	at, tab := request.begun, l.budgets.openTab(request.Client)
+	if at == nil {
+		at = &progress{pendingAck: pendingAck{done: request.Done}, left: make([]int, len(request.Spans))}
+		for i := range at.left {
+			at.left[i] = i
 		}
 	}
+	for ; len(at.left) > 0 && l.ledger.dedupe.Work() < until; at.left = at.left[1:] {
+		i, known := at.left[0], at.Duplicates
+		if l.acceptSpan(p, &request.Spans[i], &tab, &at.pendingAck); at.Duplicates > known {
+			if at.DuplicatesBySpan == nil {
+				at.DuplicatesBySpan = make([]uint32, len(request.Spans))
+			}
+			at.DuplicatesBySpan[i] = uint32(at.Duplicates - known)
+		}
+		judged += weigh(&request.Spans[i])
+	}
 	l.budgets.closeTab(&tab, event.Millis(p.Closed))
+	at.Accepted, at.refused = at.Accepted+int(tab.used.events), cmp.Or(at.refused, tab.refused)
+	if len(at.left) > 0 {
+		if request.begun == nil {
+			slices.SortStableFunc(at.left, func(i, j int) int { return comparePages(&request.Spans[i], &request.Spans[j]) })
+		}
+		l.waiting.putBack(&Append{Client: request.Client, Spans: request.Spans, Done: request.Done, begun: at})
+		return judged
+	}
 	// A refusal that asks for a resend comes first, or the sender would give up on events that are fine.
-	ack.Accepted, ack.err = int(tab.used.events), cmp.Or(tab.refused, ack.err)
+	at.Commit, at.err = event.Millis(p.Closed), cmp.Or(at.refused, at.err)
+	p.acks = append(p.acks, at.pendingAck)
+	return judged
+}
+
+var errBeingMerged error = refusal.New(refusal.Unavailable, "the other region has some of these events, which are being merged just now; resend them")
+
+// store adds a span of new events to an entry, unless that would have the merge start over.
+func (l *leader) store(p *proposal, tab *tab, key dedupe.Key, s *event.Span) {
+	if l.reconciler.busyWith(key, s) {
+		tab.refused = cmp.Or(tab.refused, errBeingMerged)
+		return
+	}
+	l.budgets.store(p, tab, key, s)
 }
 
 func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAck) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	overlaps := l.ledger.dedupe.Overlaps(key, s)
 	if overlaps == nil {
-		l.budgets.store(p, tab, key, s)
+		l.store(p, tab, key, s)
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
@@ -173,7 +211,7 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
-			l.budgets.store(p, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
+			l.store(p, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from
 		case dedupe.Reused:

@@ -13,11 +13,14 @@ const (
 	maxCopiesBytes = 64 << 20
 	copyOverhead   = 256 // of a span in the map, with its source
 	eventBytes     = 32
+
+	// What it takes of Tuning.StepWork to fetch an entry, perhaps from the disk, and to cache each span of it.
+	entryWork, copyWork = 1 << 13, 16
+	bytesPerWork        = 16
 )
 
-// copies caches spans of our log while the twin's new ones are compared with them. A merge
-// is one step of the leader's, and a resend may be cut into 50,000 spans, so
-// no entry is searched twice and no span unpacked twice.
+// copies caches spans of our log while the twin's new ones are compared with them. A resend
+// may be cut into 50,000 spans, and many of the twin's entries may need the same one of ours.
 type copies struct {
 	spans map[copyID]*ownCopy
 	bytes int
@@ -40,6 +43,7 @@ type ownCopy struct {
 func (rc *reconciler) compare(s *event.Span, theirs []event.Event, r dedupe.Record, verdicts []dedupe.Verdict) error {
 	from, to := r.Within(s.FirstSeq, len(theirs))
 	id := copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), int(r.Last-r.First) + 1, r.Digest}
+	rc.work -= to - from
 	ours, err := rc.ownEvents(id, r.Region)
 	if errors.Is(err, wal.ErrTrimmed) {
 		// The twin had these events, and lost them with an abandoned replica.
@@ -78,7 +82,7 @@ func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Eve
 	}
 	if c.events == nil {
 		c.events, err = event.DecodeBlock(nil, c.block)
-		rc.own.bytes += len(c.events) * eventBytes
+		rc.own.bytes, rc.work = rc.own.bytes+len(c.events)*eventBytes, rc.work-len(c.events)
 		for i := range c.events {
 			c.events[i].Origin = 0 // see settle
 		}
@@ -92,12 +96,12 @@ func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) erro
 	if err != nil {
 		return err
 	}
-	if rc.own.spans == nil {
+	if rc.work -= entryWork; rc.own.spans == nil {
 		rc.own.spans = map[copyID]*ownCopy{}
 	}
 	keep := func(s *event.Span) error {
 		rc.own.spans[copyID{stamp, s.Source, s.FirstSeq, s.Count, s.Digest}] = &ownCopy{block: s.Block}
-		rc.own.bytes += len(s.Block) + copyOverhead
+		rc.own.bytes, rc.work = rc.own.bytes+len(s.Block)+copyOverhead, rc.work-copyWork-len(s.Block)/bytesPerWork
 		return nil
 	}
 	if accepted == rc.ledger.region {

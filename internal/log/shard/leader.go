@@ -281,6 +281,7 @@ func (l *leader) newlyOverridden() bool {
 
 func (l *leader) propose(p *proposal) {
 	p.Register = l.lacking(l.tip.register.Digest(), l.draft)
+	l.reconciler.noteProposed(p.Entry)
 	data, err := proto.Marshal(p.Entry)
 	if err != nil {
 		panic(err)

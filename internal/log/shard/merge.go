@@ -69,6 +69,7 @@ func (l *leader) dequeue() *shardpb.Shipped {
 // merge moves as much of the inbox into an entry as there is room for.
 func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	l.backlog.short = false
+	l.reconciler.beginStep()
 	// Two regions that each filled their windows in a cut would not fit in one. Room comes back as events age.
 	if l.lag > timing.Backlog || l.noRoomToMerge() || l.budgets.windows.Free < 0 {
 		return nil
@@ -85,6 +86,9 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		if !live && !l.backlog.allows() {
 			break
 		}
+		if ready, err := l.prepareNext(); !ready {
+			return err
+		}
 		weight := weighAll(l.queue[0].Spans) + weighAll(l.queue[0].Reshipped)
 		if !l.throttle.merge(weight) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
@@ -96,12 +100,10 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		}
 		l.free -= int64(sizeOf(l.queue[0])) // until it is next measured, by when a backlog could have filled the disk
 		l.waiting.clients.Charge(theTwin, int64(weight), l.throttle.memory())
-		if err := l.mergeEntry(p, l.dequeue()); err != nil {
-			return err
-		}
+		l.mergeEntry(p, l.dequeue())
 	}
 	if len(l.queue) == 0 {
-		l.reconciler.own = copies{}
+		l.reconciler.forget()
 		if l.backlog.draining && event.Millis(p.Closed-p.TwinClosed) < timing.Backlog {
 			l.backlog.draining = false
 			l.env.Logger().Info("the twin's backlog has drained")
@@ -110,17 +112,21 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	return nil
 }
 
-func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) error {
+// prepareNext reports whether the first entry of the inbox can be merged in this step.
+func (l *leader) prepareNext() (bool, error) {
+	// The twin knew of our entries up to Saw, and would have turned a copy away.
+	return l.reconciler.prepare(l.queue[0], event.Millis(max(l.queue[0].Saw, l.tip.pairing.ShadowFrom)))
+}
+
+// mergeEntry merges the entry that prepareNext has found ready.
+func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) {
 	steps := l.fence.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
-	if len(theirs.Spans)+len(theirs.Reshipped)+len(steps) == 0 {
-		return nil
-	}
 	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
-	p.Merged = append(p.Merged, merged)
-	// The twin knew of our entries up to Saw, and would have turned a copy away.
-	known := event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
-	return l.reconciler.reconcile(p, merged, theirs, known)
+	if len(theirs.Spans)+len(theirs.Reshipped)+len(steps) > 0 {
+		p.Merged = append(p.Merged, merged)
+	}
+	l.reconciler.reconcile(p, merged)
 }
 
 // entryAt returns this log's entry at a commit time, also if it is only proposed.

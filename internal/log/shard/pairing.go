@@ -152,7 +152,7 @@ func (l *leader) adopt(p *proposal) {
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
-	l.reconciler.own = copies{}
+	l.reconciler.forget()
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}
 }
 
@@ -190,13 +190,16 @@ func (l *leader) commitSeed() {
 
 func (l *leader) commitShadow() {
 	const levelWithin = 1000
-	for len(l.queue) > 0 && l.canPropose() {
-		p, theirs := l.begin(), l.dequeue()
-		p.Closed = theirs.Closed
-		if err := l.mergeEntry(p, theirs); err != nil {
+	for l.reconciler.beginStep(); len(l.queue) > 0 && l.canPropose(); {
+		if ready, err := l.prepareNext(); err != nil {
 			l.group.Stop(err)
 			return
+		} else if !ready {
+			break
 		}
+		p, theirs := l.begin(), l.dequeue()
+		p.Closed = theirs.Closed
+		l.mergeEntry(p, theirs)
 		l.propose(p)
 	}
 	if int64(l.tip.checkpointed) >= l.tip.pairing.ShadowFrom && l.tip.closed > l.group.Time()-levelWithin && l.canPropose() {

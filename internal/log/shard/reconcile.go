@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -13,121 +11,50 @@ import (
 
 // reconciler decides what each of the twin's events is to this log: new, an echo
 // of one that it has, or a clash with one. It is why an event that both regions took counts once.
+//
+// The twin's entry is merged whole, in one of ours. But it can't be refused, and judging it may take
+// seconds, so that is done first, by a study that goes on over as many of the leader's steps as it needs.
 type reconciler struct {
 	*Shard
-	entryAt  func(commit event.Millis) (*shardpb.Entry, error)
-	own      copies
-	contests []contest // of the twin's entry that is being merged
+	entryAt func(commit event.Millis) (*shardpb.Entry, error)
+	own     copies
+	study   *study // of the twin's next entry
+	work    int    // what is left of Tuning.StepWork
+	busy    bool   // that ran out in this step
 }
 
-// reconcile adds the spans of one of the twin's entries to merged.
-func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged, theirs *shardpb.Shipped, known event.Millis) error {
-	err := eachSpan(theirs.Spans, func(s *event.Span) error {
-		key := dedupe.KeyOf(s.Source, s.FirstSeq)
-		overlaps := rc.ledger.dedupe.Overlaps(key, s)
-		if slices.ContainsFunc(overlaps, rc.fromTwin) {
-			return rc.mergeRepeated(p, merged, s, overlaps, known)
-		}
-		return rc.mergeSpan(p, merged, key, s, overlaps, known)
-	})
-	again := eachSpan(theirs.Reshipped, func(s *event.Span) error { return rc.mergeReshipped(p, merged, s, known) })
-	return errors.Join(err, again, rc.settleContests(p, merged))
-}
+func (rc *reconciler) beginStep() { rc.work, rc.busy = rc.StepWork, false }
 
-func (rc *reconciler) fromTwin(r dedupe.Record) bool { return r.Region != rc.ledger.region }
+// forget drops all that was read from the log.
+func (rc *reconciler) forget() { rc.own, rc.study = copies{}, nil }
 
-// mergeSpan merges events that the twin ships for the first time. Only those of
-// our own records that are later than known can be copies of them.
-func (rc *reconciler) mergeSpan(p *proposal, merged *shardpb.Merged, key dedupe.Key, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
-	ours := slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return rc.fromTwin(r) || r.Stamp <= known })
-	if len(ours) > 0 {
-		rc.contests = append(rc.contests, contest{*s, ours})
-		return nil
-	}
-	merged.Fresh = appendSpan(merged.Fresh, s)
-	rc.ledger.add(key, s, rc.ledger.region.Twin(), event.Millis(p.Closed))
-	return nil
-}
-
-// mergeRepeated leaves out the events that the twin has shipped before. It ships
-// one again if it lost the end of its log, when a replica was abandoned, and
-// then took the resend for new.
-func (rc *reconciler) mergeRepeated(p *proposal, merged *shardpb.Merged, s *event.Span, overlaps []dedupe.Record, known event.Millis) error {
-	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := make([]dedupe.Verdict, len(events))
-	for _, r := range slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !rc.fromTwin(r) }) {
-		if err := rc.compare(s, events, r, verdicts); err != nil {
-			return err
-		}
-	}
-	p.noteClashes(s, verdicts)
-	return rc.mergeAllButDuplicates(p, merged, s, events, verdicts, known)
-}
-
-// mergeReshipped leaves out the seqs that the twin has shipped before. It doesn't compare their
-// content, since the twin took them for duplicates, and counts the first version alone.
-func (rc *reconciler) mergeReshipped(p *proposal, merged *shardpb.Merged, s *event.Span, known event.Millis) error {
-	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := make([]dedupe.Verdict, len(events))
-	for _, r := range rc.ledger.dedupe.Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), s) {
-		for i, to := r.Within(s.FirstSeq, len(events)); i < to && rc.fromTwin(r); i++ {
-			verdicts[i] = dedupe.Duplicate
-		}
-	}
-	return rc.mergeAllButDuplicates(p, merged, s, events, verdicts, known)
-}
-
-func (rc *reconciler) mergeAllButDuplicates(p *proposal, merged *shardpb.Merged, s *event.Span, events []event.Event, verdicts []dedupe.Verdict, known event.Millis) error {
-	key := dedupe.KeyOf(s.Source, s.FirstSeq)
-	for from, to := range dedupe.Runs(verdicts) {
-		if verdicts[from] == dedupe.Duplicate {
+// reconcile adds the spans of the twin's entry to merged, once its study is complete.
+func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged) {
+	for i := range rc.study.spans {
+		s := &rc.study.spans[i]
+		if s.repeated == nil {
+			rc.settle(p, merged, s.key, &s.Span, s.events, s.contested)
 			continue
 		}
-		part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
-		if err := rc.mergeSpan(p, merged, key, part, rc.ledger.dedupe.Overlaps(key, part), known); err != nil {
-			return err
+		p.noteClashes(&s.Span, s.repeated)
+		for from, to := range dedupe.Runs(s.repeated) {
+			if s.repeated[from] != dedupe.Duplicate {
+				part := event.NewSpan(s.Source, s.FirstSeq+uint64(from), s.events[from:to])
+				rc.settle(p, merged, s.key, &part, s.events[from:to], s.contested[from:to])
+			}
 		}
 	}
-	return nil
+	rc.study = nil
 }
 
-// contest is a span of the twin's with seqs that we had accepted too.
-type contest struct {
-	event.Span
-	ours []dedupe.Record
-}
-
-// settleContests merges the contests of one of the twin's entries. It takes them in
-// the order of our own log: in a sender's order, each could miss the cache of copies.
-func (rc *reconciler) settleContests(p *proposal, merged *shardpb.Merged) error {
-	contests := rc.contests
-	rc.contests = nil
-	slices.SortFunc(contests, func(a, b contest) int {
-		return cmp.Or(cmp.Compare(a.ours[0].Stamp, b.ours[0].Stamp), cmp.Compare(a.Source, b.Source), cmp.Compare(a.FirstSeq, b.FirstSeq))
-	})
-	for i := range contests {
-		if err := rc.settle(p, merged, &contests[i].Span, contests[i].ours); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// settle merges one contest. Each event that equals our own is an echo. One that
-// differs was acknowledged like ours, so it counts as well, and the clash is reported.
+// settle merges a span of the twin's, given a verdict for each event if we may have accepted any too. Each event that
+// equals our own is an echo. One that differs was acknowledged like ours, so it counts as well, and the clash is reported.
 //
 // The span stays whole, and its block says which events are echoes. Cut wherever the
 // verdict changes, a request of 3 KB could become 50,000 spans and as many records.
-func (rc *reconciler) settle(p *proposal, merged *shardpb.Merged, s *event.Span, ours []dedupe.Record) error {
-	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := make([]dedupe.Verdict, len(events))
-	for _, r := range ours {
-		if err := rc.compare(s, events, r, verdicts); err != nil {
-			return err
-		}
-	}
+func (rc *reconciler) settle(p *proposal, merged *shardpb.Merged, key dedupe.Key, s *event.Span, events []event.Event, verdicts []dedupe.Verdict) {
 	twin := rc.ledger.region.Twin()
-	rc.ledger.add(dedupe.KeyOf(s.Source, s.FirstSeq), s, twin, event.Millis(p.Closed))
+	rc.ledger.add(key, s, twin, event.Millis(p.Closed))
 	p.noteClashes(s, verdicts)
 	echoes := 0
 	for i, verdict := range verdicts {
@@ -135,15 +62,14 @@ func (rc *reconciler) settle(p *proposal, merged *shardpb.Merged, s *event.Span,
 			events[i].Origin, echoes = event.EchoFrom(twin), echoes+1
 		}
 	}
-	if echoes == len(events) {
+	if echoes == s.Count {
 		merged.Echoes = appendSpan(merged.Echoes, s)
-		return nil
+		return
 	}
 	if echoes > 0 {
 		s.Block = event.AppendBlock(nil, events)
 	}
 	merged.Fresh = appendSpan(merged.Fresh, s)
-	return nil
 }
 
 // noteClashes reports the events of a span whose identities were acknowledged with other content too.

@@ -43,16 +43,19 @@ type Tuning struct {
 	CommitEvery time.Duration // the least time between two group commits, on average
 	CloseEvery  time.Duration // how often time is closed when nothing is sent
 	TrimSlack   time.Duration // how much log is kept behind the checkpoints, for ranges on the move
-	DiskReserve int64         // bytes of the disk that events may not fill
-	DedupeBlock int           // records in a sealed block of identities; zero is the usual number
-	HotPart     int           // events of one range, in one answer to a pull, from which they are combined
+	// StepWork is how much looking up and comparing goes into one entry, for our events and again for the twin's,
+	// in records of the dedupe table read. A leader that took much longer over a step would be deposed.
+	StepWork    int
+	DiskReserve int64 // bytes of the disk that events may not fill
+	DedupeBlock int   // records in a sealed block of identities; zero is the usual number
+	HotPart     int   // events of one range, in one answer to a pull, from which they are combined
 	Log         wal.Limits
 }
 
 // DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
 	return Tuning{CommitEvery: timing.Beat * 2 / 5, CloseEvery: timing.Poll, TrimSlack: 20 * time.Second,
-		DiskReserve: 512 << 20, HotPart: feed.HotPart, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
+		StepWork: 1 << 20, DiskReserve: 512 << 20, HotPart: feed.HotPart, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20}}
 }
 
 // Config places a Shard.
@@ -73,6 +76,8 @@ type Append struct {
 	Client admission.Client // who sent them, by way of whichever node
 	Spans  []event.Span
 	Done   func(Ack, error)
+
+	begun *progress // only in the leader's own copy of a request that takes more than one entry
 }
 
 // Ack says that some spans are on a majority's disks.

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -52,6 +54,11 @@ func eachSpan(buf []byte, fn func(*event.Span) error) error {
 		}
 	}
 	return nil
+}
+
+// comparePages orders spans so that those of one page come together.
+func comparePages(a, b *event.Span) int {
+	return cmp.Or(strings.Compare(a.Source, b.Source), cmp.Compare(a.FirstSeq>>event.PageBits, b.FirstSeq>>event.PageBits))
 }
 
 // weigh returns what a span counts for against a limit in bytes. Equal events

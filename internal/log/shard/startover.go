@@ -70,7 +70,8 @@ func (l *leader) startOver() {
 	l.env.Logger().Warn("starting the log over, to be rebuilt from the other region")
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
-	l.fence.offers, l.reconciler.own = nil, copies{}
+	l.fence.offers = nil
+	l.reconciler.forget()
 	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, 0, 0, l.newJudge(nil)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -41,6 +42,12 @@ func (w *waiting) shared() bool { return w.clients.CountBeside(theTwin) > 1 }
 func (w *waiting) push(request *Append) {
 	own, size := &w.clients.Wait(request.Client).Backlog, request.size()
 	own.list, own.bytes, w.bytes = append(own.list, request), own.bytes+size, w.bytes+size
+}
+
+// putBack makes a request its client's oldest again.
+func (w *waiting) putBack(request *Append) {
+	own, size := &w.clients.Wait(request.Client).Backlog, request.size()
+	own.list, own.bytes, w.bytes = slices.Insert(own.list, 0, request), own.bytes+size, w.bytes+size
 }
 
 // pop removes a client's oldest request.

@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+)
+
+// study holds one of the twin's entries against this log. First it looks up every span, and then it
+// compares them with the copies that it found, in the order of our log, which is thus read once.
+//
+// Our own events go on being accepted meanwhile. A study holds only for as long as none of those
+// shares a seq with a span that has been looked up: see busyWith and noteProposed.
+type study struct {
+	theirs *shardpb.Shipped
+	spans  []twinSpan
+	looked int     // so many of spans have been looked up
+	sorted bool    // the others are in order of page
+	todo   []match // in order of our log, once all have been
+
+	index   *dedupe.Table // of the first spans, made only if it is asked for
+	indexed int
+}
+
+// twinSpan is a span of the twin's. Its events and verdicts are nil if it meets nothing here.
+type twinSpan struct {
+	event.Span
+	key       dedupe.Key
+	reshipped bool
+
+	events []event.Event
+	// The verdicts by what the twin has shipped before, or nil. It ships an event again if it
+	// lost the end of its log, when a replica was abandoned, and then took the resend for new.
+	repeated []dedupe.Verdict
+	// The verdicts by what we accepted.
+	contested []dedupe.Verdict
+}
+
+// match is a record of ours that shares seqs with a span of the twin's.
+type match struct {
+	dedupe.Record
+	span *twinSpan
+}
+
+func newStudy(theirs *shardpb.Shipped) (*study, error) {
+	st := &study{theirs: theirs}
+	list := func(spans []byte, reshipped bool) error {
+		return eachSpan(spans, func(s *event.Span) error {
+			st.spans = append(st.spans, twinSpan{Span: *s, key: dedupe.KeyOf(s.Source, s.FirstSeq), reshipped: reshipped})
+			return nil
+		})
+	}
+	return st, errors.Join(list(theirs.Spans, false), list(theirs.Reshipped, true))
+}
+
+// prepare studies the twin's next entry for as long as this step allows, and reports whether it can be merged.
+// Only those of our own records that are later than known can be copies of its events.
+func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (ready bool, err error) {
+	if rc.study == nil || rc.study.theirs != theirs {
+		if rc.study, err = newStudy(theirs); err != nil {
+			return false, err
+		}
+	}
+	st := rc.study
+	for ; st.looked < len(st.spans) && rc.work > 0; st.looked++ {
+		if rc.lookUp(&st.spans[st.looked], known); st.looked == len(st.spans)-1 {
+			slices.SortStableFunc(st.todo, compareMatches)
+		}
+	}
+	if st.looked < len(st.spans) && !st.sorted {
+		slices.SortStableFunc(st.spans[st.looked:], func(a, b twinSpan) int { return comparePages(&a.Span, &b.Span) })
+		st.sorted = true
+	}
+	for ; len(st.todo) > 0 && rc.work > 0; st.todo = st.todo[1:] {
+		m := st.todo[0]
+		verdicts := m.span.contested
+		if rc.fromTwin(m.Record) {
+			verdicts = m.span.repeated
+		}
+		if err := rc.compare(&m.span.Span, m.span.events, m.Record, verdicts); err != nil {
+			return false, err
+		}
+	}
+	rc.busy = st.looked < len(st.spans) || len(st.todo) > 0
+	return !rc.busy, nil
+}
+
+// compareMatches brings together those that need the same entry of ours, and the same span in it.
+func compareMatches(a, b match) int {
+	if a.Stamp != b.Stamp {
+		return cmp.Compare(a.Stamp, b.Stamp)
+	}
+	return cmp.Or(comparePages(&a.span.Span, &b.span.Span), cmp.Compare(a.First, b.First))
+}
+
+func (rc *reconciler) fromTwin(r dedupe.Record) bool { return r.Region != rc.ledger.region }
+
+func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
+	overlaps := rc.overlaps(rc.ledger.dedupe, s.key, &s.Span)
+	if s.reshipped { // the only kind that can repeat another span of its own entry
+		overlaps = append(overlaps, rc.overlaps(rc.lookedUp(), s.key, &s.Span)...)
+	}
+	overlaps = slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !rc.fromTwin(r) && r.Stamp <= known })
+	if len(overlaps) == 0 {
+		return
+	}
+	s.events, _ = event.DecodeBlock(nil, s.Block)
+	s.contested, rc.work = make([]dedupe.Verdict, s.Count), rc.work-s.Count
+	if slices.ContainsFunc(overlaps, rc.fromTwin) {
+		s.repeated = make([]dedupe.Verdict, s.Count)
+	}
+	for _, r := range overlaps {
+		if !s.reshipped || !rc.fromTwin(r) {
+			rc.study.todo = append(rc.study.todo, match{r, s})
+			continue
+		}
+		// The twin took these for duplicates whatever their content, and counts the first version alone.
+		for i, to := r.Within(s.FirstSeq, s.Count); i < to; i++ {
+			s.repeated[i] = dedupe.Duplicate
+		}
+	}
+}
+
+func (rc *reconciler) overlaps(in *dedupe.Table, key dedupe.Key, s *event.Span) []dedupe.Record {
+	before := in.Work()
+	found := in.Overlaps(key, s)
+	rc.work -= in.Work() - before
+	return found
+}
+
+// lookedUp returns a table of the spans that the study has looked up.
+func (rc *reconciler) lookedUp() *dedupe.Table {
+	st := rc.study
+	if st.index == nil {
+		st.index = dedupe.NewTable()
+	}
+	for ; st.indexed < st.looked; st.indexed++ {
+		s := &st.spans[st.indexed]
+		st.index.Add(s.key, dedupe.RecordOf(&s.Span, rc.ledger.region.Twin(), 1))
+	}
+	return st.index
+}
+
+// busyWith reports whether accepting a span would spoil a study that is under way.
+// A sender could otherwise keep that from ever ending.
+func (rc *reconciler) busyWith(key dedupe.Key, s *event.Span) bool {
+	return rc.busy && rc.study != nil && rc.lookedUp().Overlaps(key, s) != nil
+}
+
+// noteProposed drops the study if an entry's own spans have spoiled it.
+func (rc *reconciler) noteProposed(e *shardpb.Entry) {
+	if rc.study == nil {
+		return
+	}
+	studied := rc.lookedUp()
+	_ = eachSpan(ownSpans(e), func(s *event.Span) error {
+		if studied.Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), s) != nil {
+			rc.study = nil
+		}
+		return nil
+	})
+}
