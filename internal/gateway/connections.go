@@ -4,11 +4,13 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 // A visit is charged from the check of its token to the end of its handler. This
@@ -18,9 +20,11 @@ import (
 const (
 	// bytesPerStream is what one costs beside its headers, and bytesPerHeader each of those beside its text.
 	bytesPerStream, bytesPerHeader = 16 << 10, 64
-	// A connection can be made to hold about 200 KB, and so all of them a fifth of the memory.
+	// unreadBytes is how much of its requests' bodies HTTP/2 keeps for a connection, until they are read.
+	unreadBytes = 1 << 20
+	// Apart from those, a connection can be made to hold about 200 KB, and so all of them a fifth of the memory.
 	memoryPerConnection = 1 << 20
-	// maxStrangersBytes is room for a thousand health checks at once, from one address.
+	// maxStrangersBytes is room for a thousand health checks at once, from one address, or for those of a dozen connections over gRPC.
 	maxStrangersBytes = 32 << 20
 )
 
@@ -52,6 +56,10 @@ func (g *Gateway) maxConnections() int {
 type connection struct {
 	net.Conn
 	identified atomic.Bool
+	spared     sync.Once // a token has been checked without waiting
+
+	mu     sync.Mutex
+	unread int // what strangers' streams may yet send as bodies. They are charged for no more than unreadBytes.
 }
 
 type connectionKey struct{}
@@ -88,34 +96,79 @@ func (g *Gateway) accounted(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		grant, stranger := g.Credentials.Authorize(r.Header.Get("Authorization"), security.AnyScope)
-		client, budget := clientOf(grant, admission.Address(r.RemoteAddr)), g.holdings.streams
-		if stranger != nil {
-			budget = g.holdings.strangers
-		} else if !conn.identified.Swap(true) {
+		if r.ProtoMajor > 1 && !takesBody(r) {
+			r.Body.Close() // or a body that nobody reads would be kept
+		}
+		address := admission.Address(r.RemoteAddr)
+		grant, stranger := g.identify(conn, address, r)
+		client := clientOf(grant, address)
+		if stranger == nil && !conn.identified.Swap(true) {
 			g.holdings.connections.Identify(conn.Conn, client)
 		}
 		if r.ProtoMajor == 1 {
 			next.ServeHTTP(w, r)
 			return
 		}
-		size := streamBytes(r)
-		if refused := budget.Take(client, size); refused != nil {
+		release, refused := g.holdings.holdStream(conn, client, stranger != nil, r)
+		if refused != nil {
 			g.Admission.Refusals.Count(client, refused.Resource, time.Now())
 			if !conn.identified.Load() { // so no client's requests share it
 				admission.HangUp(conn.Conn)
 			}
 			panic(http.ErrAbortHandler) // resets the stream: a refusal would be one more answer to keep
 		}
-		defer budget.Give(client, size)
-		if r.Method != http.MethodPost && r.Method != http.MethodPut {
-			r.Body.Close() // or a body that nobody reads would be kept
-		}
+		defer release()
 		next.ServeHTTP(w, r)
 		// The server would do this next, and wait uncharged for a client that takes nothing.
 		r.Body.Close()
 		http.NewResponseController(w).Flush()
 	})
+}
+
+func takesBody(r *http.Request) bool {
+	return r.Method == http.MethodPost || r.Method == http.MethodPut
+}
+
+// identify returns what a request's token grants. While its stream waits for that to be checked, it is a stranger's.
+func (g *Gateway) identify(conn *connection, address admission.Client, r *http.Request) (*security.Grant, error) {
+	authorization := r.Header.Get("Authorization")
+	if r.ProtoMajor > 1 && g.Credentials.MustVerify(authorization) {
+		release, refused := g.holdings.holdStream(conn, address, true, r)
+		if refused == nil {
+			defer release()
+			return g.authorize(address, authorization, security.AnyScope)
+		}
+		// Strangers at the same address must not shut out a good token. The connection's handshake has paid for one check.
+		if conn.spared.Do(func() { g.Credentials.Authorize(authorization, security.AnyScope) }); g.Credentials.MustVerify(authorization) {
+			return nil, refused
+		}
+	}
+	return g.authorize(address, authorization, security.AnyScope)
+}
+
+// holdStream charges an HTTP/2 stream to its client, until release.
+func (h holdings) holdStream(conn *connection, client admission.Client, stranger bool, r *http.Request) (release func(), _ *refusal.Error) {
+	size := streamBytes(r)
+	if !stranger {
+		return func() { h.streams.Give(client, size) }, h.streams.Take(client, size)
+	}
+	body := 0
+	if takesBody(r) {
+		body = int(min(uint64(r.ContentLength), unreadBytes)) // it is -1 if unknown
+	}
+	buffered := func(more int) int { return min(conn.unread+more, unreadBytes) }
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if refused := h.strangers.Take(client, size+buffered(body)-buffered(0)); refused != nil {
+		return nil, refused
+	}
+	conn.unread += body
+	return func() {
+		conn.mu.Lock()
+		defer conn.mu.Unlock()
+		h.strangers.Give(client, size+buffered(0)-buffered(-body))
+		conn.unread -= body
+	}, nil
 }
 
 // streamBytes counts the headers as decoded. One byte on the wire can repeat a header of 4 KiB.

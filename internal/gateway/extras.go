@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/api"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/gateway/console"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -52,7 +53,7 @@ func (g *Gateway) mountExtras(mux *http.ServeMux) {
 
 func (g *Gateway) guarded(need security.Scope, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := g.Credentials.Authorize(r.Header.Get("Authorization"), need); err != nil {
+		if _, err := g.authorize(admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), need); err != nil {
 			writeRefusal(w, refusalOf(err))
 			return
 		}

@@ -94,8 +94,17 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 }
 
 func (v *visit) authorize() (err error) {
-	v.grant, err = v.gateway.Credentials.Authorize(v.authorization, v.need)
+	v.grant, err = v.gateway.authorize(v.address, v.authorization, v.need)
 	return err
+}
+
+// authorize checks a token. One that is new to this node takes a permit, which is charged to the address that it came from.
+func (g *Gateway) authorize(address admission.Client, authorization string, need security.Scope) (*security.Grant, error) {
+	if g.Credentials.MustVerify(authorization) {
+		permit := g.Admission.CPU.Resume(address)
+		defer permit.End()
+	}
+	return g.Credentials.Authorize(authorization, need)
 }
 
 // clientOf names who is asking. Without credentials there are no tokens.

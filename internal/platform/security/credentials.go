@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,7 +53,7 @@ type Credentials struct {
 type signers struct {
 	keys []ed25519.PublicKey
 
-	known      sync.Map // token to *Grant: checking a signature costs more than a read does
+	known      sync.Map // token to *Grant
 	knownCount atomic.Int64
 }
 
@@ -92,7 +93,8 @@ func (c *Credentials) reloadCertificate() error {
 
 func (c *Credentials) reloadSigners() error {
 	keys, err := readAllPEM[ed25519.PublicKey](filepath.Join(c.dir, tokenKeyFile), x509.ParsePKIXPublicKey)
-	if err == nil {
+	same := func(a, b ed25519.PublicKey) bool { return a.Equal(b) }
+	if old := c.signers.Load(); err == nil && (old == nil || !slices.EqualFunc(keys, old.keys, same)) {
 		c.signers.Store(&signers{keys: keys})
 	}
 	return err
@@ -171,8 +173,8 @@ func (c *Credentials) Authorize(header string, need Scope) (*Grant, error) {
 	if c == nil {
 		return nil, nil
 	}
-	scheme, token, _ := strings.Cut(header, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	token, ok := bearerToken(header)
+	if !ok {
 		return nil, refusal.New(refusal.Unauthenticated, "this cluster needs a token: send the header 'Authorization: Bearer TOKEN'")
 	}
 	grant, err := c.signers.Load().grantOf(token)
@@ -189,15 +191,34 @@ func (c *Credentials) Authorize(header string, need Scope) (*Grant, error) {
 	return grant, nil
 }
 
+// MustVerify reports whether Authorize would have to check a signature. Anyone can ask for that, and it costs more than a read does.
+func (c *Credentials) MustVerify(header string) bool {
+	token, ok := bearerToken(header)
+	if c == nil || !ok {
+		return false
+	}
+	_, known := c.signers.Load().known.Load(token)
+	return !known
+}
+
+func bearerToken(header string) (token string, ok bool) {
+	scheme, token, _ := strings.Cut(header, " ")
+	return token, strings.EqualFold(scheme, "Bearer")
+}
+
 func (s *signers) grantOf(token string) (*Grant, error) {
 	if grant, ok := s.known.Load(token); ok {
 		return grant.(*Grant), nil
 	}
 	grant, err := parseToken(token, s.keys)
-	if err == nil && s.knownCount.Add(1) <= maxKnownTokens {
-		s.known.Store(token, grant)
+	if err != nil {
+		return nil, err
 	}
-	return grant, err
+	if s.knownCount.Add(1)%maxKnownTokens == 0 {
+		s.known.Clear()
+	}
+	s.known.Store(token, grant)
+	return grant, nil
 }
 
 // CheckExposure refuses to let a node without credentials listen anywhere but

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"net"
 	"os"
@@ -167,5 +168,25 @@ func TestWithoutCredentialsOnlyLoopbackIsAllowed(t *testing.T) {
 		if none.CheckExposure("127.0.0.1:1", address) == nil || some.CheckExposure(address) != nil {
 			t.Errorf("%s is judged wrongly", address)
 		}
+	}
+}
+
+func TestAForgedTokensClaimsAreNotParsed(t *testing.T) {
+	_, node := newCluster(t)
+	_, otherKey, _ := ed25519.GenerateKey(nil)
+	claims := jwt.RegisteredClaims{Audience: make([]string, 900)}
+	forged := "Bearer " + must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(otherKey))
+	if allocations := testing.AllocsPerRun(10, func() { node.Authorize(forged, Read) }); allocations > 20 {
+		t.Errorf("refusing it took %v allocations", allocations)
+	}
+}
+
+func TestAGoodTokenStaysKnownWhileTheKeysAreTheSame(t *testing.T) {
+	a, node := newCluster(t)
+	header, _ := bearer(a, time.Hour, Read)
+	unknown := node.MustVerify(header)
+	must(node.Authorize(header, Read))
+	if must(0, node.reload()); !unknown || node.MustVerify(header) {
+		t.Errorf("a check was needed at first: %v, and later: %v", unknown, node.MustVerify(header))
 	}
 }

@@ -50,17 +50,22 @@ func (a *Authority) IssueToken(holder string, scopes []Scope, sourcePrefix strin
 	return token, grant.ID, err
 }
 
+var errForeignToken = refusal.New(refusal.Unauthenticated, "the token was not made for this cluster: ask its operator for one")
+
 // parseToken checks who signed a token, but not whether it still holds.
+// The signature comes first, so that a stranger's JSON is never parsed.
 func parseToken(token string, keys []ed25519.PublicKey) (*Grant, error) {
-	var grant Grant
-	var set jwt.VerificationKeySet
-	for _, key := range keys {
-		set.Keys = append(set.Keys, key)
+	parser, dot := jwt.NewParser(jwt.WithStrictDecoding()), strings.LastIndexByte(token, '.')
+	signature, err := parser.DecodeSegment(token[dot+1:])
+	signed := func(key ed25519.PublicKey) bool {
+		return jwt.SigningMethodEdDSA.Verify(token[:dot], signature, key) == nil
 	}
-	_, err := jwt.ParseWithClaims(token, &grant, func(*jwt.Token) (any, error) { return set, nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
-	if err != nil || grant.ExpiresAt == nil {
-		return nil, refusal.New(refusal.Unauthenticated, "the token was not made for this cluster: ask its operator for one")
+	if dot < 0 || err != nil || !slices.ContainsFunc(keys, signed) {
+		return nil, errForeignToken
+	}
+	var grant Grant
+	if _, _, err := parser.ParseUnverified(token, &grant); err != nil || grant.ExpiresAt == nil {
+		return nil, errForeignToken
 	}
 	return &grant, nil
 }
