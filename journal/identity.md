@@ -30,7 +30,7 @@ A block is also the stored form, so a snapshot only copies, and can be taken oft
 | **Sealed blocks** | **11.5**, measured in a cluster, with keys and index | |
 
 A leader enters identities as it proposes, and if deposed it unseals the last block to take them back. Expiry drops whole blocks. A search follows a page's runs back from the newest, and doesn't start for a sender that counts upward.
-A page that is searched deep gets a directory, or 65,536 single-event batches in random order would take quadratic time.
+A page that is often searched deep gets a directory, or 65,536 single-event batches in random order would take quadratic time.
 
 A page's key is 128 bits of SHA-256 and not a faster hash, because a write token confined to one prefix must not be able to collide with another's.
 
