@@ -167,15 +167,6 @@ func TestAWaitThatEndsSaysWhatRanOut(t *testing.T) {
 	}
 }
 
-func TestFlushReportsARefusalOnce(t *testing.T) {
-	ctx, _, c := dial(t, patient)
-	p := c.NewProducer(client.ProducerConfig{})
-	must(p.Produce(ctx, client.Event{Time: -1, Cell: someCell}))
-	if first, second := p.Flush(ctx), p.Flush(ctx); client.ReasonOf(first) != client.TooOld || second != nil {
-		t.Errorf("got %v, then %v", first, second)
-	}
-}
-
 func TestCloseSettlesWhatIsPending(t *testing.T) {
 	ctx, f, c := dial(t, patient)
 	f.each(0, func(n *fakeNode) { n.frozen.Store(true) })

@@ -2,16 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // deliver sends pieces in one request until each is settled. A failure may be
@@ -36,12 +32,17 @@ func (c *Client) deliver(pieces []piece, b backoff) {
 		case again:
 			pieces, last = c.keepOneShard(pieces, b), err
 			continue
-		case ReasonOf(err) != "" && len(pieces) > 1:
-			go c.deliver(pieces[:len(pieces)/2:len(pieces)/2], b)
-			pieces = pieces[len(pieces)/2:]
+		case ReasonOf(err) != "":
+			rest := c.sift(pieces, err)
+			if len(pieces) == 1 && len(rest) == 1 {
+				c.settle(pieces, nil, pieces[0].locate(err))
+				return
+			}
+			go c.deliver(rest[:len(rest)/2:len(rest)/2], b)
+			pieces = rest[len(rest)/2:]
 			continue
 		default:
-			c.settle(pieces, acks, pieces[0].locate(err))
+			c.settle(pieces, acks, err)
 		}
 		return
 	}
@@ -81,25 +82,6 @@ func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 		acks[i].Accepted = p.events - acks[i].Duplicates
 	}
 	return acks, nil
-}
-
-var eventPath = regexp.MustCompile(`^batches\[0\]\.events\[(\d+)\]\.(.*)`)
-
-// locate restates the refusal of a piece that was sent alone in terms of its batch.
-func (p piece) locate(err error) error {
-	e, ok := errors.AsType[*Error](err)
-	if !ok {
-		return err
-	}
-	path := eventPath.FindStringSubmatch(e.Message)
-	if path == nil {
-		return err
-	}
-	events, _ := event.DecodeBlock(nil, p.packed.Packed)
-	if i, _ := strconv.Atoi(path[1]); i < len(events) {
-		return e.blaming(p.first+i, events[i], path[2])
-	}
-	return err
 }
 
 // setback is a write's failure, and when it will be tried again.

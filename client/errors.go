@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -52,7 +53,7 @@ type Error struct {
 
 // BadEvent says which event of a batch is Invalid, TooOld or TooNew. There may be others.
 type BadEvent struct {
-	Index int    // in the Batch's Events, or in those given to the Produce that failed
+	Index int    // in the Batch's Events, in those given to one Produce, or for Flush in all that the Producer took
 	Field string // as the API names it, such as "time_ms"
 	Event Event
 }
@@ -64,6 +65,12 @@ func (e Error) blaming(index int, bad Event, message string) *Error {
 	return &e
 }
 
+// moved returns a bad event's error for a list in which the event is so much further on.
+func (e *Error) moved(by int) *Error {
+	_, problem, _ := strings.Cut(e.Message, ".")
+	return e.blaming(e.BadEvent.Index+by, e.BadEvent.Event, problem)
+}
+
 func (e *Error) Error() string { return fmt.Sprintf("twinsurge: %s: %s", e.Reason, e.Message) }
 
 // Retriable reports whether the same request may succeed later. The Client has
@@ -71,6 +78,28 @@ func (e *Error) Error() string { return fmt.Sprintf("twinsurge: %s: %s", e.Reaso
 // which lasts as long as a cut and so is returned at once.
 func (e *Error) Retriable() bool {
 	return e.Reason == Overloaded || e.Reason == DiskFull || e.Reason == Unavailable || e.Reason == NotOwner
+}
+
+// Refused says that some events were refused, and that all the others are stored.
+//
+// A refused event was not stored by that attempt. One that was near a limit of age, or
+// was retried until it passed one, may have been by another whose answer was lost.
+type Refused struct {
+	// Events has an Error with a BadEvent for each, by Index.
+	Events []*Error
+	// Unlisted counts further ones. Only Flush leaves any out, beyond the first 65,536.
+	Unlisted int
+}
+
+func (r *Refused) Error() string {
+	return fmt.Sprintf("%v (refused events: %d; the others are stored)", r.Events[0], len(r.Events)+r.Unlisted)
+}
+
+// Unwrap returns the first event's Error.
+func (r *Refused) Unwrap() error { return r.Events[0] }
+
+func inOrder(refused []*Error) []*Error {
+	return slices.SortedFunc(slices.Values(refused), func(a, b *Error) int { return a.BadEvent.Index - b.BadEvent.Index })
 }
 
 // ReasonOf returns the reason behind err, or "" if it has none.

@@ -29,6 +29,9 @@ import (
 
 const fakeShards, fakeRanges = 4, 8
 
+// fakeNewest is the latest time that is taken.
+const fakeNewest = 1 << 50
+
 type identity struct {
 	source string
 	seq    uint64
@@ -46,6 +49,8 @@ type fakeCluster struct {
 	starting     atomic.Bool // and with Retry-After
 	sentAway     atomic.Int64
 	lateShard    atomic.Bool // the east holds every write that touches its last shard
+
+	oldest, ageing atomic.Int64 // the earliest time that is taken, and how far each write moves that on
 
 	mu     sync.Mutex
 	events map[identity]event.Event
@@ -167,15 +172,22 @@ func answerWith[Req, Res any](method func(context.Context, *connect.Request[Req]
 		res, err := method(ctx, connect.NewRequest(req))
 		if failure, ok := errors.AsType[*connect.Error](err); ok {
 			wait, _ := time.ParseDuration(failure.Meta().Get("Retry-After") + "s")
-			call.Refuse(&refusal.Error{Reason: refusal.Reason(cmp.Or(failure.Meta().Get("Twinsurge-Reason"), "unavailable")), Wait: wait})
+			call.Refuse(&refusal.Error{Reason: refusal.Reason(cmp.Or(failure.Meta().Get("Twinsurge-Reason"), "unavailable")), Message: failure.Message(), Wait: wait})
 		} else if err == nil {
 			call.Answer(any(res.Msg).(proto.Message))
 		}
 	}
 }
 
-func refuse(reason client.Reason) *connect.Error {
-	err := connect.NewError(connect.CodeUnknown, errors.New("refused"))
+func refuse(reason client.Reason) *connect.Error { return refuseSaying(reason, "refused") }
+
+// mistimed words a refusal as a node does, for limits of a minute.
+func mistimed(reason client.Reason, batch, index int, t event.Millis, side string, now int64) *connect.Error {
+	return refuseSaying(reason, fmt.Sprintf("batches[%d].events[%d].time_ms: %d is more than 1m0s %s now (%d): leave the event out", batch, index, t, side, now))
+}
+
+func refuseSaying(reason client.Reason, message string) *connect.Error {
+	err := connect.NewError(connect.CodeUnknown, errors.New(message))
 	err.Meta().Set("Twinsurge-Reason", string(reason))
 	if reason == client.Overloaded {
 		err.Meta().Set("Retry-After", "1")
@@ -206,12 +218,14 @@ func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequ
 	if reason := n.refusal.Load(); reason != nil {
 		return nil, refuse(*reason)
 	}
-	taken := map[identity]event.Event{}
-	for _, b := range req.Msg.Batches {
+	taken, oldest := map[identity]event.Event{}, n.oldest.Add(n.ageing.Load())
+	for batch, b := range req.Msg.Batches {
 		events, _ := event.DecodeBlock(nil, b.Packed)
 		for i, e := range events {
-			if e.Time < 0 {
-				return nil, refuse(client.TooOld)
+			if int64(e.Time) < oldest {
+				return nil, mistimed(client.TooOld, batch, i, e.Time, "before", oldest+60_000)
+			} else if e.Time > fakeNewest {
+				return nil, mistimed(client.TooNew, batch, i, e.Time, "after", fakeNewest-60_000)
 			}
 			taken[identity{b.Source, b.FirstSeq + uint64(i)}] = e
 			if int(event.ShardOf(b.Source, b.FirstSeq+uint64(i), fakeShards))%3 != n.index {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -39,11 +40,17 @@ type Ack struct {
 // Send stores a batch, and retries until it is acknowledged, refused for good,
 // or ctx ends; the error then also wraps the last refusal, which says what ran out.
 // After an error, any part of the batch may have been stored.
-func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) {
+func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) { return c.await(ctx, b, false) }
+
+// SendEach is Send, but an event that the cluster refuses for its age costs only that event.
+// The others are stored under their own seqs, and their Ack comes with a *Refused.
+func (c *Client) SendEach(ctx context.Context, b Batch) (Ack, error) { return c.await(ctx, b, true) }
+
+func (c *Client) await(ctx context.Context, b Batch, each bool) (Ack, error) {
 	var ack Ack
 	began := time.Now()
 	result := make(chan error, 1)
-	if err := c.SendAsync(ctx, b, func(a Ack, err error) { ack = a; result <- err }); err != nil {
+	if err := c.start(ctx, b, each, func(a Ack, err error) { ack = a; result <- err }); err != nil {
 		return Ack{}, err
 	}
 	select {
@@ -59,6 +66,10 @@ func (c *Client) Send(ctx context.Context, b Batch) (Ack, error) {
 // then be reused. Unless it returns an error it calls done exactly once, on a
 // goroutine that done must not block.
 func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) error {
+	return c.start(ctx, b, false, done)
+}
+
+func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, error)) error {
 	if err := b.check(c.Grid()); err != nil {
 		return err
 	}
@@ -66,22 +77,26 @@ func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) 
 	if err := c.reserve(ctx, weight); err != nil {
 		return err
 	}
-	own := c.table.Load().own
-	d := &delivery{ctx: ctx, done: func(ack Ack, err error) {
+	d := &delivery{ctx: ctx, each: each, done: func(ack Ack, err error) {
 		c.room.Release(weight)
 		done(ack, err)
 	}}
-	for _, p := range d.split(b, len(own.shards)) {
+	c.enqueueAll(d.split(b, len(c.table.Load().own.shards)))
+	return nil
+}
+
+func (c *Client) enqueueAll(pieces []piece) {
+	own := c.table.Load().own
+	for _, p := range pieces {
 		c.enqueue(c.best(own, shardRoute(p.shard)), p)
 	}
-	return nil
 }
 
 func (b Batch) check(grid event.Grid) error {
 	var problem string
 	switch {
-	case len(b.Source) == 0 || len(b.Source) > event.MaxSourceBytes:
-		problem = fmt.Sprintf("a source must have 1 to %d bytes", event.MaxSourceBytes)
+	case len(b.Source) == 0 || len(b.Source) > event.MaxSourceBytes || !utf8.ValidString(b.Source):
+		problem = fmt.Sprintf("a source must be 1 to %d bytes of UTF-8", event.MaxSourceBytes)
 	case len(b.Events) == 0:
 		problem = "a batch must have events"
 	case uint64(len(b.Events)-1) > math.MaxUint64-b.FirstSeq:
@@ -120,12 +135,14 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 // delivery joins the outcomes of a batch's pieces.
 type delivery struct {
 	ctx  context.Context
+	each bool // a refused event is taken out, and the rest go on
 	done func(Ack, error)
 
-	mu   sync.Mutex
-	left int
-	ack  Ack
-	err  error
+	mu      sync.Mutex
+	left    int
+	ack     Ack
+	err     error
+	refused []*Error
 }
 
 // piece is the part of a batch that one shard takes in one request.
@@ -143,13 +160,24 @@ func (d *delivery) split(b Batch, shards int) []piece {
 	var pieces []piece
 	for seq, page := range event.Pages(b.FirstSeq, b.Events) {
 		for events := range slices.Chunk(page, maxRequestEvents) {
-			packed := &apiv1.Batch{Source: b.Source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
-			pieces = append(pieces, piece{delivery: d, packed: packed, first: int(seq - b.FirstSeq), events: len(events), shard: int(event.ShardOf(b.Source, seq, shards))})
+			pieces = append(pieces, d.newPiece(b.Source, seq, events, int(seq-b.FirstSeq), int(event.ShardOf(b.Source, seq, shards))))
 			seq += uint64(len(events))
 		}
 	}
 	d.left = len(pieces)
 	return pieces
+}
+
+func (d *delivery) newPiece(source string, seq uint64, events []Event, first, shard int) piece {
+	packed := &apiv1.Batch{Source: source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
+	return piece{delivery: d, packed: packed, first: first, events: len(events), shard: shard}
+}
+
+// expect records that a piece, which is yet to be settled, has become some more and some refusals.
+func (d *delivery) expect(pieces int, refused []*Error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.left, d.refused = d.left+pieces, append(d.refused, refused...)
 }
 
 // settle records the outcome of one piece.
@@ -168,6 +196,8 @@ func (d *delivery) settle(ack Ack, err error) {
 	switch {
 	case last && d.err != nil:
 		d.done(Ack{}, d.err)
+	case last && len(d.refused) > 0:
+		d.done(d.ack, &Refused{Events: inOrder(d.refused)})
 	case last:
 		d.done(d.ack, nil)
 	}

@@ -6,6 +6,7 @@ With TWINSURGE_STREAMS=true the clients use streams.
 
 import contextlib
 import json
+import multiprocessing
 import os
 import pathlib
 import re
@@ -14,6 +15,7 @@ import subprocess
 import sys
 import time
 import unittest
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -184,6 +186,72 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual((error.reason, error.index, error.field, error.event), ("invalid", 20_002, "rider_id", events[-1]))
         ack = client.send("misspelt", 0, events[:-1])
         self.assertEqual((ack.accepted, ack.duplicates), (2, 20_000))
+
+    def test_a_bad_event_costs_a_producer_only_that_event(self):
+        cell, client = "892a100d223ffff", self.connect("east")
+        events = [request(cell, actor) for actor in range(2000)]
+        faults = {i: ("too_old", {"time_ms": 1 + i}) for i in range(0, 2000, 10)}
+        faults |= {i: ("too_new", {"time_ms": 2**47 - i}) for i in range(5, 2000, 10)}
+        odd = [{"actor": uuid.uuid4()}, {"kind": "TAXI"}, {"rider_id": 1}, {"time_ms": "noon"}, {"fare_cents": float("nan")}, {"cell": "\ud800"}]
+        faults |= {101 + 300 * i: ("invalid", change) for i, change in enumerate(odd)}
+        producer = Producer(client, batch_events=5000)
+        for i, (_, change) in faults.items():
+            events[i] |= change
+        for event in events:
+            producer.produce(**event)
+        with mock.patch.object(client, "_ask", wraps=client._ask) as requests, self.assertRaises(Error) as raised:
+            producer.flush()
+        self.assertEqual([(e.index, e.reason, e.event) for e in raised.exception.refused], [(i, faults[i][0], events[i]) for i in sorted(faults)])
+        self.assertLess(requests.call_count, len(faults) / 2)
+        self.assert_counted(cell, producer.flush(), len(events) - len(faults))
+
+    def test_a_backlog_at_the_limit_of_age_gets_ahead_of_it(self):
+        client, oldest = self.connect("east"), 0
+
+        def ageing(path, request, **_):
+            nonlocal oldest
+            oldest += 10
+            events = request["batches"][0]["events"]
+            if (time_ms := events[0]["time_ms"]) < oldest:
+                raise Error("too_old", f"batches[0].events[0].time_ms: {time_ms} is more than 1m0.5s before now ({oldest + 60_500}): leave it out")
+            return {"commit_ms": 1, "accepted": len(events), "duplicates": 0}
+
+        producer = Producer(client, batch_events=5000)
+        for time_ms in range(1000):
+            producer.produce(time_ms=time_ms)
+        with mock.patch.object(client, "_ask", ageing), self.assertRaises(Error) as raised:
+            producer.flush()
+        self.assertEqual(len(raised.exception.refused) + producer.flush().accepted, 1000)
+        self.assertLess(len(raised.exception.refused), 300)
+
+    def test_forked_processes_get_their_own_answers_and_identities(self):
+        cell, client = "892a100d227ffff", self.connect("east")
+        producer, named = Producer(client, batch_events=10), Producer(client, source="parent")
+        for actor in range(15):  # which leaves connections open, and five events waiting
+            producer.produce(**request(cell, actor))
+
+        def work(own):
+            for actor in range(20):
+                producer.produce(**request(cell, actor))
+                self.assertRaisesRegex(Error, "^too_old", client.send, own, actor, [{**request(cell, actor), "time_ms": 1}])
+                self.assertEqual(client.multiplier(own)["cell"], own)
+            producer.flush()
+
+        def child(own):
+            self.assertRaises(RuntimeError, named.produce, **request(cell, 0))
+            work(own)
+            client.close()
+
+        children = [multiprocessing.get_context("fork").Process(target=child, args=(own,), daemon=True) for own in (CELL, PRICED, OTHER)]
+        with client._lock.get():  # as if another thread held it
+            for process in children:
+                process.start()
+        work(SPARE)
+        for process in children:
+            process.join(PATIENCE)
+        self.assertEqual([process.exitcode for process in children], [0, 0, 0])
+        producer.produce(**request(cell, 0))
+        self.assert_counted(cell, producer.flush(), 15 + 4 * 20 + 1)
 
     def test_the_readme_s_example(self):
         here = pathlib.Path(__file__).parent

@@ -8,6 +8,7 @@ import time
 from urllib.parse import quote, urlencode
 
 from ._nodes import Call, Error, Node, by_standing
+from ._process import PerProcess
 
 _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
 _ROUTES_LAST = 10  # seconds
@@ -15,7 +16,7 @@ _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked fir
 _QUIET_STREAM = 10  # seconds after which a stream is opened anew, in case its node is frozen
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _TWINS = {"east": "west", "west": "east"}
-_EVENT_PATH = re.compile(r"batches\[0\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
+_EVENT_PATH = re.compile(r"batches\[(\d+)\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
 
 
 class Ack(int):
@@ -36,7 +37,7 @@ class Ack(int):
 
 
 class Client:
-    """Talks to one cluster. Threads may share it.
+    """Talks to one cluster. Threads may share it, and a forked process may go on using it.
 
     urls names a few nodes; the rest are learned. region is the one to prefer, by
     default that of the first node to answer, and pinned keeps every request there.
@@ -60,7 +61,7 @@ class Client:
         self._seeds = [self._new_node(url) for url in ([urls] if isinstance(urls, str) else urls)]
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
-        self._seen, self._lock = {}, threading.Lock()
+        self._seen, self._lock = {}, PerProcess(threading.Lock)
         self._retry(lambda _: self._learn_routes())
 
     def close(self):
@@ -80,16 +81,20 @@ class Client:
         """
         ack = Ack()
         for i in range(0, len(events), _MAX_EVENTS):
-            request = {"batches": [{"source": source, "first_seq": first_seq + i, "events": events[i : i + _MAX_EVENTS]}]}
-            try:
-                answer = self._ask("/v1/events", request, streamed=("SendStream", "send", request))
-            except Error as error:
-                if path := _EVENT_PATH.match(error.message):
-                    index = i + int(path[1])
-                    raise Error(error.reason, f"events[{index}]{path[2]}", index=index, event=events[index], field=path[3]) from None
-                raise
-            ack = ack.join(Ack(answer["commit_ms"], answer["accepted"], answer["duplicates"]))
+            ack = ack.join(self._send_spans(source, first_seq, events, [(i, min(i + _MAX_EVENTS, len(events)))]))
         return ack
+
+    def _send_spans(self, source, first_seq, events, spans):
+        """Stores events[start:stop] for each span, in one request."""
+        request = {"batches": [{"source": source, "first_seq": first_seq + start, "events": events[start:stop]} for start, stop in spans]}
+        try:
+            answer = self._ask("/v1/events", request, streamed=("SendStream", "send", request))
+        except Error as error:
+            if path := _EVENT_PATH.match(error.message):
+                index = spans[int(path[1])][0] + int(path[2])
+                raise Error(error.reason, f"events[{index}]{path[3]}", index=index, event=events[index], field=path[4]) from None
+            raise
+        return Ack(answer["commit_ms"], answer["accepted"], answer["duplicates"])
 
     def cell(self, cell, **options):
         """Reads a cell's windows. The options are product, window_end_ms and min_watermark_ms."""
@@ -190,7 +195,7 @@ class Client:
 
     def _admit(self, multiplier):
         key, stamp = (multiplier["cell"], multiplier["product"]), (multiplier["epoch"], multiplier["version"])
-        with self._lock:
+        with self._lock.get():
             if stamp < self._seen.get(key, stamp):
                 return False
             self._seen[key] = stamp

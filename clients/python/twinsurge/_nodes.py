@@ -1,12 +1,13 @@
 """Calls to single nodes, and which of them to ask."""
 
-import functools
 import http.client
 import json
 import random
 import threading
 import time
 from urllib.parse import urlsplit
+
+from ._process import PerProcess, this_process
 
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
 _MAX_IDLE = 8  # connections kept to each node
@@ -19,12 +20,14 @@ class Error(Exception):
 
     If a send was refused for one of its events, index is that event's place among
     them, event the event itself, and field the name to blame. Otherwise they are None.
+    From a Producer, refused has such an Error for each event that was refused.
     """
 
     def __init__(self, reason, message, retry_after=0.0, *, index=None, event=None, field=None):
         super().__init__(f"{reason}: {message}")
         self.reason, self.message, self.retry_after = reason, message, retry_after
         self.index, self.event, self.field = index, event, field
+        self.refused = []
 
 
 def _decode(text):
@@ -53,10 +56,33 @@ class Call:
     def __init__(self, path, request=None, method=None, streamed=None):
         self.path, self._request, self.streamed = path, request, streamed
         self.method = method or ("GET" if request is None else "POST")
+        self._body = None
 
-    @functools.cached_property
     def body(self):
-        return self._request and json.dumps(self._request).encode()
+        if self._request and not self._body:
+            try:
+                self._body = json.dumps(self._request).encode()
+            except (TypeError, ValueError, RecursionError) as cause:
+                raise Error("invalid", f"it can't be written as JSON: {cause}") from cause
+        return self._body
+
+
+class _Pool:
+    """The idle connections to one node."""
+
+    def __init__(self):
+        self._idle, self._lock = [], threading.Lock()
+
+    def take(self):
+        with self._lock:
+            return self._idle.pop() if self._idle else None
+
+    def keep(self, connection):
+        with self._lock:
+            if connection.sock and len(self._idle) < _MAX_IDLE:
+                self._idle.append(connection)
+            else:
+                connection.close()
 
 
 class Node:
@@ -69,16 +95,14 @@ class Node:
             raise ValueError(f"{url!r} is not a node's URL, such as http://127.0.0.1:7600")
         self._headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
         self._ssl_context = ssl_context
-        self._idle, self._lock = [], threading.Lock()
+        self._pool = PerProcess(_Pool)
         self._suspect_until = 0.0
 
     def suspect(self):
         return time.monotonic() < self._suspect_until
 
     def call(self, call, timeout):
-        with self._lock:
-            connection = self._idle.pop() if self._idle else None
-        if connection:
+        if connection := self._pool.get().take():
             connection.sock.settimeout(timeout)
             try:
                 return self._exchange(connection, call)
@@ -93,11 +117,14 @@ class Node:
 
     def stream(self, path, timeout):
         """Yields objects until the stream ends, or has been quiet for timeout."""
-        connection = self._connect(timeout)
+        connection, process = self._connect(timeout), this_process()
         try:
             response = self._request(connection, Call(path))
             try:
-                yield from map(_decode, response)
+                for line in response:
+                    yield _decode(line)
+                    if this_process() != process:
+                        return  # the connection is the parent's
             except (OSError, ValueError, http.client.HTTPException):
                 return  # a quiet zone and a frozen node look alike: the next connection tells
         except (OSError, http.client.HTTPException) as cause:
@@ -106,9 +133,7 @@ class Node:
             connection.close()
 
     def close(self):
-        with self._lock:
-            idle, self._idle = self._idle, []
-        for connection in idle:
+        while connection := self._pool.get().take():
             connection.close()
 
     def _connect(self, timeout):
@@ -117,7 +142,7 @@ class Node:
         return http.client.HTTPConnection(self._address.netloc, timeout=timeout)
 
     def _request(self, connection, call):
-        connection.request(call.method, call.path, call.body, self._headers)
+        connection.request(call.method, call.path, call.body(), self._headers)
         response = connection.getresponse()
         if response.status != 200:
             raise _refusal(response)
@@ -129,11 +154,7 @@ class Node:
         except BaseException:
             connection.close()
             raise
-        with self._lock:
-            if connection.sock and len(self._idle) < _MAX_IDLE:
-                self._idle.append(connection)
-            else:
-                connection.close()
+        self._pool.get().keep(connection)
         return answer
 
     def _silence(self, cause):

@@ -1,11 +1,16 @@
 """Numbering and batching of events."""
 
+import numbers
+import re
 import secrets
 
-from ._client import Ack
+from ._client import _MAX_EVENTS, Ack
 from ._nodes import Error
+from ._process import this_process
 
 _REFUSED_FOR_GOOD = ("invalid", "too_old", "too_new", "too_large", "identity_reused")
+_AGE_LIMIT = re.compile(r"events\[\d+\]\.time_ms: -?\d+(?P<words> is more than (?P<allowed>\S+) (?:before|after) now \((?P<now>\d+)\).*)", re.S)
+_UNIT_MS = {"h": 3_600_000, "m": 60_000, "s": 1000, "ms": 1}
 
 
 class Producer:
@@ -15,42 +20,126 @@ class Producer:
     first_seq, only if a restart will produce the same events in the same order.
     Nothing is sent in the background: call flush, or use "with".
 
-    If a send raises Error with a reason such as "too_old", that batch is dropped as
-    a whole. Otherwise it is kept, with its identities, for the next flush; so
-    never produce an event again because produce raised.
+    An event that is refused, as "too_old" or "invalid" for example, costs only itself.
+    Once the others are stored, flush raises an Error whose refused lists each such
+    event, with its index among all that were produced. After any other Error the events
+    are kept, with their identities, for the next flush. produce raises what flush does,
+    and has then taken its event; so never produce an event again because it raised.
+
+    In a forked process it goes on under a fresh name, and what was waiting at the fork counts
+    once, whichever process flushes it. If it was given a source, produce raises RuntimeError there.
     """
 
     def __init__(self, client, *, source_prefix="", source=None, first_seq=0, batch_events=1000):
         self.source = source_prefix + (source or secrets.token_hex(16))
-        self._client, self._batch_events = client, batch_events
-        self._seq, self._events = first_seq, []  # the seq is that of _events[0]
-        self._ack = Ack()
+        self._prefix, self._named, self._process = source_prefix, bool(source), this_process()
+        self._client, self._batch_events = client, min(batch_events, _MAX_EVENTS)
+        self._first_seq, self._produced = first_seq, 0
+        self._open = None  # the batch that takes events
+        self._unsettled = []  # (a batch, the places in it of one request's events); the last goes first
+        self._ack, self._refused = Ack(), []
 
     def produce(self, **event):
-        """Takes the fields of one event, and sends the batch if it is full."""
-        self._events.append(event)
-        if len(self._events) >= self._batch_events:
+        """Takes the fields of one event, and flushes if the batch is full."""
+        if self._process != this_process():
+            self._leave_parent()
+        self._open = self._open or _Batch(self.source, self._first_seq + self._produced, self._produced)
+        self._open.events.append(event)
+        self._produced += 1
+        if len(self._open.events) + sum(len(places) for _, places in self._unsettled) >= self._batch_events:
             self.flush()
 
     def flush(self):
-        """Returns once everything produced is stored, with an Ack that covers it all, since the first."""
-        while self._events:
-            batch = self._events[: self._batch_events]
-            try:
-                self._ack = self._ack.join(self._client.send(self.source, self._seq, batch))
-            except Error as error:
-                if error.reason in _REFUSED_FOR_GOOD:
-                    self._drop(len(batch))
-                raise
-            self._drop(len(batch))
+        """Returns once everything produced is stored, but for what it has raised as refused. Its Ack covers it all, since the first."""
+        self._close_batch()
+        while self._unsettled:
+            self._unsettled[-1:] = self._attempt(*self._unsettled[-1])
+        if self._refused:
+            refused, self._refused = sorted(self._refused, key=lambda error: error.index), []
+            raise _summary(refused)
         return self._ack
 
-    def _drop(self, count):
-        self._seq += count
-        del self._events[:count]
+    def _leave_parent(self):
+        if self._named:
+            raise RuntimeError(f"the source {self.source!r} is the parent process's: make a Producer after the fork, with a source of its own")
+        self._close_batch()
+        self.source, self._process = self._prefix + secrets.token_hex(16), this_process()
+
+    def _close_batch(self):
+        if self._open:
+            self._unsettled.insert(0, (self._open, range(len(self._open.events))))
+            self._open = None
+
+    def _attempt(self, batch, places):
+        """Makes one request, and returns those that must follow. Events keep their seqs, since an earlier attempt may have stored them."""
+        try:
+            self._ack = self._ack.join(self._client._send_spans(batch.source, batch.first_seq, batch.events, _spans(places)))
+            return []
+        except Error as error:
+            if error.reason not in _REFUSED_FOR_GOOD:
+                raise
+            refused = batch.refused_by(error, places)
+        self._refused += refused.values()
+        rest = [place for place in places if place not in refused]
+        # Halves find an event that the refusal doesn't name. And the later one goes first: the limit of age
+        # moves on, so a backlog that was only ever trimmed to it would be refused until none of it was left.
+        return [(batch, half) for half in (rest[: len(rest) // 2], rest[len(rest) // 2 :]) if half]
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
         self.flush()
+
+
+class _Batch:
+    """Events with consecutive seqs. first_index is the place of the first among all that were produced."""
+
+    def __init__(self, source, first_seq, first_index):
+        self.source, self.first_seq, self.first_index, self.events = source, first_seq, first_index, []
+
+    def refused_by(self, error, places):
+        """Returns, by place, an Error for each event of a request that its refusal is known to hold for."""
+        if error.index is not None:
+            problems = {**self._beyond_limit(error, places), error.index: error.message.partition("]")[2]}
+        elif len(places) == 1 or error.reason == "identity_reused":  # which the cluster may not notice of a part
+            problems = dict.fromkeys(places, f": {error.message}")
+        else:
+            problems = {}
+        return {place: self._error(error, place, problem) for place, problem in problems.items()}
+
+    def _beyond_limit(self, error, places):
+        """A refusal for an event's age gives the limit, which spares a request for each other event beyond it."""
+        if not (age := _AGE_LIMIT.match(error.message)):
+            return {}
+        allowed = sum(float(n) * _UNIT_MS[unit] for n, unit in re.findall(r"([\d.]+)(ms|h|m|s)", age["allowed"]))
+        side = -1 if error.reason == "too_old" else 1
+        times = {place: self.events[place].get("time_ms") for place in places}
+        return {
+            place: f".time_ms: {time}{age['words']}"
+            for place, time in times.items()
+            if isinstance(time, numbers.Integral) and side * (int(time) - int(age["now"])) > round(allowed)
+        }
+
+    def _error(self, cause, place, problem):
+        index = self.first_index + place
+        return Error(cause.reason, f"events[{index}]{problem}", index=index, event=self.events[place], field=cause.field)
+
+
+def _spans(places):
+    """Returns [start, stop] for each stretch of consecutive places."""
+    spans = []
+    for place in places:
+        if spans and spans[-1][1] == place:
+            spans[-1][1] += 1
+        else:
+            spans.append([place, place + 1])
+    return spans
+
+
+def _summary(refused):
+    first = refused[0]
+    message = f"{first.message} (refused events: {len(refused)}; the others are stored)"
+    error = Error(first.reason, message, index=first.index, event=first.event, field=first.field)
+    error.refused = refused
+    return error

@@ -10,15 +10,20 @@ import grpc
 from google.protobuf import descriptor_pb2, descriptor_pool, empty_pb2, message_factory, unknown_fields
 
 from ._nodes import Error, Node
+from ._process import this_process
 
 _SERVICE = "twinsurge.v1.Surge"
 _REFLECT = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
 _BY_SYMBOL = 4  # the field of reflection's request that asks for a symbol's files, and that of its answer that has them
 _OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1)]
+_GRPC_PROCESS = this_process()  # grpcio's threads and sockets don't survive a fork
 
 
 class StreamingNode(Node):
-    """A Node that takes sends and reads on two streams, which all threads share, and other calls over HTTP."""
+    """A Node that takes sends and reads on two streams, which all threads share, and other calls over HTTP.
+
+    In a process that was forked after this module was loaded, all calls go over HTTP.
+    """
 
     def __init__(self, url, token, ssl_context):
         super().__init__(url, token, ssl_context)
@@ -26,7 +31,7 @@ class StreamingNode(Node):
         self._link, self._linking = None, threading.Lock()
 
     def call(self, call, timeout):
-        if not call.streamed:
+        if not call.streamed or this_process() != _GRPC_PROCESS:
             return super().call(call, timeout)
         name, field, request = call.streamed
         try:
@@ -45,8 +50,9 @@ class StreamingNode(Node):
 
     def close(self):
         super().close()
-        with self._linking:
-            self._unlink()
+        if this_process() == _GRPC_PROCESS:
+            with self._linking:
+                self._unlink()
 
     def _unlink(self):
         if self._link:

@@ -1,13 +1,13 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,8 +54,6 @@ type run struct {
 	events  []event.Event
 }
 
-func (r run) slice(from, to int) run { return run{r.records[from:to], r.events[from:to]} }
-
 // Run returns when ctx ends, or on a failure that needs an operator.
 func (s *Source) Run(ctx context.Context) (err error) {
 	if len(s.sourceOf(1<<31-1)) > event.MaxSourceBytes {
@@ -64,15 +62,14 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	if s.eventOf, err = s.Format.decoder(s.Mapping, s.Cluster.Grid()); err != nil {
 		return err
 	}
-	s.meters = newSourceMeters(s.Metrics)
 	kafka, err := kgo.NewClient(append(slices.Clone(s.Kafka), kgo.ConsumeTopics(s.Topic), kgo.ConsumerGroup(s.Group),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.SessionTimeout(sessionTimeout),
-		kgo.OnPartitionsAssigned(func(context.Context, *kgo.Client, map[string][]int32) { s.meters.lag.Reset() }), // some may be another's now
 		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(time.Second))...)
 	if err != nil {
 		return err
 	}
 	defer kafka.Close()
+	s.meters = newSourceMeters(s.Metrics, lagMeter{kafka, s.Topic})
 	if err := checkTopics(ctx, kafka, s.Topic, s.DeadLetters); err != nil {
 		return err
 	}
@@ -84,11 +81,6 @@ func (s *Source) Run(ctx context.Context) (err error) {
 		}
 		fetches.EachError(func(_ string, partition int32, err error) {
 			s.Logger.Warn("fetching", "partition", partition, "error", err)
-		})
-		fetches.EachPartition(func(p kgo.FetchTopicPartition) {
-			if n := len(p.Records); n > 0 {
-				s.meters.lag.WithLabelValues(fmt.Sprint(p.Partition)).Set(float64(p.HighWatermark - p.Records[n-1].Offset - 1))
-			}
 		})
 		records := fetches.Records()
 		if err := s.deliver(ctx, kafka, records); err != nil {
@@ -133,12 +125,16 @@ func (s *Source) deliver(ctx context.Context, kafka *kgo.Client, records []*kgo.
 
 func (s *Source) decode(records []*kgo.Record) (runs []run, dead []*kgo.Record) {
 	var last *kgo.Record
+	grid := s.Cluster.Grid()
 	for _, record := range records {
 		if size := len(record.Value); size > maxValueBytes {
 			dead = append(dead, s.deadLetter(record, client.Invalid, fmt.Sprintf("the value has %d bytes, and the most is %d", size, maxValueBytes)))
 			continue
 		}
 		e, err := s.eventOf(record.Value)
+		if err == nil { // or it would fail its whole run before it is sent
+			err = e.Check(grid)
+		}
 		if err == mapping.ErrSkipped {
 			s.meters.count(skipped, 1)
 			continue
@@ -155,43 +151,21 @@ func (s *Source) decode(records []*kgo.Record) (runs []run, dead []*kgo.Record) 
 	return runs, dead
 }
 
-// store sends a run, and halves it until the events that spoil it stand alone.
+// store sends a run, and returns the dead letters of the events that the cluster refuses.
 func (s *Source) store(ctx context.Context, r run) (dead []*kgo.Record, _ error) {
-	refusal, err := s.send(ctx, r)
-	if refusal == nil {
-		return nil, err
-	}
-	if len(r.records) == 1 || refusal.Reason == client.TooOld && s.allTooOld(ctx, r) {
-		for _, record := range r.records {
-			dead = append(dead, s.deadLetter(record, refusal.Reason, refusal.Message))
-		}
-		return dead, nil
-	}
-	half := len(r.records) / 2
-	if dead, err = s.store(ctx, r.slice(0, half)); err != nil {
-		return nil, err
-	}
-	more, err := s.store(ctx, r.slice(half, len(r.records)))
-	return append(dead, more...), err
-}
-
-// allTooOld asks about the newest event, which spares a stale backlog a request for each record.
-func (s *Source) allTooOld(ctx context.Context, r run) bool {
-	newest := slices.Index(r.events, slices.MaxFunc(r.events, func(a, b event.Event) int { return cmp.Compare(a.Time, b.Time) }))
-	refusal, _ := s.send(ctx, r.slice(newest, newest+1))
-	return refusal != nil && refusal.Reason == client.TooOld
-}
-
-// send tells a refusal that some event is to blame for from any other failure.
-func (s *Source) send(ctx context.Context, r run) (refusal *client.Error, _ error) {
 	first := r.records[0]
-	ack, err := s.Cluster.Send(ctx, client.Batch{Source: s.sourceOf(first.Partition), FirstSeq: uint64(first.Offset), Events: r.events})
+	ack, err := s.Cluster.SendEach(ctx, client.Batch{Source: s.sourceOf(first.Partition), FirstSeq: uint64(first.Offset), Events: r.events})
 	s.meters.count(accepted, ack.Accepted)
 	s.meters.count(duplicate, ack.Duplicates)
-	if e, ok := errors.AsType[*client.Error](err); ok && (e.Reason == client.Invalid || e.Reason == client.TooOld || e.Reason == client.TooNew) {
-		return e, nil
+	refused, ok := errors.AsType[*client.Refused](err)
+	if !ok {
+		return nil, err
 	}
-	return nil, err
+	for _, e := range refused.Events {
+		_, problem, _ := strings.Cut(e.Message, ".") // its place in the run says nothing to a reader
+		dead = append(dead, s.deadLetter(r.records[e.BadEvent.Index], e.Reason, problem))
+	}
+	return dead, nil
 }
 
 // deadLetter clips what it copies, so that the broker can't refuse it for its size and stop the topic.
