@@ -1,9 +1,13 @@
 package test
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/platform/faults"
 )
 
 // The tests in this file show bugs that are still open: see journal/bugs/README.md.
@@ -248,5 +253,92 @@ func TestTheSinkStartsThoughAPartitionEndsInAMarker(t *testing.T) {
 		return unless(end > 2, "15 s after the price rose, the sink has written nothing")
 	}); err != nil {
 		bug.Errorf("%v", err)
+	}
+}
+
+// The runbook takes "healthy" as leave to restart another node, which would leave the logs without a majority.
+func TestARegionIsNotHealthyWhileANodesFsyncHangs(t *testing.T) {
+	bug := known.Bug(t, "PROM-13")
+	long(t)
+	c := newFaultyCluster(t)
+	c.waitUntilHealthy()
+	c.afflict("east-2", faults.Faults{SyncDelay: 2 * time.Minute})
+	defer c.kill("east-2") // it could not stop in good order
+	c.send(new(ledger), east, everyday())
+	time.Sleep(15 * time.Second)
+	if holdsWithin(30*time.Second, func() error {
+		var s status
+		err := get(c.Node("east-1").URL+"/v1/status", &s)
+		return unless(s.Verdict == "healthy", "it is %q (%v)", s.Verdict, err)
+	}) == nil {
+		bug.Errorf("east-2 has stored nothing for 15 s, and its region is healthy")
+	}
+}
+
+// The guide's first steps are to leave the east nothing to price while it is stopped.
+func TestTheBackupGuideMovesEveryZoneOutOfTheEast(t *testing.T) {
+	bug := known.Bug(t, "PROM-14")
+	long(t)
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t)}
+	c.launch("--zone-home", zone+"=west")
+	c.run("zone", "move", zone, "--to", east)
+	firstSteps, _, stops := strings.Cut(shellBlocks(t, "backup.md", 3)[0], "for node in")
+	must(t, unless(stops, "the guide no longer stops the nodes in a loop"))
+	shell(t, firstSteps, "TWINSURGE_DIR="+c.dir, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
+	var m multiplier
+	eventually(t, "the cell has a price", func() error { return get(c.any(west)+"/v1/cells/"+cells[0]+"/multiplier", &m) })
+	if m.OwnerRegion != west {
+		bug.Errorf("the east is about to be stopped, and still prices a zone that it was given")
+	}
+}
+
+func TestASurgeOutlastsTheUpgradeFromVersionOne(t *testing.T) {
+	bug := known.Bug(t, "OVER-2")
+	long(t)
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionOne)}
+	c.launch("--zone-home", zone+"=east")
+	c.crowd(cells[0])
+	c.priceWhen(cells[0], "the price has risen", func(p steeredPrice) bool { return p.Multiplier >= 3 })
+	c.crashAll()
+	c.binary = ""
+	c.launch()
+	var h priceHistory
+	eventually(t, "the cell publishes", func() error {
+		h = c.priceHistory(east, cells[0], "")
+		return unless(len(h.Publications) > 0, "it hasn't")
+	})
+	if first := h.Publications[0].Multiplier; first < 3 {
+		bug.Errorf("the price was 3.0 or more before the upgrade, and is %v after it", first)
+	}
+}
+
+// The stranger asks for /healthz once on each of many connections, and keeps them.
+func TestAStrangerCannotUseUpTheWitnesssFiles(t *testing.T) {
+	bug := known.Bug(t, "SEC-9")
+	t.Parallel()
+	const files = 256
+	clients, peers := freeAddress(t), freeAddress(t)
+	daemon(t, "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, files), binary, "witness", "--listen", clients, "--peer-listen", peers)
+	ask := func(address string) error {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(3 * time.Second))
+		fmt.Fprintf(conn, "GET /healthz HTTP/1.1\r\nHost: %s\r\n\r\n", address)
+		_, err = http.ReadResponse(bufio.NewReader(conn), nil)
+		return err
+	}
+	eventually(t, "the witness is up", func() error { return errors.Join(ask(clients), ask(peers)) })
+	for i, failures := 0, 0; i < 2*files && failures < 2; i++ {
+		if ask(clients) != nil {
+			failures++
+		}
+	}
+	if err := ask(peers); err != nil {
+		bug.Errorf("a node can't reach the witness: %v", err)
 	}
 }

@@ -3,27 +3,34 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// showBug is scenario for a bug that is still open. Some seed must fail with those words, and none with others.
+// showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
 // Once the bug is fixed, call scenario in its place.
 func showBug(t *testing.T, id, symptom string, bend func(*shape), script func(r *run, east, west *region)) {
 	bug := known.Bug(t, id)
 	for seed := range uint64(3) {
 		switch err := playScenario(t, seed, bend, script); {
 		case err == nil:
-		case strings.Contains(err.Error(), symptom):
+		case regexp.MustCompile(symptom).MatchString(err.Error()):
 			bug.Errorf("seed %d: %v", seed, err)
 			return
 		default:
@@ -177,5 +184,212 @@ func TestATruthfulTakeoverKeepsEpochsInOrder(t *testing.T) {
 		r.pass(15 * time.Second)
 		healLink()
 		heal()
+	})
+}
+
+// copyDisks stops a region, copies its disks and starts it again. It returns a function that starts the region on those copies.
+func (g *region) copyDisks() (putBack func()) {
+	var copies []diskCopy
+	for _, n := range g.nodes {
+		n.Kill()
+		copies = append(copies, diskCopy{n.Disk.Copy(), n.view})
+	}
+	for _, n := range g.nodes {
+		n.start()
+	}
+	return func() {
+		g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
+		g.forfeited = true
+		for i, c := range copies {
+			g.nodes[i].restore(c)
+			g.nodes[i].start()
+		}
+	}
+}
+
+// The twin is alive, and has every publication that the region has forgotten.
+func TestARegionOnAnOldSnapshotGivesNoOldEpoch(t *testing.T) {
+	showBug(t, "PROM-7", "its old epoch|went back|two owners|two values", calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		putBack := east.copyDisks()
+		r.pass(15 * time.Second)
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(15 * time.Second)
+		last := east.awaitPrice(cells[0])
+		putBack()
+		east.spared = true
+		defer func() { east.spared = false }()
+		for range 1500 {
+			r.pass(10 * ms)
+			for _, n := range east.nodes {
+				if got, err := n.Prices.Multiplier(cells[0]); err == nil && (got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version) {
+					r.fail(fmt.Errorf("%s is back at its old epoch: (%#x, %d) after (%#x, %d)", n.Name, got.Epoch, got.Version, last.Epoch, last.Version))
+				}
+			}
+		}
+	})
+}
+
+// Only empty disks and a rebuild can follow, and they would drop the cap.
+func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
+	showBug(t, "PROM-6", "acknowledged a cap", calmRegions(3, 1), func(r *run, _, west *region) {
+		putBack := west.copyDisks()
+		r.await(r.unhealthy)
+		loseRegion(west, 0)()
+		r.await(func() error {
+			if !west.established {
+				return errors.New("the west is being rebuilt")
+			}
+			return nil
+		})
+		r.prices.Unordered, west.spared = true, true
+		putBack()
+		r.pass(15 * time.Second)
+		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
+		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) {
+			if err == nil {
+				r.fail(fmt.Errorf("the west acknowledged a cap, and its log is %s", west.status().Shards[0].Pairing))
+			}
+		})
+		r.pass(2 * orderTimeout)
+		west.spared = false
+	})
+}
+
+// The surge's publications don't cross the link before the takeover, and its riders have left the windows by the heal.
+func TestTheHistoryEndsASurgeThatATakeoverEnded(t *testing.T) {
+	showBug(t, "PRICE-4", "the last publication", calmRegions(3, 1), func(r *run, _, _ *region) {
+		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+		home := r.regions[r.shape.cluster.Home(quiet.Zone())]
+		_, release := home.holdStill()
+		defer release()
+		heal := cutRegions(home, 0)
+		r.crowdAt(home, quiet, event.RideRequest, r.Now()-895_000)
+		r.pass(2 * time.Second)
+		for _, n := range home.nodes {
+			n.Kill()
+		}
+		home.twin().insist(takeOverOrder, func() {})
+		r.pass(10 * time.Second)
+		heal()
+		for _, n := range home.nodes {
+			n.start()
+		}
+		r.pass(30 * time.Second)
+		price := home.twin().awaitPrice(quiet)
+		for _, n := range r.nodes() {
+			if v, _, err := n.Prices.PriceHistory(0); err == nil {
+				if listed, _ := v.Between(quiet, 1, r.Now(), 1000); len(listed) > 0 && listed[len(listed)-1].Value != price.Value {
+					r.fail(fmt.Errorf("the last publication at %s is %v, and the price is %v", n.Name, listed[len(listed)-1].Value, price.Value))
+				}
+			}
+		}
+	})
+}
+
+// A gateway takes one replica's word for it, and sends the caller to the dead region.
+func TestAReplicaThatHasJustStartedDoesNotDisownAZone(t *testing.T) {
+	showBug(t, "PRICE-13", "disowns", calmRegions(3, 1), func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		for _, n := range east.nodes {
+			n.Kill()
+			defer n.start()
+		}
+		west.insist(takeOverOrder, func() {})
+		west.expectTakeover()
+		r.pass(5 * time.Second)
+		n := west.find(west.plan.Ranges[0].Replicas[1])
+		n.Kill()
+		n.start()
+		n.Stall(actor.Lease, 3*time.Second) // so that it has its range before its first grant
+		for range 500 {
+			r.pass(10 * ms)
+			if _, err := n.Prices.Multiplier(cells[0]); refusal.ReasonOf(err) == refusal.NotOwner {
+				r.fail(fmt.Errorf("%s disowns a cell that its region prices", n.Name))
+			}
+		}
+	})
+}
+
+// The other eight paths between the regions work.
+func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
+	showBug(t, "PROM-4", "the watermark is", calmRegions(3, 1), func(r *run, east, west *region) {
+		r.pass(15 * time.Second)
+		a, b := east.leader().Machine, west.leader().Machine
+		defer r.Network.Sever(func(from, to *world.Machine) bool { return from == a && to == b || from == b && to == a })()
+		r.pass(30 * time.Second)
+		for _, n := range r.nodes() {
+			if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()+1); ok && r.Now()-read.Watermarks.Least() >= timing.Partial {
+				r.fail(fmt.Errorf("at %s the watermark is %d ms old", n.Name, r.Now()-read.Watermarks.Least()))
+			}
+		}
+	})
+}
+
+// Its renewals arrive, and the grants don't.
+func TestAHolderThatCannotHearTheLogLosesItsLeases(t *testing.T) {
+	showBug(t, "PROM-8", "nobody prices", calmRegions(3, 16), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		leader := east.leader()
+		holder := east.nodes[slices.IndexFunc(east.nodes, func(n *server) bool { return n != leader })]
+		defer r.Network.Sever(func(from, to *world.Machine) bool { return from == leader.Machine && to == holder.Machine })()
+		r.pass(20 * time.Second)
+		for _, cell := range cells {
+			if east.priced(cell) == 0 {
+				r.fail(fmt.Errorf("after 20 s nobody prices %v", cell))
+			}
+		}
+	})
+}
+
+func TestANodeWithAFullDiskCanBeRemoved(t *testing.T) {
+	showBug(t, "STATE-5", "is still there", calmRegions(4, 1), func(r *run, east, _ *region) {
+		full := east.find(east.plan.LogNodes(0)[1])
+		full.Disk.Full = true
+		r.pass(5 * time.Second)
+		if !east.remove(full) {
+			r.fail(errors.New("the removal was refused"))
+		}
+		if r.pass(time.Minute); !full.gone {
+			r.fail(fmt.Errorf("after a minute %s is still there", full.Name))
+		}
+	})
+}
+
+// The logs and the twin are sound.
+func TestStatusAsksForARebuildWhenARangeHasNoCheckpointLeft(t *testing.T) {
+	showBug(t, "STATE-10", "asks for no rebuild", func(s *shape) {
+		calmRegions(3, 1)(s)
+		s.sendEvery, s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = 150*ms, time.Second, 0, 512
+	}, func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			r.fail(n.FS().Remove("/checkpoints"))
+			n.Kill()
+		}
+		east.forfeit()
+		for _, n := range east.nodes {
+			n.start()
+		}
+		if r.pass(time.Minute); !east.startedOver && east.unhealthy() != nil {
+			r.fail(fmt.Errorf("status asks for no rebuild, and %w", east.unhealthy()))
+		}
+	})
+}
+
+// Both disks are sound, but a replica that has restarted can't know that of its own.
+func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
+	showBug(t, "PROM-11", "no leader", calmRegions(3, 1), func(r *run, east, _ *region) {
+		returns, stays := east.nodes[0], east.nodes[1]
+		returns.Kill()
+		stays.Kill()
+		defer stays.start()
+		r.pass(3 * time.Second)
+		returns.start()
+		r.pass(30 * time.Second)
+		r.fail(east.leaderless())
 	})
 }

@@ -1,12 +1,14 @@
 package register
 
 import (
+	"slices"
 	"testing"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 )
 
 // Each region acknowledges a cap under one ID before it has heard of the other's.
@@ -25,5 +27,14 @@ func TestBothCapsOfOneIDHoldAfterACut(t *testing.T) {
 	}
 	if place, _ := event.ParseCell(cell); book.For(place).Ceiling != 10 {
 		bug.Errorf("the west acknowledged a cap of 1.0, nobody lifted it, and after the heal the ceiling is %v", book.For(place).Ceiling)
+	}
+}
+
+// It fits in a request, and every node keeps the last 64 policies, parsed.
+func TestAPolicyOfVeryManyRulesIsRefused(t *testing.T) {
+	bug := known.Bug(t, "PRICE-6")
+	cluster, put := settings.Default(), &apiv1.PutPolicyRequest{Rules: slices.Repeat([]*apiv1.Rule{{}}, 100_000)}
+	if Check(&pb.Request{Call: &pb.Request_PutPolicy{PutPolicy: put}}, &cluster) == nil {
+		bug.Errorf("a policy of %d rules is taken", len(put.Rules))
 	}
 }
