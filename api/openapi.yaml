@@ -1466,6 +1466,9 @@ components:
                     type: integer
                     description: The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
                     format: uint32
+                cluster:
+                    type: string
+                    description: The name by which the nodes tell their cluster from others. Empty until the regions have paired, at cluster version 3.
                 compared_ms:
                     type: string
                     description: The regions' totals have been compared over the events committed before this time.

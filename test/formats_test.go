@@ -44,8 +44,12 @@ func (c *cluster) crashAll() {
 
 // disks returns a hash of every file of every node, by its path.
 func (c *cluster) disks() map[string][sha256.Size]byte {
+	return hashFiles(c.t, filepath.Join(c.dir, "data"))
+}
+
+func hashFiles(t *testing.T, dir string) map[string][sha256.Size]byte {
 	files := map[string][sha256.Size]byte{}
-	must(c.t, filepath.WalkDir(filepath.Join(c.dir, "data"), func(path string, entry fs.DirEntry, err error) error {
+	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}

@@ -89,6 +89,8 @@ type Status struct {
 	Settings map[string]string `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The name by which the nodes tell their cluster from others. Empty until the regions have paired, at cluster version 3.
+	Cluster string `protobuf:"bytes,37,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The regions' totals have been compared over the events committed before this time.
 	ComparedMs int64 `protobuf:"varint,18,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
 	// The ranges in which they were not equal.
@@ -266,6 +268,13 @@ func (x *Status) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Status) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 func (x *Status) GetComparedMs() int64 {
@@ -1989,7 +1998,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x84\b\n" +
+	"\x10GetStatusRequest\"\x9e\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -2012,7 +2021,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\asettled\x18\x0f \x01(\bR\asettled\x12!\n" +
 	"\fplan_version\x18\x10 \x01(\x04R\vplanVersion\x12>\n" +
 	"\bsettings\x18\x11 \x03(\v2\".twinsurge.v1.Status.SettingsEntryR\bsettings\x12'\n" +
-	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12\x1f\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12\x18\n" +
+	"\acluster\x18% \x01(\tR\acluster\x12\x1f\n" +
 	"\vcompared_ms\x18\x12 \x01(\x03R\n" +
 	"comparedMs\x12)\n" +
 	"\x10differing_ranges\x18\x13 \x03(\rR\x0fdifferingRanges\x12#\n" +

@@ -102,7 +102,11 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 	if min(s.Watermarks.GetEast(), s.Watermarks.GetWest()) > 0 {
 		watermark = span(s.LagMs) + " old" + either(s.Partial, " (partial)", "")
 	}
-	fmt.Fprintf(out, "\n%s, as %s sees it, at cluster version %d\n", strings.ToUpper(s.Region), s.Node, s.ClusterVersion)
+	name := ""
+	if s.Cluster != "" {
+		name = ", in cluster " + s.Cluster
+	}
+	fmt.Fprintf(out, "\n%s, as %s sees it, at cluster version %d%s\n", strings.ToUpper(s.Region), s.Node, s.ClusterVersion, name)
 	fmt.Fprintf(out, "watermark %s, backlog %s, %d of %d ranges served, oldest checkpoint %s, %d identity clashes\n",
 		watermark, size(s.BacklogBytes), operator.Served(s), len(s.Ranges), oldestCheckpoint(s), s.IdentityClashes)
 	if s.Witness != "" {

@@ -65,6 +65,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 	s.serve(conn, admission.Address(r.RemoteAddr), r.Header.Get("Authorization"))
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	Starting func() bool
 	// PeerDial opens connections to other nodes. It may be nil.
 	PeerDial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// PeerGuard wraps the transports to other nodes, to keep out other clusters. It may be nil.
+	PeerGuard func(http.RoundTripper) http.RoundTripper
 	// Credentials secure those connections and the client port, unless nil.
 	Credentials *security.Credentials
 	// Advertise is the node's host name, if it has one. Exposed says that it may

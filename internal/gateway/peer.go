@@ -69,11 +69,11 @@ func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 	fresh.DisableKeepAlives = true
 
 	dial := func(t *http.Transport) relaypbconnect.RelayClient {
-		return relaypbconnect.NewRelayClient(&http.Client{Transport: t}, url,
+		return relaypbconnect.NewRelayClient(g.peerClient(t), url,
 			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxRelayBytes))
 	}
 	p.relay, p.oneOff = dial(p.transport), dial(fresh)
-	p.express = &express.Pool{URL: url, HTTP: &http.Client{Transport: p.transport}, Life: g.life}
+	p.express = &express.Pool{URL: url, HTTP: g.peerClient(p.transport), Life: g.life}
 	p.appends.Gap, p.appends.Max = appendGap, maxSharers
 	p.appends.Call = func(parcels []parcel) ([]struct{}, error) {
 		p.deliver(parcels)
@@ -87,6 +87,13 @@ func (g *Gateway) newPeer(region event.Region, name, addr string) *peer {
 	p.reads.Call = func(qs []query) ([]reading, error) { return p.read("", qs, 0, timing.Silence) }
 	p.quotes.Call = p.quote
 	return p
+}
+
+func (g *Gateway) peerClient(t http.RoundTripper) *http.Client {
+	if g.PeerGuard != nil {
+		t = g.PeerGuard(t)
+	}
+	return &http.Client{Transport: t}
 }
 
 // relayPrefix puts the region in the path, so that a stale or mistaken address

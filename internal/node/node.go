@@ -19,6 +19,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway"
@@ -61,6 +62,7 @@ type node struct {
 	children    children.Meter
 	memory      memoryGauge
 
+	guard       *identity.Guard
 	runtime     *actor.Runtime
 	actors      *Actors
 	mesh        *mesh.Mesh
@@ -113,7 +115,12 @@ func (n *node) run(ctx context.Context) (err error) {
 	return n.serve(ctx)
 }
 
-func (n *node) build() (err error) {
+func (n *node) build() error {
+	name, err := storedName(vfs.Default, n.Dir)
+	if err != nil {
+		return err
+	}
+	n.guard = identity.NewGuard(identity.Badge{Node: n.Name, Region: n.Region, Cluster: name}, n.logger)
 	start := betweenSends(time.Now())
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.FS = n.faults.FS(vfs.Default)
@@ -125,11 +132,12 @@ func (n *node) build() (err error) {
 	n.Busy = n.busy(cores.NewMeter(n.cores.All()))
 	n.actors = Assemble(&n.Core, n.spawn)
 	self := n.member(n.credentials.Scheme())
-	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial,
+	n.mesh = mesh.New(mesh.Config{Region: n.Region, Node: n.Name, Settings: n.Cluster.Fingerprint(), Dial: n.dial, Guard: n.guard,
 		PeerAddr: self.PeerAddr, WANAddr: self.WANAddr,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Starting: n.actors.State.Starting, PeerDial: n.dial,
+		PeerGuard:   n.guard.Transport,
 		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Memory: func() int64 { return n.memory.read().Limit },
 		Logger: n.logger,
 		Metrics: metrics.NewRegistry(metrics.Node{Region: n.Region, Name: n.Name, Ranges: n.Cluster.Ranges, Clock: n.clock, Report: n.report,
@@ -145,6 +153,7 @@ func (n *node) build() (err error) {
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: timing.Idle}},
 		Logger:     n.logger, Report: n.report, OnView: n.setView,
+		Guard: n.guard, StoreName: func(name identity.Name) error { return storeName(vfs.Default, n.Dir, name) },
 		MarkVersion: func(v format.Version) error { return raiseVersion(vfs.Default, n.Dir, v) },
 	})
 	return err
@@ -190,12 +199,8 @@ func (n *node) serve(ctx context.Context) error {
 		clients.Close()
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.Handle(mesh.Path, n.mesh)
-	n.gateway.MountPeer(mux)
-	n.coordinator.Mount(mux)
 	clientServer := n.gateway.Server()
-	peerServer := &http.Server{Handler: security.NoBrowsers(mux), ConnState: admission.BoundHandshakes(), ReadHeaderTimeout: timing.SlowCall,
+	peerServer := &http.Server{Handler: security.NoBrowsers(n.peerHandler()), ConnState: admission.BoundHandshakes(), ReadHeaderTimeout: timing.SlowCall,
 		TLSConfig: n.credentials.ForPeers(), ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)}
 
 	if n.fixed {
@@ -295,6 +300,9 @@ func (n *node) History(s event.Shard) watch.History { return n.actors.Shards[s].
 // ready is strict, so that a rolling restart that waits for it never takes a
 // second replica down before the first has its vote back.
 func (n *node) ready() error {
+	if reason := n.coordinator.Apart(); reason != "" {
+		return errors.New("this node takes no part: " + reason)
+	}
 	view := n.view.Load()
 	if view == nil {
 		return errors.New("waiting for the region's first plan")

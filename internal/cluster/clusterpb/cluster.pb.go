@@ -271,8 +271,10 @@ type HelloRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Set if the sender is the planner.
-	Planner       *Planner `protobuf:"bytes,2,opt,name=planner,proto3" json:"planner,omitempty"`
-	HasPlan       bool     `protobuf:"varint,3,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
+	Planner *Planner `protobuf:"bytes,2,opt,name=planner,proto3" json:"planner,omitempty"`
+	HasPlan bool     `protobuf:"varint,3,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
+	// The members that its plan has at the address called.
+	Sought        []string `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *HelloRequest) GetHasPlan() bool {
 		return x.HasPlan
 	}
 	return false
+}
+
+func (x *HelloRequest) GetSought() []string {
+	if x != nil {
+		return x.Sought
+	}
+	return nil
 }
 
 type HelloResponse struct {
@@ -882,7 +891,9 @@ type InspectResponse struct {
 	SettledAt uint64        `protobuf:"varint,3,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
 	Problems  []*v1.Problem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
 	// From any node: how the settings of those that it has lately met differ, by their names.
-	Disputes      map[string]string `protobuf:"bytes,5,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Disputes map[string]string `protobuf:"bytes,5,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// From any node: those of other clusters that it has lately refused, in words.
+	Strangers     []string `protobuf:"bytes,6,rep,name=strangers,proto3" json:"strangers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +959,13 @@ func (x *InspectResponse) GetProblems() []*v1.Problem {
 func (x *InspectResponse) GetDisputes() map[string]string {
 	if x != nil {
 		return x.Disputes
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetStrangers() []string {
+	if x != nil {
+		return x.Strangers
 	}
 	return nil
 }
@@ -1607,11 +1625,12 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8e\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa6\x01\n" +
 	"\fHelloRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x124\n" +
 	"\aplanner\x18\x02 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12\x19\n" +
-	"\bhas_plan\x18\x03 \x01(\bR\ahasPlan\"\xe2\x01\n" +
+	"\bhas_plan\x18\x03 \x01(\bR\ahasPlan\x12\x16\n" +
+	"\x06sought\x18\x04 \x03(\tR\x06sought\"\xe2\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
@@ -1657,14 +1676,15 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\xbd\x02\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\xdb\x02\n" +
 	"\x0fInspectResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.twinsurge.cluster.ReportR\areports\x12\x18\n" +
 	"\aplanner\x18\x02 \x01(\tR\aplanner\x12\x1d\n" +
 	"\n" +
 	"settled_at\x18\x03 \x01(\x04R\tsettledAt\x121\n" +
 	"\bproblems\x18\x04 \x03(\v2\x15.twinsurge.v1.ProblemR\bproblems\x12L\n" +
-	"\bdisputes\x18\x05 \x03(\v20.twinsurge.cluster.InspectResponse.DisputesEntryR\bdisputes\x1a;\n" +
+	"\bdisputes\x18\x05 \x03(\v20.twinsurge.cluster.InspectResponse.DisputesEntryR\bdisputes\x12\x1c\n" +
+	"\tstrangers\x18\x06 \x03(\tR\tstrangers\x1a;\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +

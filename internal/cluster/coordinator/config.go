@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
@@ -36,6 +37,10 @@ type Config struct {
 	Insisted    settings.Values
 	Adopted     *Adopt // how the last Run ended, if it did so
 	FixSettings func() error
+
+	// Guard has the cluster's name if the node's directory has. StoreName durably puts it there.
+	Guard     *identity.Guard
+	StoreName func(identity.Name) error
 
 	Join   []string // peer addresses in this region; may include this node's
 	Twin   []string // WAN addresses in the other region
@@ -96,5 +101,6 @@ func (cfg *Config) fillDefaults() error {
 	cfg.PeerClient = cmp.Or(cfg.PeerClient, http.DefaultClient)
 	cfg.PeerScheme = cmp.Or(cfg.PeerScheme, "http")
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.Guard = cmp.Or(cfg.Guard, identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Region: cfg.Region}, cfg.Logger))
 	return nil
 }

@@ -5,17 +5,20 @@
 // few others for it, and if there is none, the best placed of them founds a
 // new etcd (seek.go). Whichever node etcd elects (etcd.go) runs the planner
 // (term.go), and fetches the other region's plan for everyone (twin.go).
+// It does so only among the nodes of its own cluster (identity.go).
 //
 // None of this is on the path of a request. A node starts from the view on its
 // own disk, and goes on with it for as long as it hears of no other.
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
@@ -37,6 +41,10 @@ type Coordinator struct {
 	log  *slog.Logger
 	self *pb.Sender
 	boot uint64
+
+	guard   *identity.Guard
+	peers   *http.Client // goes through the guard
+	showing sync.Mutex   // see showPlans
 
 	local, twin *planCache
 	viewChanged signal
@@ -59,6 +67,8 @@ type Coordinator struct {
 	twinCaller string             // the WAN address of the twin's planner, until passed on
 	unfitUntil time.Time          // etcd would not start here: let another node try
 	waitingFor string             // why there is no planner
+
+	apartBecause string // see awaitKin
 }
 
 // New reads the cached view, if there is one. It starts nothing.
@@ -69,9 +79,10 @@ func New(cfg Config) (*Coordinator, error) {
 	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]caller{},
 		disputes: map[string]dispute{}, ending: make(chan error, 1),
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
+	c.guard, c.peers = cfg.Guard, &http.Client{Transport: cfg.Guard.Transport(cmp.Or(cfg.PeerClient.Transport, http.DefaultTransport))}
 	c.fixed.Store(cfg.FixSettings == nil)
-	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
-	c.twin = &planCache{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
+	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged, refounded: c.showPlans}
+	c.twin = &planCache{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged, refounded: c.showPlans}
 	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -84,6 +95,9 @@ func New(cfg Config) (*Coordinator, error) {
 // Run takes part in the region until ctx ends, and then returns nil. It returns
 // an error sooner if the node is removed, is refused when it first joins, or must Adopt settings.
 func (c *Coordinator) Run(ctx context.Context) error {
+	if c.awaitKin(ctx); ctx.Err() != nil {
+		return nil
+	}
 	// The first report must name the cached plan: a node with none is a newcomer.
 	select {
 	case <-c.viewChanged:
@@ -95,6 +109,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.keepDelivering(ctx) })
 	group.Go(func() error { return c.keepSyncing(ctx) })
+	group.Go(func() error { return c.keepName(ctx) })
 	group.Go(func() error {
 		select {
 		case err := <-c.ending:

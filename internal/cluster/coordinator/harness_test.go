@@ -17,6 +17,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -32,6 +33,8 @@ type testRegion struct {
 	nodes   []*testNode
 	tweak   func(*Config)
 	sides   sync.Map // by peer address; nodes on different sides can't call each other
+
+	unpaired atomic.Bool // its logs are refused by the twin's
 }
 
 type testNode struct {
@@ -40,7 +43,8 @@ type testNode struct {
 	name, dir, addr, etcd string
 	join                  []string
 	view                  atomic.Pointer[plan.View]
-	calls                 atomic.Int64 // served
+	calls                 atomic.Int64  // served
+	stored                atomic.Uint64 // the cluster's name, as its directory has it
 	stop                  func()
 	exited                chan error
 }
@@ -108,6 +112,11 @@ func (n *testNode) config() Config {
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: dial}},
 		Logger:     slog.New(slog.NewTextHandler(n.r.t.Output(), nil)).With("node", n.name)}
 	n.r.tweak(&cfg)
+	cfg.Guard = identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Region: cfg.Region, Cluster: identity.Name(n.stored.Load())}, cfg.Logger)
+	cfg.StoreName = func(name identity.Name) error {
+		n.stored.Store(uint64(name))
+		return nil
+	}
 	return cfg
 }
 
@@ -157,6 +166,7 @@ func stop(nodes ...*testNode) {
 }
 
 func (n *testNode) wipe() {
+	n.stored.Store(0)
 	if err := os.RemoveAll(n.dir); err != nil {
 		n.r.t.Fatal(err)
 	}
@@ -184,9 +194,13 @@ func (n *testNode) sample() (node *apiv1.NodeStatus, shards []*apiv1.ShardStatus
 	if v == nil {
 		return nil, nil, nil
 	}
+	pairing := "paired"
+	if n.r != nil && n.r.unpaired.Load() {
+		pairing = "refused"
+	}
 	for i, s := range v.Local.Shards {
 		if leader := firstUp(v.Local, s.Nodes); leader == n.name {
-			shards = append(shards, &apiv1.ShardStatus{Shard: uint32(i), Role: "leader", Voters: s.Nodes, ClosedMs: now, TwinClosedMs: now, Pairing: "paired"})
+			shards = append(shards, &apiv1.ShardStatus{Shard: uint32(i), Role: "leader", Voters: s.Nodes, ClosedMs: now, TwinClosedMs: now, Pairing: pairing})
 		}
 	}
 	for i, g := range v.Local.Ranges {

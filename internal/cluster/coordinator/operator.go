@@ -25,7 +25,11 @@ func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
 	local := c.local.latest()
 	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
 		Settings: c.cfg.Cluster.Values(), Disputes: map[string]string{}}
+	if facts.ApartBecause = c.Apart(); facts.ApartBecause != "" { // its plan may be that of another cluster, which is running
+		local, facts.Plan = edition{}, nil
+	}
 	for _, reply := range c.inspectRegion(ctx, local) {
+		facts.Strangers = append(facts.Strangers, reply.GetStrangers()...)
 		for _, r := range reply.GetReports() {
 			facts.Reports[r.GetMember().GetName()] = r
 		}
@@ -37,7 +41,7 @@ func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
 	c.mu.Lock()
 	facts.NoPlannerBecause = c.waitingFor
 	c.mu.Unlock()
-	facts.Now = time.Now()
+	facts.Now, facts.Cluster = time.Now(), c.guard.Badge().Cluster.String()
 	return health.Assess(facts), ctx.Err()
 }
 

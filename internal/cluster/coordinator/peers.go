@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -25,7 +27,7 @@ const (
 var options = connect.WithOptions(connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompressMinBytes(maxMessageBytes))
 
 func (c *Coordinator) peer(addr string) clusterpbconnect.CoordinatorClient {
-	return clusterpbconnect.NewCoordinatorClient(c.cfg.PeerClient, c.cfg.PeerScheme+"://"+addr, options)
+	return clusterpbconnect.NewCoordinatorClient(c.peers, c.cfg.PeerScheme+"://"+addr, options)
 }
 
 func call[Request, Response any](ctx context.Context, timeout time.Duration,
@@ -71,8 +73,9 @@ type answer struct {
 
 // hello greets nodes, as the planner if that is not nil. The answers are in order of address.
 func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner, enough func(answer) bool) []answer {
-	request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: c.local.latest().plan != nil}
+	local := c.local.latest()
 	answers := gather(ctx, addrs, func(ctx context.Context, addr string) answer {
+		request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: local.plan != nil, Sought: local.namesAt(addr)}
 		reply, err := call(ctx, timing.Silence, c.peer(addr).Hello, request)
 		if refused(err) {
 			c.compare(ctx, addr)
@@ -89,7 +92,9 @@ func (a answer) fromPlanner() bool { return a.GetPlanner() != nil && a.Planner.N
 func (a answer) refusedByRegion() bool { return connect.CodeOf(a.err) == connect.CodePermissionDenied }
 
 func (a answer) describeFailure() string {
-	if refused(a.err) {
+	if stranger, ok := errors.AsType[*identity.StrangerError](a.err); ok {
+		return fmt.Sprintf("%s (%v)", a.addr, stranger)
+	} else if refused(a.err) {
 		return fmt.Sprintf("%s (%v)", a.addr, a.err)
 	}
 	return a.addr

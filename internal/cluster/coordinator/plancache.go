@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -36,6 +37,15 @@ func (e edition) member(name string) (plan.Member, bool) {
 	return e.plan.Member(name)
 }
 
+func (e edition) namesAt(addr string) (names []string) {
+	for _, m := range e.members() {
+		if m.PeerAddr == addr {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // since returns the delta from base, which may be the zero edition.
 func (e edition) since(base edition) *pb.Delta {
 	from := base.plan
@@ -53,6 +63,8 @@ type planCache struct {
 	// supersedes says whether a plan with stamp a should replace one with b.
 	supersedes func(a, b *pb.Stamp) bool
 	changed    signal
+	refounded  func() // if not nil, called under the lock when lineage has changed
+	lineage    atomic.Uint64
 
 	mu       sync.Mutex
 	editions []edition               // the latest first
@@ -84,6 +96,9 @@ func (s *planCache) put(e edition) {
 	}
 	s.editions = slices.Insert(s.editions[:min(len(s.editions), plansCached-1)], 0, e)
 	s.deltas = map[*pb.Stamp]*pb.Delta{}
+	if lineage := e.stamp.GetLineage(); s.lineage.Swap(lineage) != lineage && s.refounded != nil {
+		s.refounded()
+	}
 	s.changed.raise()
 }
 

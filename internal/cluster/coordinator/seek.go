@@ -33,6 +33,7 @@ const (
 type seeker struct {
 	*Coordinator
 	since  time.Time // when a planner last answered, or a generation was founded
+	asked  time.Time // when the seeds were last asked where they belong
 	senior string    // the address of a node that outranked this one
 }
 
@@ -45,6 +46,10 @@ func (s *seeker) seek(ctx context.Context) error {
 	if t := s.term.Load(); t != nil {
 		s.consider(t.planner)
 		return nil
+	}
+	if s.guard.Badge().Blank() && time.Since(s.asked) > timing.Failover { // they may have started since, or been mended
+		s.awaitKin(ctx)
+		s.asked = time.Now()
 	}
 	local := s.local.latest()
 	var answers []answer

@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -22,7 +23,10 @@ var errNoPlan = errors.New("the region has no plan yet")
 
 // Mount adds the coordinator's service to the node's peer port.
 func (c *Coordinator) Mount(mux *http.ServeMux) {
-	mux.Handle(clusterpbconnect.NewCoordinatorHandler(service{c}, options))
+	path, current := clusterpbconnect.NewCoordinatorHandler(service{c}, options)
+	_, older := clusterpbconnect.NewCoordinatorHandler(outdated{c: c}, options)
+	mux.Handle(path, c.guard.Handler(current, older))
+	mux.Handle(badgePath, c.guard.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), nil))
 }
 
 type service struct{ c *Coordinator }
@@ -60,7 +64,11 @@ func (s service) Hello(_ context.Context, r *connect.Request[pb.HelloRequest]) (
 		return nil, err
 	}
 	s.c.noteCaller(r.Msg.From, r.Msg.HasPlan)
-	s.c.consider(r.Msg.Planner)
+	// A node whose seeds have told it nothing may only have been given the address of another cluster's dead one.
+	mistaken := r.Msg.HasPlan && s.c.guard.Undecided() && !identity.BadgeIn(r.Header()).Outdated() && !slices.Contains(r.Msg.Sought, s.c.self.Name)
+	if !mistaken && s.c.Apart() == "" {
+		s.c.consider(r.Msg.Planner)
+	}
 	return connect.NewResponse(s.c.introduce()), nil
 }
 
@@ -71,7 +79,7 @@ func (c *Coordinator) introduce() *pb.HelloResponse {
 		Coordinator: self.Coordinator, RunsEtcd: c.etcdRole.Load().taken()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil)
+	h.Unfit = c.stopping.Load() || c.apartBecause != "" || time.Now().Before(c.unfitUntil)
 	if t := c.term.Load(); t != nil {
 		h.Planner = t.planner
 	} else if c.inTouch && c.planner.Name != c.self.Name {
@@ -130,7 +138,7 @@ func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest
 }
 
 func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
-	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes()}, c.term.Load()
+	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers()}, c.term.Load()
 	if t != nil && all {
 		for _, r := range t.census.fresh(len(c.local.latest().members())) {
 			reply.Reports = append(reply.Reports, r.Report)
@@ -142,6 +150,10 @@ func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
 		if t.etcdIsShort() {
 			reply.Problems = []*apiv1.Problem{{What: "not every coordinator has joined etcd yet, so the plan has fewer copies than it should",
 				NextStep: "that takes a second or two; if it lasts, see whether the coordinators can reach each other's --etcd-listen"}}
+		}
+		if c.awaitsName() && t.joinedToTwin() {
+			reply.Problems = append(reply.Problems, &apiv1.Problem{What: "the cluster has no name yet, by which to tell its nodes from another's",
+				NextStep: "that takes a second or two, once every node of both regions is up"})
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()

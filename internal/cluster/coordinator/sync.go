@@ -19,7 +19,7 @@ import (
 func (c *Coordinator) keepSyncing(ctx context.Context) error {
 	defer c.vacate(true)
 	c.awaitAgreement(ctx)
-	s := &seeker{Coordinator: c, since: time.Now()}
+	s := &seeker{Coordinator: c, since: time.Now(), asked: time.Now()}
 	for {
 		wait, err := c.reportOrSeek(ctx, s)
 		if err != nil {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -21,7 +24,7 @@ func (t *term) keepFetchingTwin(ctx context.Context) error {
 		}
 		source = t.fetchTwin(ctx, addrs, have)
 		wait := planner.Interval(0)
-		if have.plan == nil || t.c.twin.latest() != have {
+		if have.plan == nil || t.c.twin.latest() != have || source != "" && t.c.awaitsName() {
 			wait = planner.Pace(len(have.members())) // one change is usually followed by more
 		}
 		if !pause(ctx, wait, nil) {
@@ -44,16 +47,22 @@ func (t *term) twinAddrs(have edition) []string {
 func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (source string) {
 	type result struct {
 		*pb.FetchResponse
-		addr string
-		err  error
+		addr  string
+		badge identity.Badge
+		err   error
 	}
 	from := &pb.Sender{Name: t.c.self.Name, Region: t.c.self.Region, Fingerprint: t.c.self.Fingerprint, Addr: t.c.cfg.Self.WANAddr}
 	results := gather(ctx, addrs, func(ctx context.Context, addr string) result {
-		reply, err := call(ctx, timing.Failover, t.c.peer(addr).Fetch, &pb.FetchRequest{From: from, Have: have.stamp, Twin: true})
+		asking, cancel := context.WithTimeout(ctx, timing.Failover)
+		defer cancel()
+		reply, err := t.c.peer(addr).Fetch(asking, connect.NewRequest(&pb.FetchRequest{From: from, Have: have.stamp, Twin: true}))
+		if err == nil {
+			return result{reply.Msg, addr, identity.BadgeIn(reply.Header()), nil}
+		}
 		if refused(err) {
 			t.c.compare(ctx, addr)
 		}
-		return result{reply, addr, err}
+		return result{addr: addr, err: err}
 	}, result.GetCurrent)
 	for _, r := range results {
 		if refused(r.err) {
@@ -63,6 +72,7 @@ func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (sou
 		usable := r.GetCurrent() || have.plan == nil || r.GetDelta().GetResult().GetLineage() == have.plan.Lineage
 		if r.err == nil && usable && t.c.twin.apply(r.Delta) == nil && r.Current {
 			t.note("twin", "", "")
+			t.nameCluster(r.badge)
 			source = r.addr
 		}
 	}

@@ -33,6 +33,10 @@ type Facts struct {
 	Settings     map[string]string
 	Disputes     map[string]string // how the settings of nodes that were lately turned away differ, by their names
 
+	Cluster      string   // its name, if it has one
+	Strangers    []string // the nodes of other clusters that were lately refused, in words
+	ApartBecause string   // why this node takes no part; it then has no Plan
+
 	Planner          string // empty if none answered
 	NoPlannerBecause string
 	SettledAt        uint64           // the version that the planner found settled
@@ -49,7 +53,7 @@ type assessment struct {
 // Assess describes the region. It changes nothing in f.
 func Assess(f Facts) *apiv1.Status {
 	a := &assessment{Facts: f, status: &apiv1.Status{Region: f.Region.String(), Node: f.Node, NowMs: f.Now.UnixMilli(),
-		Watermarks: &apiv1.Watermarks{}, Partial: true, Settings: f.Settings}}
+		Watermarks: &apiv1.Watermarks{}, Partial: true, Settings: f.Settings, Cluster: f.Cluster}}
 	a.listNodes()
 	if f.Plan != nil {
 		a.listShards()

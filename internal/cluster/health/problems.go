@@ -34,6 +34,12 @@ const (
 
 // findProblems puts first what most needs an operator.
 func (a *assessment) findProblems() {
+	if a.ApartBecause != "" {
+		a.add(unavailable, "this node takes no part, and changes nothing: "+a.ApartBecause,
+			"give each node its own data directory, and check --join and --twin; it goes on by itself once most of its seeds agree; see Another cluster in docs/guides/runbook.md")
+		return
+	}
+	a.checkStrangers()
 	a.checkDisputes()
 	if a.Plan == nil {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
@@ -229,6 +235,14 @@ func (a *assessment) checkDisputes() {
 	if names := slices.Sorted(maps.Keys(a.Disputes)); names != nil {
 		a.add(notice, fmt.Sprintf("refused for having other settings: %s (%s)", list(names), a.Disputes[names[0]]),
 			"start the nodes that are wrong without those flags; see Settings in docs/guides/runbook.md")
+	}
+}
+
+// checkStrangers leaves the verdict to what is missing without those nodes.
+func (a *assessment) checkStrangers() {
+	if len(a.Strangers) > 0 {
+		a.add(notice, "a stranger was refused: "+slices.Min(a.Strangers),
+			"give that node its own data directory, or check --join and --twin on both sides; see Another cluster in docs/guides/runbook.md")
 	}
 }
 

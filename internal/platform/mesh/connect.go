@@ -103,10 +103,16 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 	if view := m.view.Load(); view != nil {
 		request.Header.Set(headerVersion, fmt.Sprint((*view).Required()))
 	}
+	if m.Guard != nil {
+		m.Guard.Show(request.Header)
+	}
 	if err := request.Write(conn); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err == nil && m.Guard != nil {
+		err = m.Guard.Check(response.Header)
+	}
 	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
 		return fmt.Errorf("refused: %s", response.Status)
 	}
@@ -132,6 +138,7 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
+	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 	peer := r.Header.Get(headerFrom)
 	defer m.noteCaller(route{region: region, node: peer}, r.Header.Get(headerReplyTo))()
 	for in := newFrameReader(conn); ; {

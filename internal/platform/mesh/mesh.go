@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,11 +37,18 @@ type Config struct {
 	Node              string
 	PeerAddr, WANAddr string // where this node is reached, from its own region and from the other
 	Settings          uint64 // the cluster's fingerprint; peers must share it
+	Guard             Guard  // nil for none
 	Dial              func(ctx context.Context, network, addr string) (net.Conn, error)
 	TLS               *tls.Config // for dialling; nil for none
 	Clock             *clock.Steady
 	Deliver           func(from, to actor.Addr, msg any, size int)
 	Logger            *slog.Logger
+}
+
+// Guard keeps a Mesh from calling another cluster's node. Such callers are for its HTTP server to keep out.
+type Guard interface {
+	Show(request http.Header)
+	Check(answer http.Header) error
 }
 
 // View is what a Mesh needs of a *plan.View.

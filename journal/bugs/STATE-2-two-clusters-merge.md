@@ -1,0 +1,23 @@
+# STATE-2. Two clusters that touched at one address merged
+
+**How it showed.** A node of cluster B came up at the address of a dead node of A. Within seconds the two easts were one region, and A's nodes gave B's counts. Two clusters on one etcd also shared an election.
+
+**Cause.** Peers were checked only for their region and settings. The planner calls on every silent address, and the lower generation gave way, whoever's it was.
+
+**Fix.** A cluster has [a name](../../docs/formats/identity.md). One guard checks it on every request to a peer port and on every answer, so the coordinator, the mesh and the gateway's relay all obey one rule. The keys in a user's etcd carry it too.
+A node on an empty disk goes by its seeds, and with no word from them follows only a planner that calls it by its own name.
+
+The regions are founded apart, and either may be founded again, so neither's lineage can serve as the name. It is given when the logs pair: by the twin if that has one, and otherwise by the east.
+It is a hash of the east's lineage and not a fresh draw, so two planners in a partition can't give two. It is given only at cluster version 3, when no node can go back to a release that shows none.
+
+**Cost.**
+
+- A header on each peer request, and a file in each directory.
+- A new cluster is called healthy only once it is named, which waits for the version to rise.
+- With a user's etcd, the planner is elected again when the keys move: twice at a founding or an upgrade.
+- A release of version 2 on a disk from before a rebuild is refused and waits, where it used to exit.
+
+**What it leaves.** Two clusters that both still have version 2 can't tell each other apart. A copy restored from a backup has its original's name.
+A node on an empty disk, with no seed that has a plan, at the address and under the name of another cluster's dead node, is taken for that node: nothing tells it from one whose disk was replaced.
+
+**Tests.** `TestClustersThatTouchStayApart`, `TestClustersShareTheUsersEtcd`, `TestAClusterThatIsUpgradedInACutGetsOneName`, and those of internal/cluster/identity.
