@@ -1385,6 +1385,18 @@ components:
                     items:
                         $ref: '#/components/schemas/BudgetStatus'
                     description: From the leader only.
+                clocks_ahead_ms:
+                    type: string
+                    description: How far this region's clocks are past the other's. The log goes by the other's. Zero up to 3 s, as are the next two.
+                time_ahead_ms:
+                    type: string
+                    description: How far the log's commit time is past the time of day. It serves nothing until then.
+                twin_ahead_ms:
+                    type: string
+                    description: How far the other region's log is past this one. Its entries wait until then. From the leader only.
+                events_ahead:
+                    type: boolean
+                    description: The log is ahead, and holds events that the other region is not known to have. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object

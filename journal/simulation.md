@@ -134,7 +134,7 @@ and at this size was past the 1,000 a second that a one-core machine has room fo
 - The gateway, the mesh, etcd, the clock filter and the client library. The plan reaches nodes through a stand-in. `twinsurge chaos` runs all of these.
 - Volume. No queue fills, and a seed sends about a thousand events.
 - A region's own reads in a run in which it gave up acknowledged data, other than the last. [The regions must come to agree](overrides.md), and its twin's reads are all checked.
-- Recovery after most of a region's clocks jump, since commit time may be an hour ahead: only answers are checked.
+- Recovery of a region whose time ran far ahead, if its twin's did too or its twin is being rebuilt: only answers are checked.
 
 ## Changes to the checks, read a second time
 

@@ -30,7 +30,7 @@ other, so one that has followed says so in its frames for 30 s. With six nodes a
 
 The simulator beat the median once: a late copy of an old message made two clocks that were wrong at *different* times look like a majority.
 
-**Not covered:** a region that *starts* with most clocks ahead, while cut off from its twin, commits in the future. Counts stay right, but it takes no events until real time catches up.
+**Not covered:** a region that *starts* with most clocks ahead, while cut off from its twin, commits in the future. Counts stay right, but it serves nothing until real time catches up, or it is rebuilt. See [LOG-5](bugs/LOG-5-clocks-ahead-at-start.md).
 
 ## Pull, not push
 

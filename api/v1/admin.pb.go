@@ -700,7 +700,15 @@ type ShardStatus struct {
 	// The log has taken over the other region's zones, and will hand them back by itself.
 	BorrowedZones bool `protobuf:"varint,72,opt,name=borrowed_zones,json=borrowedZones,proto3" json:"borrowed_zones,omitempty"`
 	// From the leader only.
-	Budgets       []*BudgetStatus `protobuf:"bytes,35,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	Budgets []*BudgetStatus `protobuf:"bytes,35,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	// How far this region's clocks are past the other's. The log goes by the other's. Zero up to 3 s, as are the next two.
+	ClocksAheadMs int64 `protobuf:"varint,90,opt,name=clocks_ahead_ms,json=clocksAheadMs,proto3" json:"clocks_ahead_ms,omitempty"`
+	// How far the log's commit time is past the time of day. It serves nothing until then.
+	TimeAheadMs int64 `protobuf:"varint,91,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
+	// How far the other region's log is past this one. Its entries wait until then. From the leader only.
+	TwinAheadMs int64 `protobuf:"varint,92,opt,name=twin_ahead_ms,json=twinAheadMs,proto3" json:"twin_ahead_ms,omitempty"`
+	// The log is ahead, and holds events that the other region is not known to have. From the leader only.
+	EventsAhead   bool `protobuf:"varint,93,opt,name=events_ahead,json=eventsAhead,proto3" json:"events_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1007,34 @@ func (x *ShardStatus) GetBudgets() []*BudgetStatus {
 		return x.Budgets
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetClocksAheadMs() int64 {
+	if x != nil {
+		return x.ClocksAheadMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetTimeAheadMs() int64 {
+	if x != nil {
+		return x.TimeAheadMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetTwinAheadMs() int64 {
+	if x != nil {
+		return x.TwinAheadMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetEventsAhead() bool {
+	if x != nil {
+		return x.EventsAhead
+	}
+	return false
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -2065,8 +2101,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x9f\n" +
-	"\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb2\v\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2111,7 +2146,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\awitness\x18F \x01(\tR\awitness\x12 \n" +
 	"\vunsupported\x18G \x01(\bR\vunsupported\x12%\n" +
 	"\x0eborrowed_zones\x18H \x01(\bR\rborrowedZones\x124\n" +
-	"\abudgets\x18# \x03(\v2\x1a.twinsurge.v1.BudgetStatusR\abudgets\"\xa1\x01\n" +
+	"\abudgets\x18# \x03(\v2\x1a.twinsurge.v1.BudgetStatusR\abudgets\x12&\n" +
+	"\x0fclocks_ahead_ms\x18Z \x01(\x03R\rclocksAheadMs\x12\"\n" +
+	"\rtime_ahead_ms\x18[ \x01(\x03R\vtimeAheadMs\x12\"\n" +
+	"\rtwin_ahead_ms\x18\\ \x01(\x03R\vtwinAheadMs\x12!\n" +
+	"\fevents_ahead\x18] \x01(\bR\veventsAhead\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

@@ -116,16 +116,24 @@ func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refus
 	return dst, nil
 }
 
+// checkAges refuses an event for good only if it is mistimed by every time that it may be.
 func (g *Gateway) checkAges(events []event.Event, now event.Millis) *refusal.Error {
-	oldest, newest := now-millis(g.Cluster.MaxAge), now+millis(g.Cluster.MaxAhead)
 	for i := range events {
-		if t := events[i].Time; t < oldest {
+		switch t := events[i].Time; {
+		case g.timely(t, now):
+		case g.Rivals != nil && slices.ContainsFunc(g.Rivals(), func(rival event.Millis) bool { return g.timely(t, rival) }):
+			return refusal.New(refusal.Unavailable, "events[%d].time_ms: %d is far from now (%d), but this node's clock is in doubt: resend later, or to the other region", i, t, now)
+		case t < now:
 			return mistimed(refusal.TooOld, i, t, g.Cluster.MaxAge, "before", now)
-		} else if t > newest {
+		default:
 			return mistimed(refusal.TooNew, i, t, g.Cluster.MaxAhead, "after", now)
 		}
 	}
 	return nil
+}
+
+func (g *Gateway) timely(t, now event.Millis) bool {
+	return t >= now-millis(g.Cluster.MaxAge) && t <= now+millis(g.Cluster.MaxAhead)
 }
 
 func mistimed(reason refusal.Reason, i int, t event.Millis, limit time.Duration, side string, now event.Millis) *refusal.Error {

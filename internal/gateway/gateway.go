@@ -40,6 +40,8 @@ type Config struct {
 	Pricing apiv1connect.PricingHandler
 	// Ready says why the node can't take events yet, or returns nil.
 	Ready func() error
+	// Rivals returns the times that it may be instead, while Clock is in doubt. It may be nil.
+	Rivals func() []event.Millis
 	// Starting reports whether reads should leave the node to load its first ranges. It may be nil.
 	Starting func() bool
 	// PeerDial opens connections to other nodes. It may be nil.

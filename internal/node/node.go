@@ -136,7 +136,7 @@ func (n *node) build() error {
 		PeerAddr: self.PeerAddr, WANAddr: self.WANAddr,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
-		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Starting: n.actors.State.Starting, PeerDial: n.dial,
+		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Rivals: n.rivalTimes, Starting: n.actors.State.Starting, PeerDial: n.dial,
 		PeerGuard:   n.guard.Transport,
 		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Memory: func() int64 { return n.memory.read().Limit },
 		Logger: n.logger,
@@ -243,6 +243,15 @@ func serveOn(server *http.Server, listener net.Listener) error {
 	return server.Serve(listener)
 }
 
+// rivalTimes adds the logs' time to what the clocks say, since in a large region few nodes hear the twin.
+func (n *node) rivalTimes() []event.Millis {
+	times := n.clock.Rivals()
+	if head, known := n.actors.State.LogTime(); known && n.clock.Now()-head > timing.Replaying {
+		times = append(times, head)
+	}
+	return times
+}
+
 var errStopped = errors.New("asked to stop")
 
 // keepTime adjusts the clock until the node is asked to stop, and then hands its work over.
@@ -314,6 +323,10 @@ func (n *node) ready() error {
 		switch {
 		case s.Role == "joining" || s.Leader == "":
 			return fmt.Errorf("log shard %d is catching up, or has no leader", s.Shard)
+		case s.TimeAheadMs > 0:
+			return fmt.Errorf("the time of log shard %d is %d s ahead of the clocks; see 'twinsurge status'", s.Shard, s.TimeAheadMs/1000)
+		case s.ClocksAheadMs > 0:
+			return fmt.Errorf("the clocks here are %d s ahead of the other region's; see 'twinsurge status'", s.ClocksAheadMs/1000)
 		case s.Pairing != "paired" && s.Pairing != "twin_lost":
 			return fmt.Errorf("log shard %d is not paired with the other region (%s)", s.Shard, s.Pairing)
 		}

@@ -44,6 +44,9 @@ const (
 	Backlog = event.Millis(Failover / time.Millisecond)
 	// Replaying is more than an overload explains, as intake has stopped long before. It comes of a stall or a cut.
 	Replaying = 5 * Partial
+
+	// Ahead is how far a log may be past the time of day. Beyond that a clock is wrong, or has been.
+	Ahead = Partial + Overloaded
 )
 
 // Periods. Each is a multiple of the one before, so that timers share their wake-ups.

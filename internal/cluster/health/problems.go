@@ -44,6 +44,7 @@ func (a *assessment) findProblems() {
 	if a.Plan == nil {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
 	} else {
+		a.checkClocks()
 		a.checkLogs()
 		a.checkRebuild()
 		a.checkPairing()
@@ -115,7 +116,9 @@ func (a *assessment) checkLogs() {
 		a.add(degraded, fmt.Sprintf("%s: %s has no room for the backlog from %s, so reads stay partial", named, full[0].Node, a.Region.Twin()),
 			fmt.Sprintf("grow this region's disks by three times the backlog that %s reports, in all; waiting won't help, as logs are trimmed only once all of it is merged", a.Region.Twin()))
 	}
-	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Refusing != "" && s.Pairing == "paired" }); refusing != nil {
+	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool {
+		return s.Refusing != "" && s.Pairing == "paired" && s.TimeAheadMs == 0
+	}); refusing != nil {
 		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/guides/runbook.md")
 	}
 	if short, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.Voters) < len(a.Plan.Shards[s.Shard].Nodes) }); short != nil {
@@ -209,8 +212,8 @@ func (a *assessment) checkLag() {
 	behind := func(s *apiv1.ShardStatus, ms int64) bool {
 		return led(s) && ms > 0 && a.age(s.Node, ms) >= partialAfterMs
 	}
-	cut, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.TwinClosedMs) })
-	stuck, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.ClosedMs) })
+	cut, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.TwinClosedMs) && s.TwinAheadMs == 0 })
+	stuck, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.ClosedMs) && s.ClocksAheadMs == 0 })
 	switch twin := a.Region.Twin(); {
 	case stuck != nil:
 		a.add(degraded, named+": commits have stalled, which holds the watermark back", "look at the disk, load and clock of "+stuck[0].Node)

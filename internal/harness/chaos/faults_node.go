@@ -173,6 +173,30 @@ func (n *nemesis) regionClockJump() (func() error, error) {
 	return n.jumpClocks(n.nodesOf(n.region)...)
 }
 
+// wrongClockStart has some or all of a region's nodes start with a wrong time of day, which gets past their filter
+// for jumps. The clocks are put right as they run. It keeps the link up: in a cut, the way out is a rebuild.
+func (n *nemesis) wrongClockStart() (func() error, error) {
+	n.say("  in %s", n.region)
+	nodes := n.nodesOf(n.region)
+	start, err := n.cutPower(nodes...)
+	nodes = nodes[:1+n.fork().IntN(len(nodes))]
+	offset := []time.Duration{-time.Hour, 10 * time.Minute, 8 * time.Hour}[n.random.IntN(3)]
+	n.say("  %d of them by %v", len(nodes), offset)
+	n.declare(func(c *record.Conditions) { c.ClockOff = true })
+	set := func(offset time.Duration) (err error) {
+		for _, node := range nodes {
+			err = errors.Join(err, control(node).Update(func(f *faults.Faults) { f.ClockOffset = offset }))
+		}
+		return err
+	}
+	err = errors.Join(err, set(offset), start())
+	for _, node := range nodes {
+		err = errors.Join(err, afflict(node, faults.ClockRead, func(*faults.Faults) {}))
+	}
+	n.hold += 8 * time.Second // for the logs to open
+	return func() error { return set(0) }, err
+}
+
 func (n *nemesis) jumpClocks(nodes ...local.Node) (undo func() error, err error) {
 	offset := []time.Duration{-time.Hour, time.Hour}[n.random.IntN(2)]
 	n.say("  by %v", offset)

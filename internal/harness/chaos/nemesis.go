@@ -73,6 +73,7 @@ var kinds = map[string]kind{
 	"full_etcd":         {start: (*nemesis).fullEtcd, stage: 8, solo: true},
 	"damaged_etcd":      {start: (*nemesis).damagedEtcd, stage: 8, solo: true},
 	"region_clock_jump": {start: (*nemesis).regionClockJump, stage: 8, solo: true},
+	"wrong_clock_start": {start: (*nemesis).wrongClockStart, stage: 8, claims: theLink, solo: true},
 	"region_power_loss": {start: (*nemesis).regionPowerLoss, stage: 8, solo: true},
 	"takeover":          {start: (*nemesis).takeover, stage: 8, claims: theLink | theNetwork, solo: true},
 	"region_loss":       {start: (*nemesis).regionLoss, stage: 8, claims: goodCopies | theLink, solo: true},

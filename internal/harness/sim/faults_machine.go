@@ -100,8 +100,7 @@ func jumpClock(g *region, _ time.Duration) func() {
 	return func() { n.ClockError -= by }
 }
 
-// jumpManyClocks may carry commit time an hour ahead, and the logs then refuse
-// events until the clocks get there. So only right answers are owed after it.
+// jumpManyClocks may carry commit time an hour ahead, if the twin isn't there to contradict it. See attendClocks.
 func jumpManyClocks(g *region, _ time.Duration) func() {
 	r, nodes := g.run, g.present()
 	by := world.Pick(r.World, -time.Hour, -90*time.Second, 90*time.Second, time.Hour)

@@ -43,6 +43,7 @@ func (r *run) attend() {
 			g.alone = slices.ContainsFunc(g.bad.shards(), func(s *apiv1.ShardStatus) bool { return slices.Equal(s.Voters, []string{g.bad.Name}) })
 		}
 		g.attendRebuild()
+		g.attendClocks()
 		if lost {
 			r.Reached["lost entries given up"] = 1
 		}
@@ -278,7 +279,16 @@ func loseRegion(g *region, d time.Duration) func() {
 		return nil
 	}
 	r.ledger.LoseRegion(g.id, r.Elapsed())
-	if r.shape.wildClocks {
+	g.wipe()
+	if r.Chance(0.5) {
+		return takeOver(g, d)
+	}
+	return losePowerEverywhere(g, d)
+}
+
+// wipe stops the region's nodes, and empties their disks.
+func (g *region) wipe() {
+	if r := g.run; r.shape.wildClocks {
 		r.ledger.LoseFutureWatermarks(g.id, r.Elapsed(), r.Now())
 	}
 	for _, n := range g.nodes {
@@ -287,8 +297,4 @@ func loseRegion(g *region, d time.Duration) func() {
 	}
 	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
 	g.incarnation++
-	if r.Chance(0.5) {
-		return takeOver(g, d)
-	}
-	return losePowerEverywhere(g, d)
 }

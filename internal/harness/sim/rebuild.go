@@ -52,7 +52,7 @@ func (g *region) attendRebuild() {
 		r.Reached["a log has forgotten only prices"] = 1
 	}
 	if len(status.GetDifferingRanges()) > 0 || forgetful || lacksPrices {
-		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited && !r.shape.wildClocks {
+		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited {
 			r.fail(fmt.Errorf("false alarm: the %v says that the regions differ: %v", g.id, status.Shards))
 		}
 	}
@@ -75,6 +75,28 @@ func (g *region) attendRebuild() {
 	case g.forfeited || g.startedOver:
 		g.startOver()
 	}
+}
+
+// attendClocks follows the runbook for a region whose time ran too far ahead to wait for, once the clocks are right.
+// That takes a sound twin. Without one there is no way out, and only right answers are owed: see TestBothRegionsThatRanAheadServeAgain.
+func (g *region) attendClocks() {
+	r, twin := g.run, g.twin()
+	wrong := func(n *server) bool { return n.ClockError.Abs() > r.shape.skew }
+	if g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
+		return
+	}
+	if twin.aheadBy() > 0 || !twin.established || r.storm.takingOver {
+		r.outOfTime, r.Reached["no sound twin for a region that ran ahead"] = true, 1
+	} else if twin.leader() != nil {
+		r.strike(fault{"wipe after wrong clocks", loseRegion}, g, time.Second)
+	}
+}
+
+func (g *region) aheadBy() (most time.Duration) {
+	for _, s := range g.shards() {
+		most = max(most, time.Duration(s.TimeAheadMs)*ms)
+	}
+	return most
 }
 
 func (g *region) startOver() {

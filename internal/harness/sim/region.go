@@ -149,7 +149,7 @@ func (g *region) unhealthy() error {
 			led++
 		}
 		if s.Role == "joining" || len(s.Voters) != len(wish.Nodes) || !slices.Contains(wish.Nodes, s.Node) ||
-			s.Pairing != "paired" || s.Refusing != "" || s.PricingMuted {
+			s.Pairing != "paired" || s.Refusing != "" || s.PricingMuted || s.TimeAheadMs+s.ClocksAheadMs+s.TwinAheadMs > 0 {
 			problems = append(problems, fmt.Errorf("a log replica is unwell: %v", s))
 		}
 	}

@@ -44,6 +44,7 @@ type run struct {
 	prices    *audit.Prices
 	clients   clients
 	storm     storm
+	outOfTime bool // see attendClocks
 	err       error
 }
 
@@ -155,6 +156,9 @@ func (r *run) unhealthy() error {
 
 func (r *run) settle() {
 	r.await(func() error {
+		if r.outOfTime {
+			return nil
+		}
 		if r.storm.unfinished > 0 || r.storm.takingOver {
 			return errors.Join(errors.New("an operator's command never finished"), r.unhealthy())
 		}
@@ -163,11 +167,9 @@ func (r *run) settle() {
 }
 
 func (r *run) converge() {
-	if r.shape.wildClocks {
-		r.pass(10 * time.Second)
+	if r.settle(); r.outOfTime {
 		return
 	}
-	r.settle()
 	r.clients.closing = true
 	r.await(r.unanswered)
 	// An attempt that was never answered may have been stored up to now.
@@ -188,7 +190,7 @@ func (r *run) audit() {
 			r.ledger.ExcuseReads(g.id)
 		}
 	}
-	if r.err == nil && !r.shape.wildClocks {
+	if r.err == nil && !r.outOfTime {
 		r.fail(r.compareReplicas())
 	}
 	reads, exact, err := r.ledger.Check()

@@ -74,7 +74,7 @@ func (r *run) rage() {
 		r.pass(r.shape.longCut)
 	}
 	r.blow(r.shape.stormFor)
-	if r.shape.again && !r.shape.wildClocks {
+	if r.shape.again {
 		r.mend()
 		r.settle()
 		r.blow(r.shape.stormFor / 2)

@@ -60,6 +60,8 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "this region is still %s with the other; resend, or send there", l.opening())
 	case l.draining():
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
+	case l.aheadBy() > 0:
+		return refusal.New(refusal.Unavailable, "the log's time is ahead of the clocks; send to the other region, and see 'twinsurge status'")
 	case l.group.DiskLow():
 		return refusal.New(refusal.DiskFull, "the log's disks are nearly full; resend later, or to the other region")
 	}

@@ -192,7 +192,7 @@ func (l *leader) tick() {
 // for the rest. Entries are CommitEvery apart on average, but one may be early:
 // a sender that just missed the beat has already waited once.
 func (l *leader) commitSoon() {
-	if l.timed || !l.mayAccept() || !l.canPropose() || l.mayCommitBehindTwin() {
+	if l.timed || !l.mayAccept() || !l.canPropose() || l.mayCommitBehindTwin() || l.awaitsTwinTime() {
 		return
 	}
 	l.timed = true
@@ -233,12 +233,12 @@ func (l *leader) begin() *proposal {
 
 // commit proposes an ordinary entry, if the log has room for one.
 func (l *leader) commit() {
-	if !l.canPropose() || l.mayCommitBehindTwin() {
+	if !l.canPropose() || l.mayCommitBehindTwin() || l.awaitsTwinTime() {
 		return
 	}
 	p, now := l.begin(), l.env.Uptime()
 	// Past what the twin has merged of this log too, which after a rebuild or an override was another's.
-	p.Closed = int64(max(l.group.Time(), l.tip.closed+1, l.tip.twinSaw+1, l.twinHas+1))
+	p.Closed = int64(max(l.now(), l.tip.closed+1, l.tip.twinSaw+1, l.twinHas+1))
 	merged := l.ledger.merged
 	if err := l.merge(p, now-l.lastAt); err != nil {
 		l.group.Stop(err)
@@ -318,7 +318,7 @@ func (l *leader) committed(c quorum.Committed) error {
 	}
 	for _, session := range notify {
 		node, grant := l.ledger.ownership.Grant(session)
-		grant.Stamp, grant.Muted = p.Closed, !p.Pricing
+		grant.Stamp, grant.Muted = p.Closed, !p.Pricing || l.aheadBy() > 0
 		l.shorten(grant)
 		l.env.Send(l.env.Self().Sibling(actor.Lease, 0).At(node), grant)
 	}

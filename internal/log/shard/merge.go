@@ -82,6 +82,9 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		l.pace = l.received
 	}
 	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry && !l.noRoomToMerge(); {
+		if event.Millis(l.queue[0].Closed-p.Closed) > timing.Ahead {
+			break // its time would stay in this region, and come back in every rebuild of the twin
+		}
 		live := event.Millis(l.queue[0].Closed) <= l.pace
 		if !live && !l.backlog.allows() {
 			break

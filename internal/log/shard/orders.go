@@ -51,6 +51,9 @@ func (l *leader) objection(msg *shardpb.Order) string {
 			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
 		}
 	case *shardpb.Order_RebuildTwin:
+		if l.aheadBy() > 0 {
+			return "this region's time is ahead of the clocks, and the other would inherit that; see 'twinsurge status'"
+		}
 		if l.theirs == nil || l.env.Uptime()-l.heardAt > 3*timing.LinkSilence {
 			return "the other region can't be reached; start its nodes on empty disks first"
 		}

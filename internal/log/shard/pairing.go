@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A log draws an incarnation when it starts from nothing, and takes no events
@@ -190,7 +191,7 @@ func (l *leader) commitSeed() {
 
 func (l *leader) commitShadow() {
 	const levelWithin = 1000
-	for l.reconciler.beginStep(); len(l.queue) > 0 && l.canPropose(); {
+	for l.reconciler.beginStep(); len(l.queue) > 0 && l.canPropose() && event.Millis(l.queue[0].Closed) <= l.now()+timing.Ahead; {
 		if ready, err := l.prepareNext(); err != nil {
 			l.group.Stop(err)
 			return
@@ -202,7 +203,7 @@ func (l *leader) commitShadow() {
 		l.mergeEntry(p, theirs)
 		l.propose(p)
 	}
-	if int64(l.tip.checkpointed) >= l.tip.pairing.ShadowFrom && l.tip.closed > l.group.Time()-levelWithin && l.canPropose() {
+	if int64(l.tip.checkpointed) >= l.tip.pairing.ShadowFrom && l.tip.closed > l.now()-levelWithin && l.canPropose() {
 		p := l.begin()
 		p.Pairing = proto.CloneOf(l.tip.pairing)
 		p.Pairing.Phase, p.Pairing.ShadowTo = shardpb.Phase_PHASE_OPEN, int64(l.tip.closed)

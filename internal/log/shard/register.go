@@ -35,7 +35,7 @@ func (l *leader) petition(from actor.Addr, order *shardpb.Order) {
 		l.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: objection})
 	} else if len(l.petitions) < most && register.Check(order.GetRegister(), l.Cluster) == nil &&
 		!slices.ContainsFunc(l.petitions, func(p petition) bool { return p.order.Id == order.Id }) {
-		l.petitions = append(l.petitions, petition{from, order, l.group.Time()})
+		l.petitions = append(l.petitions, petition{from, order, l.now()})
 	}
 }
 

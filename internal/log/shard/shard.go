@@ -6,7 +6,7 @@
 // ledger, and shows them to the feed through its History.
 //
 // reconcile.go counts once what both regions took, and steps.go fences prices.
-// support.go deals with the witness.
+// support.go deals with the witness, and time.go with wrong clocks.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
@@ -121,7 +121,8 @@ type replica struct {
 	disk         budget.Room // for this region's events
 	replicasHere int         // of any log, in the plan
 
-	warmups warmups
+	warmups   warmups
+	twinClock twinClock
 
 	// unmuted is true if this process knows that the region has not been wholly
 	// down since it last heard from its twin or the witness. If it has, the twin may have taken
@@ -150,6 +151,8 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 	case *shardpb.Knock:
 		if !msg.Back {
 			s.knockBack(from, msg)
+		} else {
+			s.hearTime(from, msg)
 		}
 		return
 	case *Append:
@@ -211,7 +214,7 @@ func (s *Shard) open() {
 	s.awake = true
 	s.publishStatus()
 	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), warmups: warmups{}}
-	r.ledger.dedupeBlock = s.DedupeBlock
+	r.ledger.dedupeBlock, r.twinClock.readings = s.DedupeBlock, map[string]clockReading{}
 	var err error
 	s.env.Go(func() {
 		var snapshot []byte
@@ -260,6 +263,7 @@ func (s *Shard) tick(r *replica, count int) {
 	if s.replica != r {
 		return
 	}
+	s.watchTwinTime()
 	r.group.Tick()
 	if r.leader != nil {
 		r.leader.tick()

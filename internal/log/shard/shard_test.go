@@ -191,6 +191,7 @@ func TestALargeEntryAfterALeapInTimeIsMergedAtOnce(t *testing.T) {
 	w := newTwins(t, 1)
 	w.Run(5 * time.Second)
 	w.leader(east).tip.closed += millis(10 * time.Minute) // so that the very next entry is the one that leaps
+	w.leader(west).tip.closed += millis(10 * time.Minute) // or it would be from the future there
 	w.send(east, large)
 	w.merged(west, 5*time.Second)
 }

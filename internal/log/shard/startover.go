@@ -47,6 +47,8 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 		return false, "the other region knows a later life of this one; stop all its nodes, and start them on empty disks"
 	case l.env.Uptime() < l.twinDrainsUntil:
 		return false, "the other region is about to be rebuilt too, and only one can be"
+	case l.aheadBy() > 0:
+		return false, "its time is ahead of the clocks, which takes empty disks to cure; see 'twinsurge status' first"
 	case !l.twinMerges() || l.ledger.closed-l.acked > timing.Backlog:
 		return false, "the other region must first catch up with this one; see its status"
 	case len(l.group.Status().Voters) < plan.Copies:

@@ -29,6 +29,7 @@ func (s *Shard) publishStatus() {
 	status.PolicyVersion, status.PolicyConflict = l.register.Policy().Version, l.register.Conflict()
 	status.CapsInForce = uint32(l.register.InForce(l.closed))
 	l.describeFindings(status)
+	s.describeTime(status)
 	status.Pairing = phaseNames[l.pairing.GetPhase()]
 	status.PricingMuted = !s.unmuted && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
 	if group.Voter {

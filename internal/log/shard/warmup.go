@@ -64,6 +64,7 @@ func (s *Shard) sendWarmups() {
 // knockBack answers a warm-up with a warm-up: a replica that has just started is new in both directions.
 func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	answer := &shardpb.Knock{Back: true}
+	s.tellTime(knock, answer)
 	if len(knock.Warmup) > 0 && s.replica != nil {
 		answer.Warmup = s.warmupFor(to.Node, 0)
 	}

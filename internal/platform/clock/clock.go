@@ -40,6 +40,7 @@ type Steady struct {
 	peers      map[string]reading
 	inStep     time.Duration // when most peers last agreed with us; zero if never
 	vouchUntil time.Duration
+	seconded   bool // both regions have told our time at once
 }
 
 type reading struct {
@@ -98,10 +99,15 @@ func (c *Steady) Adjust() {
 	switch step, stood := median-steady, now-c.inStep; {
 	case len(offsets) < 3 || !mostAgree(offsets, median):
 	case agree(steady, median):
-		c.inStep = now
+		c.inStep, c.seconded = now, c.seconded || c.confirmed(steady, wall)
+	case step > 0 && mostAgree(c.offsets(false, wall), steady): // the other region has more clocks, which makes them no better
+		if c.inStep != 0 {
+			c.inStep = now
+		}
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
-	case step > 0 && stood > max(remembered, step/confirmedShare) && c.confirmed(median, wall):
+	// A time that was never seconded may be one that the region's machines started with, and have since put right.
+	case (!c.seconded || step > 0 && stood > max(remembered, step/confirmedShare)) && c.confirmed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
 	}
 	if agree(steady, wall) {
@@ -114,15 +120,33 @@ func (c *Steady) Adjust() {
 // confirmed reports whether both regions tell that time: all remote peers, of which there
 // must be some, and most of the rest. The other region may be a majority by itself.
 func (c *Steady) confirmed(offset, wall time.Duration) bool {
-	some, locals := false, []time.Duration{wall}
+	remotes, differs := c.offsets(true), func(o time.Duration) bool { return !agree(o, offset) }
+	return len(remotes) > 0 && !slices.ContainsFunc(remotes, differs) && mostAgree(c.offsets(false, wall), offset)
+}
+
+// offsets returns those of the remote peers or of the others, with any more, in order.
+func (c *Steady) offsets(remote bool, more ...time.Duration) []time.Duration {
 	for _, r := range c.peers {
-		if !r.remote {
-			locals = append(locals, r.offset)
-		} else if some = true; !agree(r.offset, offset) {
-			return false
+		if r.remote == remote {
+			more = append(more, r.offset)
 		}
 	}
-	return some && mostAgree(locals, offset)
+	slices.Sort(more)
+	return more
+}
+
+// Rivals returns the times that it may be instead of Now: the machine's own, and the
+// middle one of each region's, if they disagree with it. Of a node in step, it is nil.
+func (c *Steady) Rivals() (times []event.Millis) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, steady := c.offsetOf(c.wall()), time.Duration(c.offset.Load())
+	for _, offsets := range [][]time.Duration{{wall}, c.offsets(false, wall), c.offsets(true)} {
+		if len(offsets) > 0 && !agree(offsets[len(offsets)/2], steady) {
+			times = append(times, event.Millis((offsets[len(offsets)/2] + c.uptime()).Milliseconds()))
+		}
+	}
+	return times
 }
 
 func mostAgree(offsets []time.Duration, with time.Duration) bool {

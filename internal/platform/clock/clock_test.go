@@ -102,3 +102,35 @@ func TestAStepOfTheOtherRegionAloneIsNotFollowedSoon(t *testing.T) {
 		b.expect(t, patience-time.Minute, 0)
 	}
 }
+
+func TestARegionThatStartedWrongIsPutRightAtOnce(t *testing.T) {
+	b := newBench([6]time.Duration{time.Hour, time.Hour, time.Hour, time.Hour})
+	b.remotes = 2
+	b.expect(t, time.Second, time.Hour)
+	b.wrong = [6]time.Duration{}
+	b.expect(t, remembered, 0)
+}
+
+func TestALargerRegionDoesNotCarryTheOtherAhead(t *testing.T) {
+	b := newBench([6]time.Duration{0, 0, time.Hour, time.Hour, time.Hour, time.Hour})
+	b.remotes = 4
+	b.expect(t, 2*patience, 0)
+}
+
+func TestRivalsAreTheTimesOfTheMachineAndOfARegion(t *testing.T) {
+	for wrong, rivals := range map[[6]time.Duration]bool{
+		{}:                             false,
+		{1: time.Hour, 5: time.Hour}:   false,
+		{0: time.Hour}:                 true,
+		{1: time.Hour, 2: time.Hour}:   true,
+		{4: -time.Hour, 5: -time.Hour}: true,
+	} {
+		b := newBench([6]time.Duration{})
+		b.remotes = 3
+		b.expect(t, time.Second, 0)
+		b.wrong = wrong
+		if b.expect(t, remembered, 0); (b.Rivals() != nil) != rivals {
+			t.Errorf("with clocks off by %v, the rivals are %v", wrong, b.Rivals())
+		}
+	}
+}

@@ -25,12 +25,18 @@ func (p *Publisher) fitness(id event.Range, r *priced, locked replica.Locked, te
 	}
 	calm := p.tickedAt - max(r.lateAt, p.stalledAt)
 	switch {
-	case span(tenure.Stamp-p.read(id, locked)) > timing.Failover:
+	case span(tenure.Stamp-p.read(id, locked)) > timing.Failover || p.clockAhead(tenure):
 		return lease.Lagging
 	case calm >= recovery || calm >= recovery/2 && tenure.Term != 0:
 		return lease.Steady
 	}
 	return lease.Recovering
+}
+
+// clockAhead reports whether this node's clock is further past the log than a lease explains. It must not date
+// a price then: a cell's dates never go back, so its history would be wrong until that time came.
+func (p *Publisher) clockAhead(tenure lease.Tenure) bool {
+	return tenure.Stamp != 0 && span(p.env.Now()-tenure.Stamp)-(p.env.Uptime()-tenure.StampedAt) > p.Cluster.Lease+span(timing.Ahead)
 }
 
 func span(ms event.Millis) time.Duration { return time.Duration(ms) * time.Millisecond }

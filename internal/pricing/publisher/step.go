@@ -24,6 +24,9 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if books.Book == nil || tenure.Term == 0 || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
 	}
+	if p.clockAhead(tenure) {
+		return
+	}
 	s := &p.step
 	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
 	if books.unready { // whether or not it knows of a cell that waits: a silent one has no ring yet

@@ -66,8 +66,8 @@ type follower interface {
 //
 // Reads never pass through the actor: they take the lock of the one range that
 // they need. A range that has just loaded answers nothing until it is level with
-// the log. From then on it always answers, however far behind it falls, and its
-// watermarks say how far that is.
+// the log. From then on it answers however far behind it falls, and its watermarks
+// say how far that is. It stops only while a log is ahead of the clock.
 type Host struct {
 	env      actor.Env
 	cfg      Config
@@ -87,6 +87,8 @@ type Host struct {
 
 	servedElsewhere []atomic.Bool // by range
 	starting        atomic.Bool
+
+	lastHead, lastHeadAt atomic.Int64 // see LogTime
 
 	ticking  bool
 	warnedAt time.Duration // of being behind
@@ -198,6 +200,8 @@ type sink Host
 func (s *sink) Apply(frame feed.Frame) {
 	h, now, events := (*Host)(s), s.env.Now(), 0
 	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
+	h.lastHead.Store(int64(h.heads[frame.Shard]))
+	h.lastHeadAt.Store(int64(h.env.Uptime()))
 	for _, part := range frame.Parts {
 		events += count(part.Events)
 	}

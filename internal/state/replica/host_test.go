@@ -78,7 +78,11 @@ func TestAWrongClockOnlyDelaysServing(t *testing.T) {
 		if g.start().Run(25 * time.Second); g.host.Ready() {
 			t.Fatalf("skew %v: serving while far behind", skew)
 		}
-		g.ready(10*time.Second + timing.Failover).checkLevel()
+		if skew > 0 {
+			g.ready(10*time.Second + timing.Failover).checkLevel()
+		} else if g.Run(10*time.Second + timing.Failover); g.host.Ready() { // for all that it knows, the log has run ahead
+			t.Fatal("serving a present that is an hour ahead of the clock")
+		}
 		g.Skew = 0
 		g.Run(3 * time.Second)
 		g.checkLevel()

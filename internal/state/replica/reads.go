@@ -5,12 +5,14 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Every exported method in this file may be called from any goroutine.
@@ -39,7 +41,7 @@ func (h *Host) lockServing(id event.Range) *running {
 	if r == nil {
 		return nil
 	}
-	if r.mu.Lock(); !r.serving || r.stopped {
+	if r.mu.Lock(); !r.serving || r.stopped || r.ahead(h.env.Now()) {
 		r.mu.Unlock()
 		return nil
 	}
@@ -105,6 +107,12 @@ func (h *Host) Await(ctx context.Context, id event.Range, min event.Millis) {
 		defer r.mu.Unlock()
 		r.waiters = slices.DeleteFunc(r.waiters, func(other waiter) bool { return other == w })
 	}
+}
+
+// LogTime returns the commit time that a log was last heard to have reached, if that was lately.
+func (h *Host) LogTime() (head event.Millis, known bool) {
+	head = event.Millis(h.lastHead.Load())
+	return head, head != 0 && h.env.Uptime()-time.Duration(h.lastHeadAt.Load()) < timing.Stuck
 }
 
 // Ready reports whether every range that the plan has this node serve is being served,

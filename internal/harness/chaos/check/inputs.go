@@ -55,12 +55,13 @@ func (c *Checker) inputs(got record.Multiplier, v vantage, from, to record.Time)
 		bounds[int64]{least[riderKind] + least[tripKind], most[riderKind] + most[tripKind]}, free}
 }
 
-// checkPublished holds a publication to the time that it names. Once a clock has been
-// wrong a cell's times may stay ahead, since they only rise.
+// checkPublished holds a publication to the time that it names. A holder notices that its clock is wrong
+// only by some seconds, and a cell's times may then stay that far ahead, since they only rise.
 func (c *Checker) checkPublished(call *record.Call, got record.Multiplier, ownWatermark bool) {
+	const unnoticed = 15 * time.Second
 	published := record.FromMS(got.PublishedMS)
 	switch ahead := published.Sub(call.End) - c.setup.ClockSlack; {
-	case ahead > furthestAhead && c.timeline.throughout(0, call.End, clocksRight):
+	case ahead > unnoticed, ahead > furthestAhead && c.timeline.throughout(0, call.End, clocksRight):
 		c.blame(call, PriceRate, "%+v is dated %v ahead", got, ahead)
 	case ahead <= 0 && c.timeline.throughout(published, call.End, clocksRight):
 		c.checkInputs(call, got, ownWatermark && isStream(call))

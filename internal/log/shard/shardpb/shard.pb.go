@@ -1244,7 +1244,12 @@ type Knock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Back  bool                   `protobuf:"varint,1,opt,name=back,proto3" json:"back,omitempty"`
 	// Zeros, to open TCP's windows.
-	Warmup        []byte `protobuf:"bytes,2,opt,name=warmup,proto3" json:"warmup,omitempty"`
+	Warmup []byte `protobuf:"bytes,2,opt,name=warmup,proto3" json:"warmup,omitempty"`
+	// Asks for the time of day. It is the asker's uptime, which the answer repeats.
+	// A release that passes over these two is like a twin that is cut off.
+	AskedAt int64 `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// In an answer, unless the node's clock is behind its log.
+	ClockMs       int64 `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1296,20 @@ func (x *Knock) GetWarmup() []byte {
 		return x.Warmup
 	}
 	return nil
+}
+
+func (x *Knock) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Knock) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 // Ledger is a shard's replicated state, less the dedupe table.
@@ -1868,10 +1887,12 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"3\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"i\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
-	"\x06warmup\x18\x02 \x01(\fR\x06warmup\"\xb2\x04\n" +
+	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
+	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
+	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\"\xb2\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +

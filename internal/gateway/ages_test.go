@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+func TestANodeThatDoubtsItsClockRefusesNoSoundEventForGood(t *testing.T) {
+	later, earlier := testNow+millis(5*time.Minute), testNow-millis(8*time.Hour)
+	w := newWorld(t, func(c *Config) { c.Rivals = func() []event.Millis { return []event.Millis{later, earlier} } })
+	for at, reason := range map[event.Millis]string{later: "unavailable", earlier: "unavailable",
+		later + millis(2*time.Minute): "too_new", earlier + millis(time.Hour): "too_old"} {
+		timed := strings.Replace(goodEvent, "1798761600123", strconv.Itoa(int(at)), 1)
+		_, body := w.nodes[0][1].curl(t, "/v1/events", `{"batches":[{"source":"a","first_seq":0,"events":[`+timed+`]}]}`)
+		if !strings.Contains(string(body), `"`+reason+`"`) {
+			t.Errorf("an event %d ms from now gets %s, not %s", at-testNow, body, reason)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const crowded = event.Cell(0x892a100d2c3ffff + 2<<18)
+
+// withASurge plays a script in calm weather, once the region g has priced a crowd at 5.0.
+func withASurge(t *testing.T, seeds uint64, script func(r *run, g *region)) {
+	scenario(t, seeds, func(s *shape) {
+		s.wildClocks, s.weather, s.cluster.MaxAge, s.sendEvery = true, world.Weather{}, time.Hour, 150*ms
+	}, func(r *run, _, _ *region) {
+		g := r.regions[r.shape.cluster.Home(crowded.Zone())]
+		r.crowd(g, crowded, event.RideRequest)
+		r.pass(15 * time.Second)
+		g.expectPrice(crowded, 50)
+		script(r, g)
+	})
+}
+
+func (g *region) moveClocks(by time.Duration) {
+	for _, n := range g.nodes {
+		n.ClockError += by
+	}
+}
+
+func (g *region) restartWithClocksMoved(by time.Duration) {
+	for _, n := range g.nodes {
+		n.Kill()
+	}
+	g.moveClocks(by)
+	for _, n := range g.nodes {
+		n.start()
+	}
+}
+
+// watchSurge lets d pass, in which no node may give the crowd another price, or one that is dated in the future.
+func (r *run) watchSurge(d time.Duration) {
+	for range d / (50 * ms) {
+		r.pass(50 * ms)
+		for _, n := range r.nodes() {
+			if !n.Running() {
+				continue
+			}
+			if got, err := n.Prices.Multiplier(crowded); err == nil && (got.Value != 50 || got.Published > r.Now()+timing.Ahead) {
+				r.fail(fmt.Errorf("%s gives %+v", n.Name, got))
+			}
+		}
+	}
+}
+
+func (g *region) expectProblem(words string) {
+	problems := g.status().GetProblems()
+	if !slices.ContainsFunc(problems, func(p *apiv1.Problem) bool { return strings.Contains(p.What+": "+p.NextStep, words) }) {
+		g.run.fail(fmt.Errorf("the status of the %v doesn't say %q: %v", g.id, words, problems))
+	}
+}
+
+func (g *region) expectNoReads() {
+	for _, n := range g.nodes {
+		if read, ok := g.run.readCell(n, crowded, g.run.Now().Second()+1); ok {
+			g.run.fail(fmt.Errorf("%s serves: %+v", n.Name, read))
+		}
+	}
+}
+
+func (g *region) expectTimely() {
+	if ahead := g.closed() - g.run.Now(); ahead > timing.Ahead {
+		g.run.fail(fmt.Errorf("the commit time of the %v is %d ms ahead", g.id, ahead))
+	}
+}
+
+func TestALogDoesNotFollowClocksThatItsTwinContradicts(t *testing.T) {
+	for name, move := range map[string]func(*region, time.Duration){
+		"at a start": (*region).restartWithClocksMoved,
+		"running":    (*region).moveClocks,
+		"at a start, with the link a little late": func(g *region, by time.Duration) {
+			g.run.After(timing.Failover-time.Second/2, cutRegions(g, 0))
+			g.restartWithClocksMoved(by)
+		},
+		"creeping": func(g *region, by time.Duration) {
+			for range 100 {
+				g.moveClocks(by / 6000)
+				g.run.pass(100 * ms)
+			}
+			g.moveClocks(by - by/60)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withASurge(t, 2, func(r *run, g *region) {
+				move(g, time.Hour)
+				r.crowd(g, crowded+1<<18, event.RideRequest)
+				r.watchSurge(8 * time.Second)
+				g.expectProblem("ahead of those of")
+				heal := cutRegions(g, 0) // the twin's word stands
+				r.watchSurge(5 * time.Second)
+				heal()
+				g.moveClocks(-time.Hour)
+				r.watchSurge(5 * time.Second)
+				g.expectTimely()
+				g.expectPrice(crowded, 50)
+				if got := g.awaitPrice(crowded + 1<<18); got.Published > r.Now()+timing.Ahead {
+					r.fail(fmt.Errorf("a price is dated by the wrong clocks: %+v", got))
+				}
+			})
+		})
+	}
+}
+
+// A machine with no hardware clock may start at the time when it stopped.
+func TestATwinWhoseClocksAreBehindHoldsNoLogBack(t *testing.T) {
+	withASurge(t, 2, func(r *run, g *region) {
+		twin := g.twin()
+		fresh := func() {
+			if r.pass(10 * time.Second); r.Now()-g.closed() > timing.Partial {
+				r.fail(fmt.Errorf("commit time is %d ms behind", r.Now()-g.closed()))
+			}
+		}
+		for _, n := range twin.nodes {
+			n.Kill()
+		}
+		r.pass(20 * time.Second)
+		twin.restartWithClocksMoved(-20 * time.Second)
+		fresh()
+		twin.moveClocks(-time.Hour)
+		g.restartWithClocksMoved(0)
+		fresh()
+		twin.moveClocks(time.Hour + 20*time.Second)
+	})
+}
+
+// runAhead has g start in a cut with its clocks ahead. The link is back for a while before they are put right.
+func (g *region) runAhead(by time.Duration) {
+	heal := cutRegions(g, 0)
+	g.restartWithClocksMoved(by)
+	g.run.watchSurge(8 * time.Second)
+	heal()
+	g.run.watchSurge(5 * time.Second)
+	g.twin().expectTimely()
+}
+
+// Seed 47822 in short. Nothing that was acknowledged is excused: status has said that the twin has it all.
+func TestARegionThatRanAheadRefusesAndIsCuredByARebuild(t *testing.T) {
+	withASurge(t, 3, func(r *run, g *region) {
+		g.runAhead(8 * time.Hour)
+		g.spared = true
+		g.restartWithClocksMoved(-8 * time.Hour)
+		r.watchSurge(8 * time.Second)
+		g.expectNoReads()
+		sound := g.twin().find(g.twin().plan.Ranges[crowded.Range(r.shape.cluster.Ranges)].Replicas[0])
+		if read, _ := r.readCell(sound, crowded, r.Now().Second()+1); read.Windows[0].Riders < 100 || read.Watermarks[g.id] > r.Now() {
+			r.fail(fmt.Errorf("the twin reads %+v", read))
+		}
+		g.expectProblem("start them on empty disks")
+		g.twin().expectProblem("its events wait")
+		g.wipe()
+		g.spared = false
+		g.restartWithClocksMoved(0)
+		r.expect(time.Minute, r.unhealthy)
+		g.expectTimely()
+	})
+}
+
+// Events that are stamped in the future reach the twin when that time comes.
+func TestARegionThatRanALittleAheadLosesNothingByWaiting(t *testing.T) {
+	withASurge(t, 2, func(r *run, g *region) {
+		g.runAhead(time.Minute)
+		g.moveClocks(-time.Minute)
+		r.watchSurge(5 * time.Second)
+		g.expectNoReads()
+		g.expectProblem("may lose events")
+		r.expect(80*time.Second, r.unhealthy)
+	})
+}
+
+// Nothing is wrong in silence then, but neither region can be rebuilt from the other.
+func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
+	bug := known.Bug(t, "LOG-5")
+	withASurge(t, 1, func(r *run, _ *region) {
+		for _, g := range r.regions {
+			g.restartWithClocksMoved(time.Hour)
+		}
+		r.pass(10 * time.Second)
+		for _, g := range r.regions {
+			g.moveClocks(-time.Hour)
+		}
+		r.watchSurge(20 * time.Second)
+		for _, g := range r.regions {
+			g.expectProblem("ahead of the clocks")
+		}
+		if r.outOfTime {
+			bug.Errorf("neither region serves until the hour has passed")
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Commit time never goes back, so clocks that are behind cost a stall that heals, and clocks that are
+// ahead cost as long as they were ahead by. The group outvotes one of those. Against most of a region's:
+//
+//  1. A log doesn't follow its clocks past the twin's. One that has just started asks before it commits.
+//  2. A log that ran ahead all the same, as it can in a cut, takes no events and lets nobody publish.
+//  3. A log merges no entry from its own future. So the twin stays sound, and a rebuild from it is a cure.
+
+// clockSlack is how far past the twin's clocks ours may be. It covers timing.Skew and the age of an answer.
+const clockSlack = timing.Partial
+
+// twinClock is what a replica knows of the time of day in the other region. Its times are less Uptime.
+type twinClock struct {
+	readings            map[string]clockReading // by node
+	firstAsked, askedAt time.Duration
+	heardAt             time.Duration
+	agreed              event.Millis // our own time when the twin last agreed with it; zero if it never has
+}
+
+type clockReading struct {
+	offset event.Millis
+	at     time.Duration
+}
+
+// twinTime returns a time that most of the twin's clocks have reached. What they said
+// counts for long, so that a link that flaps doesn't let through what they have contradicted.
+func (s *Shard) twinTime() (_ event.Millis, known bool) {
+	offsets := make([]event.Millis, 0, 8)
+	for _, r := range s.twinClock.readings {
+		offsets = append(offsets, r.offset)
+	}
+	if len(offsets) == 0 {
+		return 0, false
+	}
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2] + millis(s.env.Uptime()), true
+}
+
+// now returns the time to commit by. If the twin contradicts our clocks, that is its time,
+// unless we have kept one that it agreed with: then its own clocks may be what is wrong.
+func (s *Shard) now() event.Millis {
+	own := s.group.Time()
+	if twin, known := s.twinTime(); known && own > twin+clockSlack {
+		return min(own, max(twin, s.twinClock.agreed+millis(s.env.Uptime())))
+	}
+	return own
+}
+
+// awaitsTwinTime reports whether the next entry would leap, and the twin has not had its time to object.
+func (l *leader) awaitsTwinTime() bool {
+	c := &l.twinClock
+	return len(c.readings) == 0 && l.env.Uptime()-c.firstAsked < timing.Failover && l.group.Time() > l.tip.closed+clockSlack
+}
+
+// aheadBy returns how far the log is past the time of day in both regions, or zero if it is not far.
+// An old answer of the twin's doesn't vouch for it: those clocks may have been put right since.
+func (s *Shard) aheadBy() event.Millis {
+	now := s.now()
+	if twin, _ := s.twinTime(); s.env.Uptime()-s.twinClock.heardAt < timing.Failover {
+		now = max(now, twin)
+	}
+	return beyondDoubt(s.ledger.closed - now)
+}
+
+func beyondDoubt(lead event.Millis) event.Millis {
+	if lead <= timing.Ahead {
+		return 0
+	}
+	return lead
+}
+
+// watchTwinTime asks the twin's replicas for the time: often while it is unknown or differs from ours.
+func (s *Shard) watchTwinTime() {
+	c, now, own := &s.twinClock, s.env.Uptime(), s.group.Time()
+	maps.DeleteFunc(c.readings, func(_ string, r clockReading) bool { return now-r.at > timing.Lately })
+	twin, known := s.twinTime()
+	if known && own <= twin+clockSlack {
+		c.agreed = own - millis(now)
+	}
+	every := timing.Heartbeat
+	if known && max(own-twin, twin-own) <= clockSlack {
+		every = timing.Housekeeping
+	}
+	if c.askedAt != 0 && now-c.askedAt < every {
+		return
+	}
+	for _, node := range s.twinReplicas() {
+		if c.askedAt == 0 {
+			c.firstAsked = now
+		}
+		c.askedAt = now
+		s.env.Send(s.twinAt(node), &shardpb.Knock{AskedAt: int64(now)})
+	}
+}
+
+// tellTime puts this node's time in the answer to a knock that asks for it. A clock that is behind
+// its own log may have gone back, and has no say: it would keep a sound twin from starting.
+func (s *Shard) tellTime(knock, answer *shardpb.Knock) {
+	if now := s.env.Now(); knock.AskedAt != 0 && s.replica != nil && now >= s.ledger.closed-clockSlack {
+		answer.AskedAt, answer.ClockMs = knock.AskedAt, int64(now)
+	}
+}
+
+// hearTime passes over a slow answer, which would make the twin's clock look behind.
+func (s *Shard) hearTime(from actor.Addr, answer *shardpb.Knock) {
+	now := s.env.Uptime()
+	if took := now - time.Duration(answer.AskedAt); s.replica == nil || answer.ClockMs == 0 || took < 0 || took > timing.Silence {
+		return
+	}
+	readings := s.twinClock.readings
+	s.twinClock.heardAt = now
+	readings[from.Node] = clockReading{event.Millis(answer.ClockMs) - millis(now), now}
+	maps.DeleteFunc(readings, func(_ string, r clockReading) bool { return now-r.at > timing.Gone })
+}
+
+func (s *Shard) describeTime(status *apiv1.ShardStatus) {
+	status.TimeAheadMs = int64(s.aheadBy())
+	status.ClocksAheadMs = int64(beyondDoubt(s.group.Time() - s.now()))
+	if l := s.leader; l != nil {
+		status.TwinAheadMs = int64(beyondDoubt(l.received - max(l.tip.closed, s.now())))
+		status.EventsAhead = status.TimeAheadMs > 0 && l.history.volumeAfter(max(l.acked, l.ledger.twinSaw)).weight > 0
+	}
+}

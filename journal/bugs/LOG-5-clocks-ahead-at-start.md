@@ -1,0 +1,29 @@
+# LOG-5. Seconds of wrong clocks at a start gave wrong prices for hours
+
+**Open** if both regions run ahead, and fixed otherwise.
+
+**How it showed.** A region started with its clocks eight hours ahead, for ten seconds. With every clock right again it priced 300 riders at 1.0, not partial, refused every event and read, and was called healthy.
+Emptying its disks and rebuilding it didn't help. Simulator seed 47822 was a form of it.
+
+**Cause.** Only a running node filtered jumps, so the logs took the wrong time, and commit time can't go back. The ranges' present followed it, where the windows are empty.
+The twin merged any commit time, and a rebuilt log commits past what the twin has, so the wrong time outlived every disk. Status looked only for times that are behind.
+
+**Fix.** `log/shard/time.go` has the rules.
+
+- Every log replica asks the twin's for the time. A log doesn't follow its clocks more than 2 s past the twin's, and one that has just started waits up to 3 s for the answer.
+  A twin whose clock is behind its own log says nothing, and a log that has kept an agreed time goes on by that, so a twin that is behind holds nobody back.
+- A log that is more than 3 s ahead refuses events and mutes its leases, and its ranges serve nothing. A holder whose clock is far past the log's time publishes nothing, since a cell's dates never go back.
+- A log merges no entry from its own future. So the twin stays sound, and is partial as in a cut. Empty disks and a rebuild cure the region, and status says whether that would lose events.
+- A node that started with a wrong time follows at once when both regions agree on another. A region with more nodes no longer carries the other's forward.
+
+To merge the future and wind the twin's position back at the rebuild was rejected: the feed, the boards and the history's cursors all rely on that position only rising.
+
+**Still open.** If both regions run ahead, both refuse and say why, but neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
+Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
+
+**Cost.** Two fields in `Knock`, which an earlier release passes over; one knock between each pair of twin replicas every 5 s, and five a second while they disagree or are cut off. A region that starts in a cut commits up to 3 s later.
+A region or a node whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. A rebuild in place is refused while a log is ahead.
+
+**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRanAheadServeAgain` shows what is open.
+On real processes, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
+The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start`, and holds prices' dates to the clock after it.

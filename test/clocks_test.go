@@ -1,0 +1,89 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/faults"
+)
+
+func (c *cluster) setClocks(region string, offset time.Duration) {
+	c.t.Helper()
+	for _, name := range c.names(region) {
+		must(c.t, faults.Control(c.Node(name).FaultsFile).Update(func(f *faults.Faults) { f.ClockOffset = offset }))
+	}
+}
+
+func (c *cluster) restartWithClocks(region string, offset time.Duration) {
+	c.t.Helper()
+	c.kill(c.names(region)...)
+	c.setClocks(region, offset)
+	c.start(c.names(region)...)
+}
+
+// eastSays waits until each of the east's nodes names a trouble at /readyz and in its status.
+func (c *cluster) eastSays(atReadyz, inStatus string) {
+	c.t.Helper()
+	for _, name := range c.names(east) {
+		eventually(c.t, name+" says "+inStatus, func() error {
+			var s struct {
+				Verdict  string
+				Problems []map[string]string
+			}
+			if err := get(c.Node(name).URL+"/v1/status", &s); err != nil {
+				return err
+			}
+			ready := get(c.Node(name).URL+"/readyz", new(any))
+			return unless(s.Verdict == "unavailable" && strings.Contains(fmt.Sprint(s), inStatus) && strings.Contains(fmt.Sprint(ready), atReadyz), "it says %v, and %v", s, ready)
+		})
+	}
+}
+
+// As after a power cut, with hardware clocks in local time. They are put right as the nodes run.
+func TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin(t *testing.T) {
+	long(t)
+	c, l := newFaultyCluster(t), new(ledger)
+	c.send(l, east, everyday())
+	c.restartWithClocks(east, 8*time.Hour)
+	c.eastSays("ahead of the other region's", "ahead of those of west")
+	if _, err := postEvents(c.any(east), everyday()); err == nil || !worthRetrying(err) {
+		t.Errorf("sound events are answered with %v", err)
+	}
+	c.setClocks(east, 0)
+	c.waitUntilHealthy()
+	c.send(l, east, everyday())
+	c.verify(l)
+}
+
+// This follows "Wrong clocks" in the runbook.
+func TestARegionThatRanAheadInACutIsRebuilt(t *testing.T) {
+	long(t)
+	c, l := newFaultyCluster(t), new(ledger)
+	c.Cut()
+	c.send(l, east, everyday())
+	c.restartWithClocks(east, 8*time.Hour)
+	eventually(t, "the east's logs have run ahead", func() error {
+		var got reading
+		err := get(c.any(east)+"/v1/cells/"+cells[0], &got)
+		return unless(got.Watermarks.East > time.Now().Add(time.Hour).UnixMilli(), "it answers %+v, %v", got, err)
+	})
+	c.Heal()
+	c.restartWithClocks(east, 0)
+	c.eastSays("ahead of the clocks", "start them on empty disks")
+	for _, region := range regions {
+		if err := get(c.any(region)+"/v1/cells/"+cells[0]+"/multiplier", new(multiplier)); err == nil {
+			t.Errorf("the %s gives a multiplier of the east's", region)
+		}
+	}
+	c.send(l, west, everyday())
+
+	c.kill(c.names(east)...)
+	c.wipe(c.names(east)...)
+	c.start(c.names(east)...)
+	c.run("region", "rebuild", east, "--timeout", patience.String())
+	c.waitUntilHealthy()
+	c.send(l, east, everyday())
+	c.verify(l)
+}
