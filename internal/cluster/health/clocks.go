@@ -16,7 +16,7 @@ func (a *assessment) checkClocks() {
 	}
 	if ahead, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.TimeAheadMs > 0 }); ahead != nil {
 		cure := fmt.Sprintf("or, if %s is sound, stop all nodes of %s, start them on empty disks, and run `twinsurge region rebuild %[2]s`", twin, a.Region)
-		if unshared, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.EventsAhead || !led(s) }); unshared != nil {
+		if unshared, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.EventsAhead || s.ClocksAheadMs > 0 || !led(s) }); unshared != nil {
 			cure = fmt.Sprintf("a rebuild would end it sooner, but may lose events that %s has not merged", twin)
 		}
 		a.add(unavailable, fmt.Sprintf("%s: the log's time is %v ahead of the clocks, so events, reads and multipliers are refused", named, seconds(ahead[0].TimeAheadMs)),

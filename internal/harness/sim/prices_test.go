@@ -289,10 +289,11 @@ func TestALeaseEndsWhileItsMachineIsSuspended(t *testing.T) {
 func TestALeaseEndsIfTheClockIsSetBackDuringASuspension(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
 		holder := g.find(g.plan.Ranges[id].Replicas[0])
-		holder.ClockError += time.Hour
+		const ahead = 4500 * ms // much more, and it would give the lease up
+		holder.ClockError += ahead
 		r.pass(15 * time.Second)
-		holder.Suspend(5 * time.Second)
-		holder.ClockError -= time.Hour
+		holder.Suspend(ahead - time.Second)
+		holder.ClockError -= ahead
 		for range 600 {
 			r.pass(10 * ms)
 			for _, n := range g.nodes {
