@@ -5,10 +5,12 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -610,5 +612,30 @@ func TestANewHolderGivesNoPriceAboveItsCeiling(t *testing.T) {
 			r.pass(ms)
 		}
 		owner.expectPrice(cell, 49)
+	})
+}
+
+// The holder's renewals arrive, and the grants don't. It still reads the log, from the other replica.
+func TestAHolderThatHearsNoGrantsLosesItsLease(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 8), func(r *run, east, _ *region) {
+		_, release := east.holdStill()
+		defer release()
+		leader := east.leader()
+		i := slices.IndexFunc(east.plan.Ranges, func(p plan.Range) bool { return p.Replicas[0] != leader.Name })
+		holder := east.find(east.plan.Ranges[i].Replicas[0])
+		heldBy := func(want bool) func() error {
+			return func() error {
+				if names := east.holders(event.Range(i)); len(names) != 1 || names[0] == holder.Name != want {
+					return fmt.Errorf("range %d is held by %v", i, names)
+				}
+				return nil
+			}
+		}
+		r.expect(time.Second, heldBy(true))
+		heal := r.Sever(func(from, to *world.Machine) bool { return from == leader.Machine && to == holder.Machine })
+		r.expect(3500*ms, heldBy(false))
+		r.pass(20 * time.Second)
+		heal()
+		r.expect(time.Minute, heldBy(true))
 	})
 }

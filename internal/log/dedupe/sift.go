@@ -20,22 +20,55 @@ const (
 // Sift judges each event of a resend against the records that it overlaps.
 // Where it covers a whole record, the digests must match; elsewhere only times
 // can be compared.
-func Sift(firstSeq uint64, events []event.Event, overlaps []Record) []Verdict {
+//
+// Records that overlap hold the same events, unless the later one came with a clash. So a digest that
+// differs is proof of a reuse, whatever other records say, if its record or theirs is after lastClash.
+func Sift(firstSeq uint64, events []event.Event, overlaps []Record, lastClash event.Millis) []Verdict {
 	verdicts := make([]Verdict, len(events))
+	var differing []Record
 	for _, r := range overlaps {
-		from, to := r.Within(firstSeq, len(events))
-		whole := to-from == int(r.Last-r.First)+1
-		differs := whole && event.Summarize(firstSeq+uint64(from), events[from:to]).Digest != r.Digest
-		for i := from; i < to; i++ {
-			if t := events[i].Time; differs || t < r.Earliest || t > r.Latest {
-				verdicts[i] = max(verdicts[i], Reused)
-			} else {
-				verdicts[i] = Duplicate
+		if from, to := r.Within(firstSeq, len(events)); r.size() == to-from {
+			verdict := Duplicate
+			if event.Summarize(firstSeq+uint64(from), events[from:to]).Digest != r.Digest {
+				verdict, differing = Reused, append(differing, r)
+			}
+			raise(verdicts[from:to], verdict)
+		}
+	}
+	for _, r := range overlaps {
+		if from, to := r.Within(firstSeq, len(events)); r.size() > to-from {
+			byTimes := r.judgeTimes(firstSeq, events)
+			for _, d := range differing {
+				for i, to := d.Within(firstSeq, len(events)); i < to && max(r.Stamp, d.Stamp) > lastClash; i++ {
+					byTimes[i] = min(byTimes[i], Reused)
+				}
+			}
+			for i := from; i < to; i++ {
+				verdicts[i] = max(verdicts[i], byTimes[i])
 			}
 		}
 	}
 	return verdicts
 }
+
+func raise(verdicts []Verdict, to Verdict) {
+	for i := range verdicts {
+		verdicts[i] = max(verdicts[i], to)
+	}
+}
+
+// judgeTimes calls each event that r covers a duplicate, unless its time is outside r's.
+func (r Record) judgeTimes(firstSeq uint64, events []event.Event) []Verdict {
+	verdicts := make([]Verdict, len(events))
+	for i, to := r.Within(firstSeq, len(events)); i < to; i++ {
+		if verdicts[i] = Duplicate; events[i].Time < r.Earliest || events[i].Time > r.Latest {
+			verdicts[i] = Reused
+		}
+	}
+	return verdicts
+}
+
+func (r Record) size() int { return int(r.Last-r.First) + 1 }
 
 // Within returns the part [from, to) of a span of the same page that r covers.
 func (r Record) Within(firstSeq uint64, count int) (from, to int) {

@@ -16,24 +16,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 )
 
-// Both regions took the same events, in other batches. The twin's larger record then vouches for anything within its times.
-func TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho(t *testing.T) {
+// A record doesn't say whether it took part in a clash, so after any clash the older ones might have.
+func TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed(t *testing.T) {
 	bug := known.Bug(t, "LOG-7")
 	w := newTwins(t, 1)
-	w.cut = true
-	w.send(east, []event.Span{span("s", 0, 10)})
-	w.send(west, []event.Span{span("s", 0, 20)})
-	w.cut = false
-	w.settle()
-	changed, _ := event.DecodeBlock(nil, span("s", 0, 10).Block)
-	changed[3].Actor = 99
-	var answered bool
-	w.Tell(w.leader(east).env.Self(), &Append{Spans: []event.Span{event.NewSpan("s", 0, changed)}, Done: func(ack Ack, err error) {
-		if answered = true; err == nil {
-			bug.Errorf("other content, with the same bounds as the first batch, is acknowledged: %+v", ack)
-		}
-	}})
-	w.await("the answer", time.Minute, func() bool { return answered })
+	changed := w.echoInOtherBatches()
+	w.clash()
+	if ack, err := w.answer(east, changed); err == nil {
+		bug.Errorf("other content, with the same bounds as the first batch, is acknowledged: %+v", ack)
+	}
 }
 
 // The disk that went on alone is replaced by an empty one, and the log runs on three disks again. Later that node

@@ -69,6 +69,7 @@ type leader struct {
 	support    *witness.Support
 
 	ownership *leasepb.Change // gathered for the next entry
+	hearing   lease.Hearing
 	orders    orders
 
 	readers    *feed.Tracker
@@ -123,7 +124,9 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	}
 	switch msg := msg.(type) {
 	case *leasepb.Renewal:
-		if l.open() && len(l.change().Renewals) < maxRenewalsWaiting {
+		if query := l.hearing.Doubt(msg, l.Cluster.Lease, l.env.Uptime()); query != nil {
+			l.env.Send(from, query)
+		} else if l.open() && len(l.change().Renewals) < maxRenewalsWaiting {
 			l.ownership.Renewals = append(l.ownership.Renewals, msg)
 		}
 	case *leasepb.Proposal:
@@ -162,6 +165,7 @@ func (l *leader) tick() {
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 		l.lag = max(0, l.lag-feed.OrdinaryLag(l.view.Local))
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
+		l.hearing.Forget(now)
 		l.budgets.assessRoom(l.readers.Room())
 	}
 	l.regulate()
@@ -320,6 +324,7 @@ func (l *leader) committed(c quorum.Committed) error {
 		node, grant := l.ledger.ownership.Grant(session)
 		grant.Stamp, grant.Muted = p.Closed, !p.Pricing || l.aheadBy() > 0
 		l.shorten(grant)
+		l.hearing.Sent(grant, l.env.Uptime())
 		l.env.Send(l.env.Self().Sibling(actor.Lease, 0).At(node), grant)
 	}
 	for _, fn := range p.after {

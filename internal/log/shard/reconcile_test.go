@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 // version returns a full batch whose i-th event has actor(i).
@@ -64,5 +65,39 @@ func TestAResendThatHopsBetweenManyLargeBatchesUnpacksEachOnce(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 1<<30 {
 		t.Errorf("merging allocated %d MiB", allocated>>20)
+	}
+}
+
+// echoInOtherBatches has both regions take the same events, the west in a larger batch. It returns other content for the east's.
+func (w *twins) echoInOtherBatches() []event.Span {
+	w.cut = true
+	w.send(east, []event.Span{span("echoed", 100, 110)})
+	w.send(west, []event.Span{span("echoed", 100, 120)})
+	w.cut = false
+	w.settle()
+	changed, _ := event.DecodeBlock(nil, span("echoed", 100, 110).Block)
+	changed[3].Actor = 99
+	return []event.Span{event.NewSpan("echoed", 100, changed)}
+}
+
+func TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho(t *testing.T) {
+	w := newTwins(t, 1)
+	w.clash()
+	if ack, err := w.answer(east, w.echoInOtherBatches()); refusal.ReasonOf(err) != refusal.IdentityReused {
+		t.Errorf("got %+v, %v", ack, err)
+	}
+}
+
+func TestTheTwinsSideOfAClashCanBeResentWithTheBoundsOfOurs(t *testing.T) {
+	w := newTwins(t, 1)
+	theirs, _ := event.DecodeBlock(nil, span("s", 0, 20).Block)
+	theirs[3].Actor = 99
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.send(west, []event.Span{event.NewSpan("s", 0, theirs)})
+	w.cut = false
+	w.settle()
+	if ack, err := w.answer(east, []event.Span{event.NewSpan("s", 0, theirs[:10])}); err != nil || ack.Duplicates != 10 {
+		t.Errorf("got %+v, %v", ack, err)
 	}
 }

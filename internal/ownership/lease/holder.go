@@ -76,6 +76,7 @@ type tenancy struct {
 	seq      uint64
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
+	heard    int64                  // the stamp of the last that came, used or not
 	bids     map[event.Range]bid
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
@@ -165,7 +166,7 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	held := *t.granted.Load()
 	t.seq++
 	t.asked[t.seq%checksPerLease] = h.now()
-	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest}
+	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest, Heard: new(t.heard)}
 	bids := make(map[event.Range]bid, len(ranges))
 	for _, r := range ranges {
 		if slices.Contains(t.yield, uint32(r)) {
@@ -208,7 +209,10 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	t := &h.shards[from.Shard]
 	last, stamp := t.granted.Load(), event.Millis(g.Stamp)
-	if g.Session != h.session || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
+	if g.Session != h.session {
+		return
+	}
+	if t.heard = g.Stamp; g.Seq == 0 || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
 		g.Seq == t.answered && stamp <= last.Stamp {
 		return
 	}

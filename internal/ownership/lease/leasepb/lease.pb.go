@@ -82,7 +82,9 @@ type Renewal struct {
 	Seq     uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Bids    []*Bid                 `protobuf:"bytes,4,rep,name=bids,proto3" json:"bids,omitempty"`
 	// The digest of the zone tables that the process obeys.
-	ZonesSeen     uint64 `protobuf:"varint,5,opt,name=zones_seen,json=zonesSeen,proto3" json:"zones_seen,omitempty"`
+	ZonesSeen uint64 `protobuf:"varint,5,opt,name=zones_seen,json=zonesSeen,proto3" json:"zones_seen,omitempty"`
+	// The stamp of the last Grant that came, used or not. Releases of version 2 leave it out.
+	Heard         *int64 `protobuf:"varint,6,opt,name=heard,proto3,oneof" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Renewal) GetZonesSeen() uint64 {
 	return 0
 }
 
+func (x *Renewal) GetHeard() int64 {
+	if x != nil && x.Heard != nil {
+		return *x.Heard
+	}
+	return 0
+}
+
 type Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -213,7 +222,7 @@ func (x *Bid) GetRank() uint32 {
 	return 0
 }
 
-// Grant answers a committed Renewal.
+// Grant answers a committed Renewal. One with no seq grants nothing, and only asks to be heard.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1036,14 +1045,16 @@ var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
 
 const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/lease/lease.proto\x12\x0ftwinsurge.lease\"\x92\x01\n" +
+	"\x1btwinsurge/lease/lease.proto\x12\x0ftwinsurge.lease\"\xb7\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12(\n" +
 	"\x04bids\x18\x04 \x03(\v2\x14.twinsurge.lease.BidR\x04bids\x12\x1d\n" +
 	"\n" +
-	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\"I\n" +
+	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\x12\x19\n" +
+	"\x05heard\x18\x06 \x01(\x03H\x00R\x05heard\x88\x01\x01B\b\n" +
+	"\x06_heard\"I\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
@@ -1185,6 +1196,7 @@ func file_twinsurge_lease_lease_proto_init() {
 	if File_twinsurge_lease_lease_proto != nil {
 		return
 	}
+	file_twinsurge_lease_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
