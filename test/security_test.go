@@ -15,9 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 	"github.com/twinsurge/twinsurge/internal/platform/children"
@@ -248,6 +250,20 @@ func TestSecuredCluster(t *testing.T) {
 			t.Errorf("the stream didn't start and end: %d, %v", status, err)
 		}
 		expect(t, 401, "west-1", token, "/v1/status", "")
+	})
+
+	t.Run("a revoked token's stream of reads ends, though nothing is asked on it", func(t *testing.T) {
+		made := execute("", "token", "--certs", c.certs, "--scope", "read", "quiet")
+		must(t, made.err)
+		over := &http.Client{Transport: bearer{&http.Transport{TLSClientConfig: c.trust.Clone(), ForceAttemptHTTP2: true}, strings.TrimSpace(made.stdout)}}
+		stream := apiv1connect.NewSurgeClient(over, c.url("east-1"), connect.WithGRPC()).ReadStream(t.Context())
+		must(t, stream.Send(&apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cell{Cell: &apiv1.GetCellRequest{Cell: cells[1]}}}))
+		_, err := stream.Receive()
+		must(t, err)
+		id := regexp.MustCompile(`ID (\w+)`).FindStringSubmatch(made.stderr)[1]
+		must(t, os.WriteFile(filepath.Join(c.certs, "nodes", "revoked"), []byte(id), 0o600))
+		_, err = stream.Receive()
+		must(t, unless(connect.CodeOf(err) == connect.CodeUnauthenticated, "it ended with %v", err))
 	})
 
 	t.Run("an express connection checks its token on every call", func(t *testing.T) {

@@ -114,12 +114,21 @@ func (t *Connections) largest() (largest Client) {
 // BoundHandshakes is the ConnState of a server for other nodes. A connection that gets
 // as far as a request has shown its certificate, so only those before that are bounded.
 func BoundHandshakes() func(net.Conn, http.ConnState) {
+	return boundUntil(func(http.ConnState) bool { return true })
+}
+
+// BoundConnections is the ConnState of a server that anyone may ask, and that few need to.
+func BoundConnections() func(net.Conn, http.ConnState) {
+	return boundUntil(func(state http.ConnState) bool { return state == http.StateClosed })
+}
+
+func boundUntil(free func(http.ConnState) bool) func(net.Conn, http.ConnState) {
 	const most = 1024
 	t := NewConnections(func() int { return min(most, MaxOpenFiles()/8) }, func(Client) {})
 	return func(conn net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			t.Add(conn)
-		} else {
+		} else if free(state) {
 			t.Remove(conn)
 		}
 	}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"net"
+	"net/http"
 	"slices"
 	"testing"
 )
@@ -36,5 +37,21 @@ func TestTheClientWithTheMostConnectionsLosesItsOldest(t *testing.T) {
 	limit = 5
 	if open("late", 1); table.Len() != 5 {
 		t.Errorf("%d are open under a lowered limit", table.Len())
+	}
+}
+
+func TestAnAnsweredConnectionStaysBoundedWhereAnyoneMayAsk(t *testing.T) {
+	changed, first := BoundConnections(), new(closable)
+	for i := range 2000 {
+		conn := first
+		if i > 0 {
+			conn = new(closable)
+		}
+		for _, state := range []http.ConnState{http.StateNew, http.StateActive, http.StateIdle} {
+			changed(conn, state)
+		}
+	}
+	if !first.closed {
+		t.Error("2,000 idle connections are open")
 	}
 }

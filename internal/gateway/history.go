@@ -60,6 +60,11 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 					done([]answer{g.recallHere(ctx, req)}, nil)
 					return
 				}
+				if refused := to.calls.Take(visit.client, 1); refused != nil {
+					done([]answer{{Refusal: encodeRefusal(to.congested(refused))}}, nil)
+					return
+				}
+				defer to.calls.Give(visit.client, 1)
 				res, err := call(to, timing.SlowCall, req, to.relay.Recall)
 				done([]answer{res}, err)
 			}(withoutVisit(ctx))

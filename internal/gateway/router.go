@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -56,6 +56,7 @@ type framedHandler func(ctx context.Context, call frame, address admission.Clien
 // serve mounts a method that has one answer. Its requests wait for permits, unless
 // their priority is Control: routes and an operator's calls are most wanted in an overload.
 func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority, answer func(context.Context, *Req) (*Res, error)) {
+	answer = charged(answer)
 	overConnect := func(ctx context.Context, req *connect.Request[decoded[Req]]) (*connect.Response[Res], error) {
 		v := visitOf(ctx)
 		defer v.releasePermit()
@@ -108,15 +109,31 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 	}
 }
 
+// charged has a method's answer charged to its client until it has been taken, unless the method has seen to that.
+func charged[Req, Res any](answer func(context.Context, *Req) (*Res, error)) func(context.Context, *Req) (*Res, error) {
+	return func(ctx context.Context, req *Req) (*Res, error) {
+		v := visitOf(ctx)
+		held := v.held
+		res, err := answer(ctx, req)
+		if err == nil && v.held == held {
+			err = v.holdAnswer(proto.Size(any(res).(proto.Message)))
+		}
+		return res, err
+	}
+}
+
 func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 	overConnect := func(ctx context.Context, req *connect.Request[decoded[apiv1.WatchMultipliersRequest]], stream *connect.ServerStream[apiv1.Multiplier]) error {
 		if req.Msg.err != nil {
 			return connectError(visitOf(ctx).refuse(req.Msg.err))
 		}
 		started := false
-		err := r.gateway.watch(ctx, &req.Msg.request, func(messages []*apiv1.Multiplier) error {
+		err := r.gateway.watch(ctx, &req.Msg.request, func(messages iter.Seq[*apiv1.Multiplier]) error {
 			if !started {
-				started, messages = true, slices.Insert(messages, 0, nil) // nil sends the headers
+				started = true
+				if err := stream.Send(nil); err != nil { // the headers
+					return err
+				}
 			}
 			return streamTo(visitOf(ctx).writer, messages, stream.Send)
 		})
@@ -137,7 +154,7 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 	}
 	started := false
 	var line []byte
-	err := r.gateway.watch(hr.Context(), &req, func(messages []*apiv1.Multiplier) error {
+	err := r.gateway.watch(hr.Context(), &req, func(messages iter.Seq[*apiv1.Multiplier]) error {
 		if !started {
 			started = true
 			w.Header().Set("Content-Type", "application/x-ndjson")
@@ -157,18 +174,19 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 }
 
 // streamTo sends and flushes messages, and renews the server's time limits for each few of them.
-func streamTo(w http.ResponseWriter, messages []*apiv1.Multiplier, send func(*apiv1.Multiplier) error) error {
+func streamTo(w http.ResponseWriter, messages iter.Seq[*apiv1.Multiplier], send func(*apiv1.Multiplier) error) error {
 	control := http.NewResponseController(w)
 	renew := func() { control.SetWriteDeadline(time.Now().Add(slowClientLimit)) }
 	control.SetReadDeadline(time.Time{})
 	renew()
-	for some := range slices.Chunk(messages, 100) {
-		for _, m := range some {
-			if err := send(m); err != nil {
-				return err
-			}
+	sent := 0
+	for m := range messages {
+		if err := send(m); err != nil {
+			return err
 		}
-		renew()
+		if sent++; sent%100 == 0 {
+			renew()
+		}
 	}
 	return control.Flush()
 }

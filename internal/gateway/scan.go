@@ -62,6 +62,10 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 
 func (g *Gateway) scanAt(client admission.Client, node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
 	if node != g.self {
+		if refused := node.calls.Take(client, 1); refused != nil {
+			return nil, node.congested(refused)
+		}
+		defer node.calls.Give(client, 1)
 		return call(node, timing.SlowCall, req, node.relay.Scan)
 	}
 	after, limit, err := g.checkScan(req)

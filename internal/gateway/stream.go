@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -203,7 +204,7 @@ func (s *stream) work(call *streamCall) {
 	}
 }
 
-// watch stops the reading when the node is stopping or no message has come for long, and
+// watch stops the reading when the node is stopping, the token no longer holds, or no message has come for long, and
 // the writing when the client takes no answers. It gives the reason for the first to cause.
 func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, cause chan<- error) {
 	stop := func(why error) {
@@ -215,6 +216,8 @@ func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, c
 	}
 	tick, life := time.NewTicker(slowClientLimit), s.visit.gateway.life.Done()
 	defer tick.Stop()
+	recheck := time.NewTicker(timing.Report)
+	defer recheck.Stop()
 	var received, offered uint64
 	for quiet := time.Duration(0); ; {
 		select {
@@ -223,6 +226,10 @@ func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, c
 		case <-life:
 			life = nil
 			stop(errStopping)
+		case <-recheck.C:
+			if _, err := s.visit.gateway.authorize(s.visit.address, s.visit.authorization, s.visit.need); err != nil {
+				stop(err)
+			}
 		case <-tick.C:
 			if quiet += slowClientLimit; s.received.Load() != received {
 				quiet = 0

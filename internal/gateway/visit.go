@@ -16,6 +16,10 @@ const (
 	bytesPerVisit = 16 << 10
 	// bodyCopies is how many times over a body is in memory while it is decoded.
 	bodyCopies = 3
+	// answerCopies is how many times over an answer is, counted in protobuf, once it is JSON in a buffer that has grown.
+	answerCopies = 6
+	// From largeAnswerBytes, encoding it takes a permit.
+	largeAnswerBytes = 4 << 10
 	// smallReadBytes is about the size of a request for fewCells.
 	smallReadBytes = 20 * fewCells
 	// envelopeBytes precede a message over gRPC.
@@ -201,6 +205,26 @@ func (v *visit) hold(n int) error {
 	}
 	v.held += n
 	return nil
+}
+
+// holdAnswer charges the request for an answer that is about to be encoded. However large that is, a client can have one.
+func (v *visit) holdAnswer(size int) error {
+	if err := v.hold(min(size*answerCopies, int(v.gateway.Admission.Memory.Limit()/4))); err != nil {
+		return err
+	}
+	if size >= largeAnswerBytes && !v.permit.Held() {
+		v.permit = v.gateway.Admission.CPU.Resume(v.client)
+	}
+	return nil
+}
+
+// holdWhile charges the request for n more bytes until work is done.
+func (v *visit) holdWhile(n int, work func() error) error {
+	if refused := v.gateway.Admission.Memory.Take(v.client, n); refused != nil {
+		return refused
+	}
+	defer v.gateway.Admission.Memory.Give(v.client, n)
+	return work()
 }
 
 // Read reads the body, and at its end waits for a permit to decode it.

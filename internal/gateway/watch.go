@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,11 +24,13 @@ import (
 // A subscriber that takes longer than slowClientLimit over that would seem to have stopped.
 const maxUnsentBytes = 32 << 10
 
+const bytesPerTaken = int(unsafe.Sizeof(watch.Publication{}))
+
 var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: go to another")
 
 // watch streams a zone's publications through send, calling it first with none.
 // After each timing.Report of silence it sends none again, so that the receiver can tell quiet from dead.
-func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest, send func([]*apiv1.Multiplier) error) error {
+func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest, send func(iter.Seq[*apiv1.Multiplier]) error) error {
 	zone, err := parseZone(req.Zone)
 	if err != nil {
 		return err
@@ -58,14 +62,22 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
 			return err
 		}
-		now, messages := g.Clock.Now(), make([]*apiv1.Multiplier, len(published))
-		for i, p := range published {
-			messages[i] = g.message(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, now)
-		}
-		if err := send(messages); err != nil {
+		if err := visitOf(ctx).holdWhile(cap(published)*bytesPerTaken, func() error { return send(g.messages(published)) }); err != nil {
 			return err
 		}
 		quiet.Reset(timing.Report)
+	}
+}
+
+// messages makes each only when it is to be sent, since a stream that isn't read would keep them all.
+func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multiplier] {
+	return func(yield func(*apiv1.Multiplier) bool) {
+		now := g.Clock.Now()
+		for _, p := range published {
+			if !yield(g.message(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, now)) {
+				return
+			}
+		}
 	}
 }
 

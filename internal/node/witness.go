@@ -87,10 +87,10 @@ func RunWitness(ctx context.Context, cfg WitnessConfig, logger *slog.Logger) err
 
 	tasks, running := errgroup.WithContext(ctx)
 	for _, server := range []*http.Server{
-		{Addr: cfg.PeerListen, Handler: security.NoBrowsers(peers), TLSConfig: credentials.ForPeers()},
-		{Addr: cfg.Listen, Handler: w.clientHandler(credentials), TLSConfig: credentials.ForClients()},
+		{Addr: cfg.PeerListen, Handler: security.NoBrowsers(peers), TLSConfig: credentials.ForPeers(), ConnState: admission.BoundHandshakes()},
+		{Addr: cfg.Listen, Handler: w.clientHandler(credentials), TLSConfig: credentials.ForClients(), ConnState: admission.BoundConnections()},
 	} {
-		server.ReadTimeout, server.IdleTimeout, server.ConnState = timing.SlowCall, 2*timing.Idle, admission.BoundHandshakes()
+		server.ReadTimeout, server.IdleTimeout = timing.SlowCall, 2*timing.Idle
 		server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 		context.AfterFunc(running, func() { server.Close() })
 		tasks.Go(func() error {

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -26,10 +27,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	sharing "github.com/twinsurge/twinsurge/internal/platform/gather"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // ErrRemoved is returned by Run once this node has been removed and drained.
@@ -53,6 +57,8 @@ type Coordinator struct {
 
 	fixed  atomic.Bool // see settings.go
 	ending chan error
+
+	statuses sharing.Queue[struct{}, *apiv1.Status]
 
 	syncNow  signal
 	stopping atomic.Bool
@@ -80,6 +86,7 @@ func New(cfg Config) (*Coordinator, error) {
 		disputes: map[string]dispute{}, ending: make(chan error, 1),
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
 	c.guard, c.peers = cfg.Guard, &http.Client{Transport: cfg.Guard.Transport(cmp.Or(cfg.PeerClient.Transport, http.DefaultTransport))}
+	c.statuses = sharing.Queue[struct{}, *apiv1.Status]{Gap: timing.Beat, LongestGap: timing.Heartbeat, Max: math.MaxInt, Call: c.shareStatus}
 	c.fixed.Store(cfg.FixSettings == nil)
 	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged, refounded: c.showPlans}
 	c.twin = &planCache{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged, refounded: c.showPlans}

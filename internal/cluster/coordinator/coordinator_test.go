@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -370,4 +371,26 @@ func startEtcd(t *testing.T, endpoint string) *embed.Etcd {
 		}
 	})
 	return etcd
+}
+
+func TestCallersOfStatusShareInspections(t *testing.T) {
+	t.Parallel()
+	const callers = 1000
+	r := newTestRegion(t, event.East, 3)
+	start(r.nodes...)
+	r.awaitWhole(r.nodes...)
+	statuses := make(chan *apiv1.Status)
+	for range callers {
+		go func() {
+			status, _ := r.nodes[0].Status(t.Context())
+			statuses <- status
+		}()
+	}
+	distinct := map[*apiv1.Status]bool{}
+	for range callers {
+		distinct[<-statuses] = true
+	}
+	if len(distinct) > callers/2 || distinct[nil] {
+		t.Errorf("%d callers caused %d inspections", callers, len(distinct))
+	}
 }

@@ -20,8 +20,24 @@ import (
 // Up to this size, Status asks every node instead of using the planner's last reports.
 const askEveryone = 32
 
-// Status describes the region. It needs neither etcd nor a planner.
+// Status describes the region. It needs neither etcd nor a planner. Callers that come
+// together share one inspection, which begins after their calls, and must not change the result.
 func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
+	found := make(chan *apiv1.Status, 1)
+	c.statuses.Ask([]struct{}{{}}, func(s []*apiv1.Status, _ error) { found <- s[0] })
+	select {
+	case status := <-found:
+		return status, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Coordinator) shareStatus(askers []struct{}) ([]*apiv1.Status, error) {
+	return slices.Repeat([]*apiv1.Status{c.assess(context.Background())}, len(askers)), nil
+}
+
+func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	local := c.local.latest()
 	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
 		Settings: c.cfg.Cluster.Values(), Disputes: map[string]string{}}
@@ -42,7 +58,7 @@ func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
 	facts.NoPlannerBecause = c.waitingFor
 	c.mu.Unlock()
 	facts.Now, facts.Cluster = time.Now(), c.guard.Badge().Cluster.String()
-	return health.Assess(facts), ctx.Err()
+	return health.Assess(facts)
 }
 
 // inspectRegion returns nil for each node that does not answer.

@@ -2,8 +2,11 @@ package registry
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/rpc"
 	"net/url"
@@ -91,8 +94,7 @@ type start = struct {
 }
 
 func (m *member) Start(s start, id *uint64) error {
-	listener, err := transport.NewListenerWithOpts(s.Listen, s.url(s.Listen).Scheme,
-		transport.WithTLSInfo(new(s.TLS.info())), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	listener, err := s.listen()
 	if err != nil {
 		return err
 	}
@@ -108,13 +110,27 @@ func (m *member) Start(s start, id *uint64) error {
 	m.dir, m.store, *id = s.Dir, kvStore{kv: v3client.New(m.etcd.Server)}, m.id()
 	peers := &http.Server{Handler: security.NoBrowsers(etcdhttp.NewPeerHandler(m.log, m.etcd.Server)), ConnState: admission.BoundHandshakes(),
 		ReadTimeout: 5 * time.Minute, ErrorLog: zap.NewStdLog(m.log)}
-	go peers.Serve(listener)
+	go func() { m.log.Fatal("the member's port has closed", zap.Error(peers.Serve(listener))) }()
 	go m.abdicate()
 	go func() {
 		<-m.etcd.Server.StoppingNotify()
 		m.log.Fatal("the member has stopped")
 	}()
 	return nil
+}
+
+// listen leaves the handshakes to the server, which bounds them. etcd's own listener
+// would take any number, and stop accepting for good once it had run out of files.
+func (h Host) listen() (net.Listener, error) {
+	plain, err := transport.NewListenerWithOpts(h.Listen, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil || h.TLS.info().Empty() {
+		return plain, err
+	}
+	config, err := h.TLS.info().ServerConfig()
+	if err != nil {
+		return nil, errors.Join(err, plain.Close())
+	}
+	return tls.NewListener(plain, config), nil
 }
 
 func (h Host) config(peers map[string]string) *embed.Config {

@@ -3,10 +3,12 @@ package registry
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 const database = "member/snap/db"
@@ -181,4 +185,34 @@ func TestAStartOnAFullDiskFailsAndLeavesNothingInTheWay(t *testing.T) {
 	if err := leadOnce(t, h, func(context.Context, *Embedded, *Term) {}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestStrangersHandshakesAreBounded(t *testing.T) {
+	h := newHost(t)
+	authority, err := security.EnsureAuthority(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir, _ := authority.IssueNode("a", []string{strings.Split(h.Listen, ":")[0]}, time.Hour)
+	credentials, err := security.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.TLS.Cert, h.TLS.Key, h.TLS.CA = credentials.Files()
+	listener, err := h.listen()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	silent, err := net.Dial("tcp", h.Listen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	defer time.AfterFunc(time.Minute, func() { listener.Close() }).Stop()
+	conn, err := listener.Accept()
+	if _, secured := conn.(*tls.Conn); !secured {
+		t.Fatalf("the server doesn't get a connection before its handshake, and so can't count it: %v", err)
+	}
+	conn.Close()
 }

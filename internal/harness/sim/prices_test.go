@@ -632,7 +632,7 @@ func TestAHolderThatHearsNoGrantsLosesItsLease(t *testing.T) {
 			}
 		}
 		r.expect(time.Second, heldBy(true))
-		heal := r.Sever(func(from, to *world.Machine) bool { return from == leader.Machine && to == holder.Machine })
+		heal := r.Network.Sever(func(from, to *world.Machine) bool { return from == leader.Machine && to == holder.Machine })
 		r.expect(3500*ms, heldBy(false))
 		r.pass(20 * time.Second)
 		heal()

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// untaken is a client that takes no byte of a successful answer.
+type untaken struct {
+	*httptest.ResponseRecorder
+	until   context.Context
+	offered *atomic.Int64 // bytes, to all such clients
+}
+
+func (u untaken) Write(p []byte) (int, error) {
+	if u.Code == http.StatusOK {
+		u.offered.Add(int64(len(p)))
+		<-u.until.Done()
+	}
+	return 0, context.Canceled
+}
+
+func (n *node) leaveUntaken(ctx context.Context, path string, offered *atomic.Int64) {
+	r := httptest.NewRequestWithContext(ctx, http.MethodGet, n.url+path, nil)
+	r.RemoteAddr = greedy + ":5000"
+	n.Handler().ServeHTTP(untaken{httptest.NewRecorder(), ctx, offered}, r)
+}
+
+type manyCaps struct {
+	apiv1connect.UnimplementedPricingHandler
+}
+
+func (manyCaps) ListCaps(context.Context, *connect.Request[apiv1.ListCapsRequest]) (*connect.Response[apiv1.ListCapsResponse], error) {
+	return connect.NewResponse(&apiv1.ListCapsResponse{Caps: slices.Repeat([]*apiv1.Cap{{Reason: strings.Repeat("x", 200)}}, 500)}), nil
+}
+
+func TestAnswersThatAreNotTakenAreCharged(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const limit = 8 << 20
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight, c.Pricing = limit, manyCaps{} }).nodes[0][1]
+		var offered atomic.Int64
+		defer crowd(t, 100, func(ctx context.Context, _ int) { n.leaveUntaken(ctx, "/v1/caps", &offered) })()
+		if held := offered.Load(); held == 0 || held > limit/2 {
+			t.Errorf("one client's answers hold %d bytes, of %d", held, limit)
+		}
+		n.wantOnlyGreedyRefused(t, "request memory")
+	})
+}
+
+func TestWhatAStreamHasTakenIsChargedUntilItIsSent(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const cells = 200
+		n := newWorld(t).nodes[0][1]
+		defer crowd(t, 1, func(ctx context.Context, _ int) {
+			n.leaveUntaken(ctx, "/v1/multipliers:watch?zone="+testCell.Zone().String(), new(atomic.Int64))
+		})()
+		var published []board.Publication
+		for _, cell := range cellsAround(cells) {
+			published = append(published, publication(cell, 1, 1, 15))
+		}
+		n.publish(published...)
+		time.Sleep(time.Second)
+		if held := n.Admission.Memory.Used() - bytesPerVisit; held < cells*64 {
+			t.Errorf("%d publications are charged as %d bytes", cells, held)
+		}
+	})
+}
+
+func TestOneClientsReadsOfTheHistoryLeaveCallsForOthers(t *testing.T) {
+	for _, path := range []string{"/v1/ranges/3/cells", fmt.Sprintf("/v1/cells/%v/multipliers", testCell)} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w := newWorld(t)
+			n, replica := w.nodes[0][0], w.nodes[0][1]
+			replica.frozen.Store(true)
+			for range 2 * maxCalls {
+				go n.from(t.Context(), greedy, path, nil)
+			}
+			time.Sleep(timing.Poll)
+			if out := n.placement(n.Region).ranges[3].planned[0].calls.Used(); out == 0 || out > maxCalls/2 {
+				t.Errorf("%s: %d calls are charged to the client", path, out)
+			}
+			replica.frozen.Store(false)
+			time.Sleep(2 * timing.SlowCall)
+		})
+	}
+}
