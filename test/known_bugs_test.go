@@ -1,13 +1,9 @@
 package test
 
 import (
-	"bufio"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -311,34 +307,5 @@ func TestASurgeOutlastsTheUpgradeFromVersionOne(t *testing.T) {
 	})
 	if first := h.Publications[0].Multiplier; first < 3 {
 		bug.Errorf("the price was 3.0 or more before the upgrade, and is %v after it", first)
-	}
-}
-
-// The stranger asks for /healthz once on each of many connections, and keeps them.
-func TestAStrangerCannotUseUpTheWitnesssFiles(t *testing.T) {
-	bug := known.Bug(t, "SEC-9")
-	t.Parallel()
-	const files = 256
-	clients, peers := freeAddress(t), freeAddress(t)
-	daemon(t, "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, files), binary, "witness", "--listen", clients, "--peer-listen", peers)
-	ask := func(address string) error {
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
-			return err
-		}
-		t.Cleanup(func() { conn.Close() })
-		conn.SetDeadline(time.Now().Add(3 * time.Second))
-		fmt.Fprintf(conn, "GET /healthz HTTP/1.1\r\nHost: %s\r\n\r\n", address)
-		_, err = http.ReadResponse(bufio.NewReader(conn), nil)
-		return err
-	}
-	eventually(t, "the witness is up", func() error { return errors.Join(ask(clients), ask(peers)) })
-	for i, failures := 0, 0; i < 2*files && failures < 2; i++ {
-		if ask(clients) != nil {
-			failures++
-		}
-	}
-	if err := ask(peers); err != nil {
-		bug.Errorf("a node can't reach the witness: %v", err)
 	}
 }

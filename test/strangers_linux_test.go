@@ -1,9 +1,11 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -128,5 +130,33 @@ func openStreams(t *testing.T, trust *tls.Config, address string, streams, windo
 			go io.Copy(io.Discard, conn)
 			return conn
 		}
+	}
+}
+
+// The stranger asks for /healthz once on each of many connections, and keeps them.
+func TestAStrangerCannotUseUpTheWitnesssFiles(t *testing.T) {
+	t.Parallel()
+	const files = 256
+	clients, peers := freeAddress(t), freeAddress(t)
+	daemon(t, "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, files), binary, "witness", "--listen", clients, "--peer-listen", peers)
+	ask := func(address string) error {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(3 * time.Second))
+		fmt.Fprintf(conn, "GET /healthz HTTP/1.1\r\nHost: %s\r\n\r\n", address)
+		_, err = http.ReadResponse(bufio.NewReader(conn), nil)
+		return err
+	}
+	eventually(t, "the witness is up", func() error { return errors.Join(ask(clients), ask(peers)) })
+	for i, failures := 0, 0; i < 2*files && failures < 2; i++ {
+		if ask(clients) != nil {
+			failures++
+		}
+	}
+	if err := ask(peers); err != nil {
+		t.Errorf("a node can't reach the witness: %v", err)
 	}
 }

@@ -15,7 +15,10 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -74,8 +77,8 @@ func TestWhatAStreamHasTakenIsChargedUntilItIsSent(t *testing.T) {
 		}
 		n.publish(published...)
 		time.Sleep(time.Second)
-		if held := n.Admission.Memory.Used() - bytesPerVisit; held < cells*64 {
-			t.Errorf("%d publications are charged as %d bytes", cells, held)
+		if held := n.Admission.Memory.Used() - bytesPerVisit; held < int64(bytesPerTaken) {
+			t.Errorf("the publications that wait are charged as %d bytes", held)
 		}
 	})
 }
@@ -97,4 +100,26 @@ func TestOneClientsReadsOfTheHistoryLeaveCallsForOthers(t *testing.T) {
 			time.Sleep(2 * timing.SlowCall)
 		})
 	}
+}
+
+// slowHistory takes long to read.
+type slowHistory struct{ Prices }
+
+func (s slowHistory) PriceHistory(id event.Range) (history.View, replica.Watermarks, error) {
+	time.Sleep(5 * time.Second)
+	return s.Prices.PriceHistory(id)
+}
+
+// The node has no ranges and leads no log, so it passes both the reads and the write on.
+func TestOneClientsReadsOfTheHistoryHoldUpNoWrite(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t, func(c *Config) { c.Prices = slowHistory{c.Prices} }).nodes[0][0]
+		defer crowd(t, maxCalls+maxSharedCalls+50, func(ctx context.Context, _ int) {
+			n.from(ctx, greedy, fmt.Sprintf("/v1/cells/%v/multipliers", testCell), nil)
+		})()
+		start := time.Now()
+		if w := n.from(t.Context(), ordinary, "/v1/events", strings.NewReader(afterGood(goodEvent))); w.Code != http.StatusOK || time.Since(start) > time.Second {
+			t.Errorf("another client's write got %d after %v", w.Code, time.Since(start))
+		}
+	})
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Those reads take no permit, and their answers are not charged, as in SEC-8. Nothing limits the number of rules, and the register keeps the last 64 policies, parsed, whatever their size.
 
-**Tried.** Nothing yet.
+**Fixed so far.** The answers are charged: see [SEC-8](SEC-8-unread-answers-fill-memory.md).
 
-**To try.** Hold an answer's size before it is encoded. Limit the rules of a policy, and the bytes of those that are kept.
+**To try.** Limit the rules of a policy, and the bytes of those that are kept.
 
 **Shown by** `TestAPolicyOfVeryManyRulesIsRefused` in internal/settings/register.

@@ -1,13 +1,14 @@
-# PROM-8: A one-way partition leaves cells without a price
+# PROM-8: a one-way partition leaves cells without a price
 
-**Open.** Found at 03d6772.
+**Fixed.**
 
-**How it shows.** One direction of a link inside a region is lost, from a log's leader to a holder. Some cells have no price at any node for as long as that lasts. Events and windows go on.
+**How it showed.** One node's messages reached a log's leader, and the leader's didn't reach it. Its cells had no price, at any node, for as long as that lasted.
 
-**Cause.** The holder's renewals arrive and are granted, but the grants don't reach it. So it never serves, and the standby never gets the lease.
+**Cause.** Its renewals were committed, so its session never expired and the standby never got the lease. It had no grant, so it couldn't serve.
 
-**Tried.** Nothing yet.
+**Fix.** A renewal says which grant last came. Once one has gone unheard for a quarter of a lease, the leader passes over that session's renewals, and asks it to answer (ownership/lease/hearing.go).
+The session then expires as a dead one's does. Passing over a renewal is the same as losing it, so no rule of safety has changed.
 
-**To try.** Have a renewal say which grant the holder last saw, and don't renew for one that has seen none for a lease.
+**Cost.** A new field in a renewal, which older releases ignore; a holder that doesn't send it is never passed over. The price is back after about a lease and a half, where a dead holder's is after one.
 
-**Shown by** `TestAHolderThatCannotHearTheLogLosesItsLeases` in internal/harness/sim. On real processes, the scenario `partition` of test/promises.
+**Tests.** `TestAHolderThatHearsNoGrantsLosesItsLease` and `TestAHolderThatCannotHearTheLogLosesItsLeases` in the simulator.

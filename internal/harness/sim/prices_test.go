@@ -639,3 +639,20 @@ func TestAHolderThatHearsNoGrantsLosesItsLease(t *testing.T) {
 		r.expect(time.Minute, heldBy(true))
 	})
 }
+
+// Its renewals arrive, and the grants don't.
+func TestAHolderThatCannotHearTheLogLosesItsLeases(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 16), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		leader := east.leader()
+		holder := east.nodes[slices.IndexFunc(east.nodes, func(n *server) bool { return n != leader })]
+		defer r.Network.Sever(func(from, to *world.Machine) bool { return from == leader.Machine && to == holder.Machine })()
+		r.pass(20 * time.Second)
+		for _, cell := range cells {
+			if east.priced(cell) == 0 {
+				r.fail(fmt.Errorf("after 20 s nobody prices %v", cell))
+			}
+		}
+	})
+}
