@@ -1332,6 +1332,17 @@ components:
                     items:
                         type: string
                     description: Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
+                earlier_history_on:
+                    type: array
+                    items:
+                        type: string
+                    description: |-
+                        Nodes that hold two histories of this log, of which neither gives way: the one that was founded
+                         or overridden earlier, and the later one. One side is on the wrong disks.
+                later_history_on:
+                    type: array
+                    items:
+                        type: string
                 compared_ms:
                     type: string
                     description: As in Status, for the ranges whose leases this shard keeps.

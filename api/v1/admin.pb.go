@@ -675,6 +675,10 @@ type ShardStatus struct {
 	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
+	// Nodes that hold two histories of this log, of which neither gives way: the one that was founded
+	// or overridden earlier, and the later one. One side is on the wrong disks.
+	EarlierHistoryOn []string `protobuf:"bytes,46,rep,name=earlier_history_on,json=earlierHistoryOn,proto3" json:"earlier_history_on,omitempty"`
+	LaterHistoryOn   []string `protobuf:"bytes,47,rep,name=later_history_on,json=laterHistoryOn,proto3" json:"later_history_on,omitempty"`
 	// As in Status, for the ranges whose leases this shard keeps.
 	ComparedMs      int64    `protobuf:"varint,23,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
 	DifferingRanges []uint32 `protobuf:"varint,24,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
@@ -907,6 +911,20 @@ func (x *ShardStatus) GetLostEntries() bool {
 func (x *ShardStatus) GetDamagedOn() []string {
 	if x != nil {
 		return x.DamagedOn
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetEarlierHistoryOn() []string {
+	if x != nil {
+		return x.EarlierHistoryOn
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetLaterHistoryOn() []string {
+	if x != nil {
+		return x.LaterHistoryOn
 	}
 	return nil
 }
@@ -2101,7 +2119,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb2\v\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x8a\f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2131,7 +2149,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12!\n" +
 	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
-	"damaged_on\x18( \x03(\tR\tdamagedOn\x12\x1f\n" +
+	"damaged_on\x18( \x03(\tR\tdamagedOn\x12,\n" +
+	"\x12earlier_history_on\x18. \x03(\tR\x10earlierHistoryOn\x12(\n" +
+	"\x10later_history_on\x18/ \x03(\tR\x0elaterHistoryOn\x12\x1f\n" +
 	"\vcompared_ms\x18\x17 \x01(\x03R\n" +
 	"comparedMs\x12)\n" +
 	"\x10differing_ranges\x18\x18 \x03(\rR\x0fdifferingRanges\x12#\n" +

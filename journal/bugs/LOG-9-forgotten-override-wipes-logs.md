@@ -1,13 +1,9 @@
-# LOG-9: A disk from a forgotten override makes the sound replicas delete their logs
+# LOG-9: a disk from a forgotten override made the sound replicas delete their logs
 
-**Open.** Found at 03d6772.
+**How it showed.** One node went on alone, and was then given an empty disk, so that the others went on as they had been. Long after, it came back on the first disk. At the next restart of another node, the two sound replicas deleted their logs.
 
-**How it shows.** One node goes on alone after `region abandon`, gets an empty disk, and the abandoned nodes return. At any later time that node comes back on its first disk, and the log has an election. The two sound replicas delete their logs, unasked. What had not crossed the link is lost, and the region needs a rebuild.
+**Cause.** The override's lineage was the later one, and one replica's word for it was enough.
 
-**Cause.** The election of the returning nodes is no override, so it keeps the old lineage, and the old disk's stays higher for good. `sameLineage` in internal/log/quorum takes the running log for the abandoned one.
+**Fix and cost.** Those of [STATE-1](STATE-1-boot-without-volumes.md). That disk can't lead without the others, so its lineage is never in force. If the others have a leader from an election that the override knew nothing of, that disk sets its own log aside and rejoins. If not, both are kept, and status names them.
 
-**Tried.** Nothing yet.
-
-**To try.** Record in a lineage the electors' highest term before it. A replica whose last entry is of a later era must ignore that lineage, and status should name the disk to empty.
-
-**Shown by** `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` in internal/log/shard.
+**Test.** `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` in `internal/log/shard`. `TestAnotherClustersDiskDoesNotReplaceTheLog` is the same for the log's part in STATE-3.

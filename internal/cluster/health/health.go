@@ -139,6 +139,8 @@ func (a *assessment) listShards() {
 			})
 		}
 		for _, s := range replicas {
+			best.EarlierHistoryOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.EarlierHistoryOn, s.EarlierHistoryOn))))
+			best.LaterHistoryOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.LaterHistoryOn, s.LaterHistoryOn))))
 			if !led(best) {
 				best.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.WaitingFor, s.WaitingFor))))
 				best.DamagedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.DamagedOn, s.DamagedOn))))

@@ -45,6 +45,7 @@ func (a *assessment) findProblems() {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
 	} else {
 		a.checkClocks()
+		a.checkHistories()
 		a.checkLogs()
 		a.checkRebuild()
 		a.checkPairing()
@@ -83,6 +84,18 @@ func (a *assessment) shardsWhere(match func(*apiv1.ShardStatus) bool) (shards []
 		}
 	}
 	return shards, counted("shard", numbers)
+}
+
+// checkHistories comes before the advice to rebuild or abandon, which would give up the earlier one.
+func (a *assessment) checkHistories() {
+	split, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return len(s.LaterHistoryOn) > 0 })
+	if split == nil {
+		return
+	}
+	a.add(degraded, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was founded or overridden later on %s",
+		named, list(split[0].EarlierHistoryOn), list(split[0].LaterHistoryOn)),
+		"before anything else, give each node its own, latest disk: look for a volume that isn't mounted, or one that was once replaced; "+
+			"to go on without one side, stop its nodes and start them on empty directories, and keep the old ones")
 }
 
 func (a *assessment) checkLogs() {

@@ -34,7 +34,7 @@ func (r *run) attend() {
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp {
+				if n := g.find(name); n.gone || n.givenUp || n.holdsOut(s.Shard) {
 					missing = append(missing, name)
 				}
 			}
@@ -56,6 +56,16 @@ func (r *run) attend() {
 		}
 		g.tidy()
 	}
+}
+
+// holdsOut reports whether a node keeps an earlier history of a log than one that is its region's
+// by right, but that has no leader to say so.
+func (n *server) holdsOut(shard uint32) bool {
+	holds := slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Shard == shard && len(s.LaterHistoryOn) > 0 })
+	if holds {
+		n.region.run.Reached["a replica keeps an earlier history"] = 1
+	}
+	return holds
 }
 
 // tidy switches off the nodes that have been removed, and removes those that were destroyed.

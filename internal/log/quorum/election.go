@@ -210,6 +210,9 @@ func (g *Group) tally() {
 		return
 	}
 	term := max(g.log.State().Term, g.log.State().Lineage.Term)
+	if c.override() {
+		term = max(term, g.latestLineage())
+	}
 	for _, node := range c.electors {
 		term = max(term, c.answers[node].GetTerm())
 	}

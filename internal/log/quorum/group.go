@@ -67,6 +67,8 @@ type Machine interface {
 	Follow()
 	// Unbroken reports something that only a running replica can know.
 	Unbroken() bool
+	// Standing says how far the log has come, by the entries applied.
+	Standing() quorumpb.Standing
 	// Failed says that the Group has stopped and closed its log.
 	Failed(error)
 }
@@ -89,6 +91,7 @@ type Group struct {
 	leading bool
 	heard   time.Duration // when there last was a leader, or an election under way
 	peers   map[uint64]*peer
+	rivals  map[string]rival // by node
 
 	membership
 	election
@@ -112,7 +115,7 @@ type peer struct {
 // Replay brings state up to the last entry of log known to be committed, and
 // returns the replica, not yet started. It blocks on the disk.
 func Replay(log *wal.Log, snapshot []byte, state State) (*Group, error) {
-	g := &Group{log: log}
+	g := &Group{log: log, rivals: map[string]rival{}}
 	if err := g.restore(log.Base().Index, snapshot, state); err != nil {
 		return nil, err
 	}
@@ -189,6 +192,7 @@ func (g *Group) Tick() {
 		g.seekAdmission()
 		g.seekElection()
 	}
+	g.forgetRivals()
 	g.sweep()
 	g.advance()
 }
@@ -310,6 +314,7 @@ type Status struct {
 	Voters, Learners []string
 	WaitingFor       []string // nodes without which no election can be held
 	LostEntries      bool     // nor without entries that no replica holds any more
+	LaterHistories   []string // nodes with another history of the log, to which this replica doesn't give way
 	Retired          bool     // it holds nothing, and isn't wanted
 }
 
@@ -317,7 +322,7 @@ type Status struct {
 func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
-		WaitingFor: g.waitingFor, LostEntries: g.lost,
+		WaitingFor: g.waitingFor, LostEntries: g.lost, LaterHistories: g.laterHistories(),
 		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
@@ -338,5 +343,9 @@ func (g *Group) send(node string, e *quorumpb.Envelope) {
 	l := g.log.State().Lineage
 	e.Lineage = &quorumpb.Lineage{Term: l.Term, Parent: l.Parent, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index, Overrides: l.Overrides}
 	e.ClockMs, e.UptimeMs, e.DiskLow = int64(g.env.Now()), g.env.Uptime().Milliseconds(), g.diskLow
+	if status := g.raft.BasicStatus(); status.RaftState == raft.StateLeader {
+		e.Leads = status.GetTerm()
+	}
+	e.Standing = g.standing()
 	g.env.Send(g.env.Self().At(node), e)
 }

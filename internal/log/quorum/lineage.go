@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
@@ -12,6 +11,7 @@ import (
 // operator's override, and the founding of a log where a lost one used to be.
 // A disk from before either may come back, with entries that it has applied and
 // the log no longer has. So each starts a lineage, which every message names.
+// rivals.go has what happens when two meet.
 
 // overrideEras clears any era that the missing replicas saw and the electors didn't.
 const overrideEras = 256
@@ -40,9 +40,8 @@ func (g *Group) mayHaveLostSoleCopy(c *campaign) bool {
 	return lineage.Overrides > 0 && (c.last.Term < lineage.Term || slices.ContainsFunc(c.rosters, sole))
 }
 
-// fork starts a new lineage. That comes only once the election is won, since
-// replicas delete their logs at the news, and before any entry of the new term,
-// which would outrank an abandoned replica's log without its being told.
+// fork starts a new lineage. That comes only once the election is won, and
+// before any entry of the new term, which would outrank an abandoned replica's log without its being told.
 func (g *Group) fork(c *campaign) {
 	state := g.log.State()
 	next := wal.Lineage{Term: c.term, Parent: state.Lineage.Term, Fork: c.last, Overrides: state.Lineage.Overrides}
@@ -54,35 +53,4 @@ func (g *Group) fork(c *campaign) {
 	}
 	g.log.SetState(state)
 	g.tallyAfterSync(c)
-}
-
-// sameLineage reports whether a message is from this replica's lineage, once it
-// has moved to a later one. A log that isn't known to lead up to the fork starts
-// again from nothing. That is never an elector's, which may be one of only two copies.
-func (g *Group) sameLineage(from string, in *quorumpb.Lineage) bool {
-	state, last := g.log.State(), g.log.Last()
-	theirs := wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
-		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}
-	switch {
-	case theirs.Term == state.Lineage.Term:
-		return true
-	case theirs.Term < state.Lineage.Term:
-		g.send(from, &quorumpb.Envelope{})
-		return false
-	}
-	astray := last != wal.ID{} && last.Term < theirs.Term && (theirs.Fork.Before(last) || theirs.Parent != state.Lineage.Term)
-	if astray && g.Leader() != "" && !g.leaderless() {
-		return false // no stranger's word ends a log that is running
-	}
-	state.Lineage = theirs
-	if astray || state.Floor.Term < theirs.Term && theirs.Fork.Before(state.Floor) {
-		state.Floor = theirs.Fork
-	}
-	if astray {
-		g.env.Logger().Warn("the log went on without this replica; starting it again from nothing")
-		g.wipe(state)
-	} else {
-		g.log.SetState(state)
-	}
-	return !g.stopped()
 }

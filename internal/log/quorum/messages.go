@@ -14,7 +14,7 @@ import (
 
 // Receive takes a message from the replica on another node.
 func (g *Group) Receive(from string, e *quorumpb.Envelope) {
-	if g.stopped() || !g.sameLineage(from, e.Lineage) {
+	if g.stopped() || !g.sameLineage(from, e) {
 		return
 	}
 	g.noteCaller(from)

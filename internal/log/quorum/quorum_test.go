@@ -34,6 +34,8 @@ func (d *diary) Follow()        {}
 func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
+func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
+
 func (d *diary) Restore([]byte) error {
 	d.entries = nil
 	return nil

@@ -57,7 +57,13 @@ const sweepBacklog = 512
 
 // sweep deletes what trims have left, slowly unless the room is needed. The end of a drain
 // frees gigabytes, and deleting them keeps a core in the kernel for seconds, for each shard.
+// A log that was set aside goes only if the room is needed.
 func (g *Group) sweep() {
+	if g.diskLow && !g.sweeping && g.log.HasAstray() {
+		g.env.Logger().Warn("the disk is low; deleting the files of a log that was set aside")
+		g.sweeping = true
+		g.background(g.log.DropAstray, func() { g.sweeping = false })
+	}
 	n, now := g.log.Obsolete(), g.env.Uptime()
 	if n == 0 || g.sweeping || now-g.sweptAt < timing.Heartbeat {
 		return

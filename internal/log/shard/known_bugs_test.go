@@ -27,40 +27,6 @@ func TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed(t *testing.T) {
 	}
 }
 
-// The disk that went on alone is replaced by an empty one, and the log runs on three disks again. Later that node
-// comes back on its old disk, which has the higher lineage, and then one other replica restarts.
-func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
-	bug := known.Bug(t, "LOG-9")
-	w := newTwins(t, 1)
-	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
-	w.Run(time.Second)
-	for _, n := range w.nodes[east] {
-		w.kill(n)
-	}
-	w.goOnAlone(c)
-	w.kill(c)
-	old := c.disk
-	c.disk = vfs.NewMem()
-	for _, n := range w.nodes[east] {
-		w.start(n)
-	}
-	w.settle()
-	w.Run(time.Minute)
-
-	w.cut = true
-	w.send(east, []event.Span{span("s", 0, 10)})
-	w.kill(c)
-	c.disk = old
-	w.start(c)
-	w.Run(10 * time.Second)
-	w.kill(a)
-	w.start(a)
-	w.Run(10 * time.Second)
-	if acked := span("s", 0, 10); b.ledger.dedupe.Overlaps(dedupe.KeyOf("s", 0), &acked) == nil {
-		bug.Errorf("a replica that never stopped, on a sound disk, has deleted acknowledged events with no word from an operator")
-	}
-}
-
 // A client takes its share of the cells, and keeps them all in memory with an event now and then. It must not get a second share.
 func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
 	bug := known.Bug(t, "SEC-7")

@@ -309,6 +309,17 @@ func (s *Shard) Apply(c quorum.Committed) error {
 // Unbroken implements quorum.Machine.
 func (s *Shard) Unbroken() bool { return s.unmuted }
 
+// Standing implements quorum.Machine.
+func (s *Shard) Standing() quorumpb.Standing {
+	switch p := s.ledger.pairing; {
+	case p.GetShadowFrom() != 0:
+		return quorumpb.Standing_STANDING_REBUILT
+	case p.GetTwinIncarnation() != 0:
+		return quorumpb.Standing_STANDING_PAIRED
+	}
+	return quorumpb.Standing_STANDING_FOUNDED
+}
+
 // Lead implements quorum.Machine.
 func (s *Shard) Lead(unbroken bool) {
 	s.unmuted = s.unmuted || unbroken

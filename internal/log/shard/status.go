@@ -21,6 +21,9 @@ func (s *Shard) publishStatus() {
 	if status.LostEntries = group.LostEntries; s.log.Damaged() {
 		status.DamagedOn = []string{self.Node}
 	}
+	if status.LaterHistoryOn = group.LaterHistories; len(group.LaterHistories) > 0 {
+		status.EarlierHistoryOn = []string{self.Node}
+	}
 	status.ClosedMs, status.TwinClosedMs, status.TrimmedMs = int64(l.closed), int64(l.twinClosed), int64(s.history.Extent().Trimmed)
 	status.LogBytes, status.DedupeBytes = uint64(logBytes+snapshotBytes), uint64(l.dedupe.Bytes())
 	status.BacklogBytes = uint64(s.history.acceptedAfter(l.twinSaw))

@@ -133,7 +133,9 @@ func (l *Log) removeAllBut(keep []string) error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) {
+		if strings.HasSuffix(name, astraySuffix) {
+			l.astray.Store(true)
+		} else if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) {
 			if err := l.fs.Remove(l.fs.PathJoin(l.dir, name)); err != nil {
 				return err
 			}

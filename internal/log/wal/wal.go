@@ -66,6 +66,7 @@ type Log struct {
 	limits Limits
 
 	damaged atomic.Bool // files are set aside: see damage.go
+	astray  atomic.Bool // and see astray.go
 
 	mu         sync.Mutex
 	base       ID      // the snapshot's last entry
@@ -93,9 +94,10 @@ type slot struct {
 	at   int64
 }
 
-// write is one queued step: an entry to append, or a snapshot to start again from.
+// write is one queued step: an entry to append, a suffix to set the files aside under, or a snapshot to start again from.
 type write struct {
 	entry    *slot
+	aside    string
 	base     ID
 	snapshot []byte
 }
@@ -226,9 +228,12 @@ func (l *Log) Flush() func() error {
 		}
 		for _, w := range queue {
 			var err error
-			if w.entry != nil {
+			switch {
+			case w.entry != nil:
 				err = l.writeEntry(w.entry)
-			} else {
+			case w.aside != "":
+				err = l.linkAstray(w.aside)
+			default:
 				err = l.writeRestart(w.base, w.snapshot, state)
 			}
 			if err != nil {

@@ -101,6 +101,21 @@ func (m *mount) Rename(from, to string) error {
 	return m.move(from, path.Base(to))
 }
 
+func (m *mount) Link(from, to string) error {
+	if path.Dir(from) != path.Dir(to) {
+		return errors.ErrUnsupported
+	}
+	if err := m.mayChange(); err != nil {
+		return err
+	}
+	n, err := m.find(from)
+	if err == nil {
+		dir, _ := m.find(path.Dir(from))
+		dir.change(rename{to: path.Base(to), file: n})
+	}
+	return err
+}
+
 func (m *mount) move(from, to string) error {
 	if err := m.mayChange(); err != nil {
 		return err

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// How far a log has come toward being its region's, in rising order.
+type Standing int32
+
+const (
+	// The sender holds no entry that was written under its lineage.
+	Standing_STANDING_NONE Standing = 0
+	// It has never had a twin, and so has acknowledged nothing.
+	Standing_STANDING_FOUNDED Standing = 1
+	Standing_STANDING_PAIRED  Standing = 2
+	// An operator has had it refilled from the twin.
+	Standing_STANDING_REBUILT Standing = 3
+)
+
+// Enum value maps for Standing.
+var (
+	Standing_name = map[int32]string{
+		0: "STANDING_NONE",
+		1: "STANDING_FOUNDED",
+		2: "STANDING_PAIRED",
+		3: "STANDING_REBUILT",
+	}
+	Standing_value = map[string]int32{
+		"STANDING_NONE":    0,
+		"STANDING_FOUNDED": 1,
+		"STANDING_PAIRED":  2,
+		"STANDING_REBUILT": 3,
+	}
+)
+
+func (x Standing) Enum() *Standing {
+	p := new(Standing)
+	*p = x
+	return p
+}
+
+func (x Standing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standing) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_quorum_quorum_proto_enumTypes[0].Descriptor()
+}
+
+func (Standing) Type() protoreflect.EnumType {
+	return &file_twinsurge_quorum_quorum_proto_enumTypes[0]
+}
+
+func (x Standing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standing.Descriptor instead.
+func (Standing) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{0}
+}
+
 // Envelope is every message between the replicas of one log.
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -29,6 +85,10 @@ type Envelope struct {
 	DiskLow bool                   `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	// The sender's, so that a message that was overtaken doesn't speak for its clock or disk.
 	UptimeMs int64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// What the sender's lineage has to show for itself, to a replica of another. One that passes over these is no worse off.
+	Standing Standing `protobuf:"varint,11,opt,name=standing,proto3,enum=twinsurge.quorum.Standing" json:"standing,omitempty"`
+	// The term that it leads, if any.
+	Leads uint64 `protobuf:"varint,10,opt,name=leads,proto3" json:"leads,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -95,6 +155,20 @@ func (x *Envelope) GetDiskLow() bool {
 func (x *Envelope) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetStanding() Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return Standing_STANDING_NONE
+}
+
+func (x *Envelope) GetLeads() uint64 {
+	if x != nil {
+		return x.Leads
 	}
 	return 0
 }
@@ -658,12 +732,15 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x89\x03\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xd7\x03\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\bdisk_low\x18\x03 \x01(\bR\adiskLow\x12\x1b\n" +
-	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x12\x14\n" +
+	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x126\n" +
+	"\bstanding\x18\v \x01(\x0e2\x1a.twinsurge.quorum.StandingR\bstanding\x12\x14\n" +
+	"\x05leads\x18\n" +
+	" \x01(\x04R\x05leads\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
@@ -705,7 +782,12 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voterB=Z;github.com/twinsurge/twinsurge/internal/log/quorum/quorumpbb\x06proto3"
+	"\x05voter\x18\x03 \x01(\bR\x05voter*^\n" +
+	"\bStanding\x12\x11\n" +
+	"\rSTANDING_NONE\x10\x00\x12\x14\n" +
+	"\x10STANDING_FOUNDED\x10\x01\x12\x13\n" +
+	"\x0fSTANDING_PAIRED\x10\x02\x12\x14\n" +
+	"\x10STANDING_REBUILT\x10\x03B=Z;github.com/twinsurge/twinsurge/internal/log/quorum/quorumpbb\x06proto3"
 
 var (
 	file_twinsurge_quorum_quorum_proto_rawDescOnce sync.Once
@@ -719,29 +801,32 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 	return file_twinsurge_quorum_quorum_proto_rawDescData
 }
 
+var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
-	(*Envelope)(nil),  // 0: twinsurge.quorum.Envelope
-	(*Lineage)(nil),   // 1: twinsurge.quorum.Lineage
-	(*Hello)(nil),     // 2: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 3: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 4: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 5: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 6: twinsurge.quorum.Roster
-	(*Member)(nil),    // 7: twinsurge.quorum.Member
+	(Standing)(0),     // 0: twinsurge.quorum.Standing
+	(*Envelope)(nil),  // 1: twinsurge.quorum.Envelope
+	(*Lineage)(nil),   // 2: twinsurge.quorum.Lineage
+	(*Hello)(nil),     // 3: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 4: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 5: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 6: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 7: twinsurge.quorum.Roster
+	(*Member)(nil),    // 8: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	1, // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
-	2, // 1: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	3, // 2: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	4, // 3: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	5, // 4: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	7, // 5: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	0, // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
+	3, // 2: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	4, // 3: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	5, // 4: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	6, // 5: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	8, // 6: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -761,13 +846,14 @@ func file_twinsurge_quorum_quorum_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_twinsurge_quorum_quorum_proto_goTypes,
 		DependencyIndexes: file_twinsurge_quorum_quorum_proto_depIdxs,
+		EnumInfos:         file_twinsurge_quorum_quorum_proto_enumTypes,
 		MessageInfos:      file_twinsurge_quorum_quorum_proto_msgTypes,
 	}.Build()
 	File_twinsurge_quorum_quorum_proto = out.File

@@ -1,0 +1,144 @@
+package quorum
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// A later lineage need not be the right one. It may have been founded on empty mount points, or be
+// an override that the region has since done without, or belong to another cluster. So a replica gives
+// up its log only to one that is in force, as its leader or a majority says, and that an operator has
+// chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
+// and status names both. A log that has acknowledged nothing gives way to any that is in force and has,
+// and so does an override that the region has done without. See models/lineage.pml.
+
+// rival is the last that a replica of another lineage said.
+type rival struct {
+	wal.Lineage
+	leads    uint64 // the term, or zero
+	standing quorumpb.Standing
+	heard    time.Duration
+}
+
+// chosenOver reports whether an operator has put the rival's log in the place of one of that lineage.
+func (r rival) chosenOver(ours wal.Lineage) bool {
+	switch {
+	case r.Parent == ours.Term && r.Overrides > ours.Overrides:
+		return true
+	case r.standing == quorumpb.Standing_STANDING_PAIRED:
+		return r.Overrides > 0 && r.Fork.Index != 0 // a founding only inherits the count
+	}
+	return r.standing == quorumpb.Standing_STANDING_REBUILT
+}
+
+func (g *Group) standing() quorumpb.Standing {
+	if last := g.log.Last(); last.Index == 0 || last.Term < g.log.State().Lineage.Term {
+		return quorumpb.Standing_STANDING_NONE
+	}
+	return g.machine.Standing()
+}
+
+// sameLineage reports whether a message is from this replica's lineage, once it has moved to the sender's if it should.
+func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
+	in := e.Lineage
+	theirs := rival{wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
+		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime()}
+	if theirs.Term != g.log.State().Lineage.Term && theirs.Term <= maxTerm {
+		g.rivals[from] = theirs
+		g.meet(theirs)
+	}
+	if theirs.Term == g.log.State().Lineage.Term {
+		delete(g.rivals, from)
+		return !g.stopped()
+	}
+	if e.Body != nil {
+		g.send(from, &quorumpb.Envelope{})
+	}
+	return false
+}
+
+func (g *Group) meet(theirs rival) {
+	state := g.log.State()
+	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
+	switch {
+	case g.Leader() != "" && !g.leaderless(): // no stranger's word ends a log that is running
+	case theirs.Term < state.Lineage.Term:
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs)) {
+			g.giveWay(wal.State{Lineage: theirs.Lineage})
+		}
+	case !g.astrayOf(theirs.Lineage):
+		if state.Lineage = theirs.Lineage; state.Floor.Term < theirs.Term && theirs.Fork.Before(state.Floor) {
+			state.Floor = theirs.Fork
+		}
+		g.log.SetState(state)
+	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
+		g.giveWay(wal.State{Term: min(state.Term, theirs.Term), Lineage: theirs.Lineage, Floor: theirs.Fork})
+	}
+}
+
+// astrayOf reports whether this replica knows of entries that aren't known to lead up to a later
+// lineage's fork. An elector of that lineage never does, and it may hold one of only two copies.
+func (g *Group) astrayOf(later wal.Lineage) bool {
+	state, last := g.log.State(), g.log.Last()
+	if last == (wal.ID{}) {
+		return later.Parent == 0 && state.Lineage.Term != 0 && state.Floor != wal.ID{}
+	}
+	torn := last.Term/eraTerms == later.Term/eraTerms // it has that lineage's entries, and lost the record that followed them
+	return !torn && (later.Fork.Before(last) || later.Parent != state.Lineage.Term)
+}
+
+// outlivedBy reports whether this log is an override that never got back to its full number of disks, while the
+// log that it replaced has been elected again since, and runs. That took this node's pledge, on another disk.
+func (g *Group) outlivedBy(earlier rival) bool {
+	ours := g.log.State().Lineage
+	short := ours.Overrides > earlier.Overrides && len(slices.Compact(slices.Sorted(slices.Values(g.logRoster.nodes(true))))) < plan.Copies
+	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
+}
+
+// inForce reports whether a rival leads its log, or a majority holds that log.
+func (g *Group) inForce(theirs rival) bool {
+	holders := 0
+	for _, r := range g.rivals {
+		if r.Term == theirs.Term && r.standing != quorumpb.Standing_STANDING_NONE && theirs.heard-r.heard < timing.Silence {
+			holders++
+		}
+	}
+	return theirs.leads != 0 || holders > g.size()/2
+}
+
+// giveWay starts this replica again from nothing, in another lineage.
+func (g *Group) giveWay(state wal.State) {
+	if g.log.Last() != (wal.ID{}) {
+		keep := g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED && !g.diskLow
+		if g.env.Logger().Warn("the log went on without this replica; starting it again from nothing", "files_set_aside", keep); keep {
+			g.log.SetAside()
+		}
+	}
+	g.wipe(state)
+}
+
+func (g *Group) forgetRivals() {
+	maps.DeleteFunc(g.rivals, func(_ string, r rival) bool { return g.env.Uptime()-r.heard > timing.Failover })
+}
+
+// latestLineage returns the term of the latest that this replica has heard of, which an override must outrank.
+func (g *Group) latestLineage() uint64 {
+	term := g.log.State().Lineage.Term
+	for _, r := range g.rivals {
+		term = max(term, r.Term)
+	}
+	return term
+}
+
+// laterHistories returns the nodes that this replica needs, and whose later lineage it doesn't give way to.
+func (g *Group) laterHistories() []string {
+	return slices.DeleteFunc(g.others(g.wish.Nodes, g.waitingFor), func(node string) bool {
+		return g.rivals[node].Term <= g.log.State().Lineage.Term
+	})
+}

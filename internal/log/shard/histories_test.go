@@ -1,0 +1,201 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+)
+
+// swap restarts a node on another disk, and returns the one that it had.
+func (w *twins) swap(n *testNode, disk vfs.FS) (old vfs.FS) {
+	w.kill(n)
+	old, n.disk = n.disk, disk
+	w.start(n)
+	return old
+}
+
+// bootEmpty restarts a region on empty disks, and returns those that it had.
+func (w *twins) bootEmpty(region event.Region) (old []vfs.FS) {
+	for _, n := range w.nodes[region] {
+		old = append(old, w.swap(n, vfs.NewMem()))
+	}
+	return old
+}
+
+func (n *testNode) holds(s event.Span) bool {
+	return n.ledger.dedupe.Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), &s) != nil
+}
+
+func (n *testNode) astrayFiles() []string {
+	files, _ := n.disk.List("/log/0")
+	return slices.DeleteFunc(files, func(name string) bool { return !strings.HasSuffix(name, ".astray") })
+}
+
+func (w *twins) wantLaterHistory(n *testNode, on ...string) {
+	w.t.Helper()
+	if got := n.Status().LaterHistoryOn; !slices.Equal(got, on) {
+		w.t.Fatalf("%s says that %v have a later history, not %v", n.addr.Node, got, on)
+	}
+}
+
+func (w *twins) awaitVote(n *testNode) {
+	w.t.Helper()
+	w.await(n.addr.Node+" to vote", 10*time.Second, func() bool { return n.replica != nil && n.group.Status().Voter && n.group.Leader() != "" })
+}
+
+// If both regions do so, the logs that they found even pair with each other.
+func TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack(t *testing.T) {
+	for _, regions := range [][]event.Region{{east}, {east, west}} {
+		w := newTwins(t, 1)
+		w.cut = true
+		w.send(east, []event.Span{span("s", 0, 10)})
+		var own [2][]vfs.FS
+		for _, region := range regions {
+			own[region] = w.bootEmpty(region)
+		}
+		w.cut = false
+		w.Run(10 * time.Second)
+		for _, region := range regions {
+			for i, n := range w.nodes[region] {
+				w.swap(n, own[region][i])
+				if w.Run(10 * time.Second); i == 0 {
+					w.wantLaterHistory(n, "b", "c")
+				}
+			}
+		}
+		w.settle()
+		w.wantEachOnce(10)
+	}
+}
+
+// Such a log stays under each mount point, and is found again whenever a volume is late.
+func TestALogThatWasFoundedByMistakeGivesWayToTheRealOne(t *testing.T) {
+	w := newTwins(t, 1)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	own := w.bootEmpty(east)
+	w.Run(10 * time.Second)
+	var stray []vfs.FS
+	for i, n := range w.nodes[east] {
+		stray = append(stray, w.swap(n, own[i]))
+	}
+	for i, n := range w.nodes[east] {
+		w.Run(10 * time.Second)
+		w.swap(n, stray[i])
+		w.awaitVote(n)
+	}
+	w.cut = false
+	w.settle()
+	w.wantEachOnce(10)
+}
+
+func TestAnotherClustersDiskDoesNotReplaceTheLog(t *testing.T) {
+	w := newTwins(t, 1)
+	real := [2][]vfs.FS{w.bootEmpty(east), w.bootEmpty(west)}
+	w.Run(10 * time.Second)
+	var foreign vfs.FS
+	for region, disks := range real {
+		for i, n := range w.nodes[region] {
+			if disk := w.swap(n, disks[i]); n == w.nodes[east][2] {
+				foreign = disk
+			}
+		}
+	}
+	w.settle()
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.wantBothKept(foreign)
+}
+
+// The disk that went on alone is replaced by an empty one, and the log runs on three disks again, under the earlier lineage.
+func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		w := newTwins(t, 1)
+		a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+		w.Run(time.Second)
+		for _, n := range w.nodes[east] {
+			w.kill(n)
+		}
+		w.goOnAlone(c)
+		old := w.swap(c, vfs.NewMem())
+		w.start(a)
+		w.start(b)
+		w.settle()
+		w.Run(time.Minute)
+
+		w.cut = true
+		w.send(east, []event.Span{span("s", 0, 10)})
+		if !running {
+			w.wantBothKept(old)
+			continue
+		}
+		w.swap(c, old)
+		w.awaitVote(c)
+		w.swap(a, a.disk)
+		w.cut = false
+		w.settle()
+		w.wantEachOnce(10)
+	}
+}
+
+// wantBothKept gives the east's last node a disk of a later lineage as another restarts, and then does as status says.
+func (w *twins) wantBothKept(disk vfs.FS) {
+	w.t.Helper()
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second) // for the disks to say that it is committed
+	w.kill(c)
+	w.swap(a, a.disk)
+	w.Run(5 * time.Second)
+	w.swap(c, disk)
+	w.Run(10 * time.Second)
+	if acked := span("s", 0, 10); !a.holds(acked) || !b.holds(acked) {
+		w.t.Fatal("a replica on a sound disk has deleted acknowledged events, with no word from an operator")
+	}
+	w.wantLaterHistory(b, "c")
+	w.swap(c, vfs.NewMem())
+	w.cut = false
+	w.settle()
+	w.wantEachOnce(10)
+}
+
+func TestALogThatAnOverrideGaveUpIsKeptUntilItsRoomIsNeeded(t *testing.T) {
+	w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve = 1 << 20 })
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	w.kill(c)
+	w.cut = true
+	acked := span("s", 0, 10)
+	w.send(east, []event.Span{acked})
+	w.Run(time.Second)
+	w.kill(a)
+	w.kill(b)
+	w.goOnAlone(c)
+	w.start(a)
+	w.awaitVote(a)
+	w.swap(a, a.disk)
+	w.Run(time.Second)
+
+	w.kill(c)
+	w.kill(a)
+	b.disk = vfs.NewMem()
+	b.disk.MkdirAll("/log/0", 0o755)
+	for _, name := range a.astrayFiles() {
+		vfs.CopyAcrossFS(a.disk, "/log/0/"+name, b.disk, "/log/0/"+strings.Join(strings.Split(name, ".")[:strings.Count(name, ".")-1], "."))
+	}
+	w.start(b)
+	if w.Run(time.Second); !b.holds(acked) {
+		t.Fatalf("the files %v don't make the log that was given up", a.astrayFiles())
+	}
+
+	a.disk = sizedDisk{a.disk, new(int64)}
+	w.start(a)
+	if w.Run(time.Second); len(a.astrayFiles()) > 0 {
+		t.Fatalf("a full disk still has %v", a.astrayFiles())
+	}
+}
