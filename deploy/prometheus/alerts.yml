@@ -94,7 +94,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} isn't completing checkpoints, so the logs can't be trimmed. Check its disk."
+          summary: "{{ $labels.node }} isn't completing checkpoints, so its ranges are a copy short. Check its disk."
 
       - alert: TwinsurgeDiskFilling
         expr: predict_linear(twinsurge_disk_free_bytes[15m], 3600) < 0

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -31,6 +33,7 @@ type Core struct {
 	Witness         string // its peer address; empty for none
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
+	ReplaceAfter    time.Duration
 	HistoryShare    float64 // of the disk; zero for no limit
 	Loaders         int     // ranges loaded at once
 	Background      actor.Background
@@ -53,6 +56,12 @@ func (c *Core) Addr(service actor.Service, s event.Shard) actor.Addr {
 	return actor.Addr{Region: c.Region, Node: c.Name, Service: service, Shard: s}
 }
 
+// thirdCopyLag is how long the logs are kept for a node whose checkpoints have stopped. One that
+// is only between rounds is never given up on.
+func (c *Core) thirdCopyLag() time.Duration {
+	return max(cmp.Or(c.ReplaceAfter, planner.DefaultReplaceAfter), 2*c.CheckpointEvery)
+}
+
 // Assemble makes a node's actors. spawn must call build before it returns.
 func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.Actor)) *Actors {
 	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards)}
@@ -60,7 +69,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
-				HasWitness: c.Witness != "", Wall: c.Wall})
+				HasWitness: c.Witness != "", Wall: c.Wall, ThirdCopyLag: c.thirdCopyLag()})
 			return a.Shards[s]
 		})
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor {
@@ -75,7 +84,8 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		a.Checkpoints = checkpoint.NewManager(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
-			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background})
+			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background,
+			DiskReserve: c.Log.DiskReserve, ThirdCopyLag: c.thirdCopyLag()})
 		return a.Checkpoints
 	})
 	rules, share := new(rule.Source), new(history.Share)

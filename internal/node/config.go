@@ -31,7 +31,6 @@ type Config struct {
 
 	Join, Twin    []string
 	Expect        int
-	ReplaceAfter  time.Duration
 	LogReplicas   int
 	HoldVersion   uint32 // the cluster version is kept from rising above this; zero for no limit
 	EtcdEndpoints []string
@@ -46,8 +45,8 @@ type Config struct {
 func DefaultConfig() *Config {
 	return &Config{
 		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second, HistoryShare: 0.1,
-			Loaders: min(runtime.GOMAXPROCS(0), 9)},
-		Expect: plan.Copies, ReplaceAfter: planner.DefaultReplaceAfter,
+			Loaders: min(runtime.GOMAXPROCS(0), 9), ReplaceAfter: planner.DefaultReplaceAfter},
+		Expect: plan.Copies,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
 	}
 }

@@ -149,7 +149,7 @@ func (n *node) build() error {
 	n.coordinator, err = coordinator.New(coordinator.Config{
 		Region: n.Region, Self: self, Cluster: n.Cluster, FS: n.FS, Dir: filepath.Join(n.Dir, coordinatorDir),
 		Insisted: n.Insisted, Adopted: n.adopted, FixSettings: fix, Join: n.Join, Twin: n.Twin, Expect: n.Expect, ReplaceAfter: n.ReplaceAfter, LogReplicas: n.LogReplicas,
-		EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
+		DiskReserve: n.Log.DiskReserve, EtcdListen: n.EtcdListen, EtcdAdvertise: n.advertised(n.EtcdListen), EtcdEndpoints: n.EtcdEndpoints,
 		EtcdTLS: n.etcdTLS(n.credentials), PeerScheme: n.credentials.Scheme(),
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), IdleConnTimeout: timing.Idle}},
 		Logger:     n.logger, Report: n.report, OnView: n.setView,

@@ -1,13 +1,11 @@
-# STATE-5: Removing a running node whose disk is full or failing never ends
+# STATE-5: Removing a running node whose disk was full or failing never ended
 
-**Open.** Found at 03d6772.
+**How it showed.** `node remove` waited for ever, though nothing depended on the node. So did the removal of a node whose disk was full when it was added.
 
-**How it shows.** `node remove` waits for ever, though nothing depends on the node. So does the removal of a node whose disk was full when it was added.
+**Cause.** A replica that can't open tries for ever and reports `joining`, and the planner's `letGo` waited until the node reported no replica. In the second case the shard never came to rest, as the newcomer never voted.
 
-**Cause.** A replica that can't open tries for ever and reports `joining`, and the planner's `letGo` waits until the node reports no replica. In the second case the shard never comes to rest, as the newcomer never votes.
+**Fix.** A replica that has stopped is not waited for, once the plan has dropped it. A node that is to go and can't save counts as lost, like a silent one: its shards needn't be at rest, and its moves take none of the budget.
 
-**Tried.** A trial of a few lines in the planner ended both removals, and the planner's tests passed. Nothing else was run on it.
+**Cost.** None.
 
-**To try.** Don't wait for a replica that has stopped, and count as lost an evicted node that is not among the voters.
-
-**Shown by** `TestANodeWithAFullDiskCanBeRemoved` in internal/harness/sim.
+**Test.** `TestANodeWithABrokenDiskCanBeRemoved`, `TestANodeWithAFullDiskCanBeRemoved` and `TestANodeThatJoinedWithAFullDiskCanBeRemoved` in `internal/harness/sim`.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
@@ -16,8 +17,9 @@ import (
 
 // A census is the latest report from each node, and the planner that is fed them.
 type census struct {
-	cfg   planner.Config
-	start time.Time
+	cfg         planner.Config
+	start       time.Time
+	diskReserve uint64
 
 	mu        sync.Mutex
 	planner   *planner.Planner
@@ -31,8 +33,8 @@ type censusEntry struct {
 	at time.Duration
 }
 
-func newCensus(cfg planner.Config) *census {
-	return &census{cfg: cfg, start: time.Now(), planner: planner.New(cfg, 0), entries: map[string]censusEntry{}}
+func newCensus(cfg planner.Config, diskReserve int64) *census {
+	return &census{cfg: cfg, diskReserve: uint64(diskReserve), start: time.Now(), planner: planner.New(cfg, 0), entries: map[string]censusEntry{}}
 }
 
 func (s *census) now() time.Duration { return time.Since(s.start) }
@@ -56,8 +58,17 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 		s.twinAddr = r.TwinAddr
 	}
 	s.planner.Observe(planner.Report{Member: member, Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
-		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
+		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, ReserveUsed: s.reserveUsed(r.Report.Node),
+		Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
 	return nil
+}
+
+// reserveUsed is zero for a node that has not measured its disk.
+func (s *census) reserveUsed(n *apiv1.NodeStatus) float64 {
+	if n.GetDiskUsedBytes() == 0 || n.DiskFreeBytes >= s.diskReserve {
+		return 0
+	}
+	return 1 - float64(n.DiskFreeBytes)/float64(s.diskReserve)
 }
 
 func (s *census) isFresh(e censusEntry, size int) bool {

@@ -49,7 +49,8 @@ type Config struct {
 	// ReplaceAfter is how long a node may be silent before its share is given
 	// to others. Zero means a minute.
 	ReplaceAfter time.Duration
-	LogReplicas  int // see planner.Config
+	DiskReserve  int64 // the bytes of a node's disk that events may not fill
+	LogReplicas  int   // see planner.Config
 
 	EtcdListen    string   // HOST:PORT for the embedded etcd's peers
 	EtcdAdvertise string   // where they reach it; EtcdListen if empty

@@ -150,7 +150,7 @@ func FuzzReport(f *testing.F) {
 	data, _ := proto.Marshal(&pb.SyncRequest{Report: report})
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		r, s := &pb.SyncRequest{}, newCensus(planner.Config{Shards: small.Shards, Ranges: small.Ranges})
+		r, s := &pb.SyncRequest{}, newCensus(planner.Config{Shards: small.Shards, Ranges: small.Ranges}, 1<<20)
 		if proto.Unmarshal(data, r) != nil || s.observe(r, 0) != nil {
 			return
 		}

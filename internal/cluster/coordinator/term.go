@@ -42,7 +42,7 @@ func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, e
 	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
 		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
-			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name})}
+			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name}, c.cfg.DiskReserve)}
 }
 
 func (t *term) run(ctx context.Context) error {

@@ -194,7 +194,7 @@ func (a *assessment) checkRanges() {
 		a.add(degraded, counted("range", single)+": no standby", "a standby serves once it has loaded and caught up; start any nodes that are down")
 	}
 	if stale != nil {
-		a.add(degraded, counted("range", stale)+": a checkpoint is over a minute old, so logs can't be trimmed", "look for a slow or full disk on its nodes")
+		a.add(degraded, counted("range", stale)+": a checkpoint is over a minute old, so logs can't be trimmed unless two others are recent", "look for a slow or full disk on its nodes")
 	}
 }
 
@@ -207,7 +207,7 @@ func (a *assessment) checkNodes() {
 	for _, n := range a.status.Nodes {
 		if !n.Up {
 			down = append(down, n.Name)
-		} else if n.DiskUsedBytes > 0 && n.DiskFreeBytes < max(lowDiskBytes, n.DiskUsedBytes/10) {
+		} else if n.DiskUsedBytes > 0 && n.DiskFreeBytes < max(lowDiskBytes, n.DiskUsedBytes/10, lowDiskBytes/2+a.kept(n.Name)) {
 			full = append(full, fmt.Sprintf("%s (%s free)", n.Name, humanize.IBytes(n.DiskFreeBytes)))
 		}
 	}
@@ -216,8 +216,18 @@ func (a *assessment) checkNodes() {
 			fmt.Sprintf("start again, or remove for good; after %v a silent node's share goes to the others, unless too few are left", a.ReplaceAfter))
 	}
 	if full != nil {
-		a.add(degraded, "low on disk: "+list(full), "free some space or add nodes: a full disk refuses new events")
+		a.add(degraded, "low on disk: "+list(full), "free some space or add nodes: a full disk refuses new events, and copies wait for room")
 	}
+}
+
+// kept returns the size of the checkpoints that a node copies from others. If those die, it needs as much again for a while.
+func (a *assessment) kept(node string) (bytes uint64) {
+	for _, c := range a.Reports[node].GetRanges() {
+		if c.State == "keeping" {
+			bytes += c.CheckpointBytes
+		}
+	}
+	return bytes
 }
 
 // checkLag names what holds the watermark back: the twin, a log or a range.

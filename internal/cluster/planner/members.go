@@ -56,8 +56,26 @@ func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
 	for _, n := range r.nodes {
 		n.evicted = n.Draining || replace && r.dead(*n.Member, now)
 	}
+	r.evictUnfit()
 	return r
 }
+
+// evictUnfit replaces the nodes that can't save as if they were dead, if there are enough that can.
+func (r *round) evictUnfit() {
+	fit := slices.DeleteFunc(slices.Clone(r.open), func(n *node) bool { return r.unfit(n.report) })
+	if len(fit) < plan.Copies || r.current.Version == 0 || widespread(len(r.open)-len(fit), len(r.open)) {
+		return
+	}
+	for _, n := range r.open {
+		if r.unfit(n.report) {
+			n.open, n.evicted = false, true
+		}
+	}
+	r.open = fit
+}
+
+// lost reports whether a node is to be replaced, and can't be counted on meanwhile.
+func (n *node) lost() bool { return n.evicted && (n.Down || n.report != nil && n.report.cannotSave()) }
 
 // fresh returns a node's report, or nil if it is too old to act on.
 func (r *round) fresh(name string) *heard {
@@ -141,8 +159,10 @@ func (r *round) outage() bool {
 			down++
 		}
 	}
-	return down > 1 && 3*down > len(holders)
+	return widespread(down, len(holders))
 }
+
+func widespread(failed, all int) bool { return failed > 1 && 3*failed > all }
 
 // holders returns the nodes that p gives any data to.
 func holders(p *plan.Plan) map[string]bool {
@@ -208,13 +228,14 @@ func (r *round) dismissDrained() {
 
 // letGo reports whether a node that the plan gives nothing has itself seen that
 // it is not needed. A silent node is not waited for: the plan dropped it from
-// each list only once three others held the data.
+// each list only once three others held the data. Nor is a log replica that has
+// stopped, which can't be told that its log has dropped it.
 func (n *node) letGo() bool {
 	if n.report == nil {
 		return n.Down
 	}
 	for _, s := range n.report.Shards {
-		if s.GetRole() != retired {
+		if s.GetRole() != retired && !stopped(s) {
 			return false
 		}
 	}

@@ -19,11 +19,14 @@ import (
 // DefaultReplaceAfter outlasts a restart, so that one causes no copying.
 const DefaultReplaceAfter = 2 * timing.Restart
 
+// diskFullFrom is the ReserveUsed from which a node takes no copies. Neither events nor a backlog fill a disk that far.
+const diskFullFrom = 7.0 / 8
+
 // Config is what a planner is told once.
 type Config struct {
 	Shards, Ranges int
 	Expect         int           // nodes to wait for before the first plan; at least plan.Copies
-	ReplaceAfter   time.Duration // how long a node may be silent and keep its share
+	ReplaceAfter   time.Duration // how long a node may be silent, or unable to save, and keep its share
 	LogReplicas    int           // of each log, while there are nodes enough; zero to go by the region's size
 	Self           string        // the node that the planner runs on, if any
 }
@@ -35,8 +38,10 @@ type Report struct {
 	Cores    int
 	Busy     float64 // the share of its machine's time that was not idle
 	Stopping bool    // it is about to stop for a while, and should lead nothing
-	Shards   []*apiv1.ShardStatus
-	Ranges   []*apiv1.RangeCopy
+	// ReserveUsed is how much of its disk's reserve is taken: 0 while that is whole, and 1 once the disk is full.
+	ReserveUsed float64
+	Shards      []*apiv1.ShardStatus
+	Ranges      []*apiv1.RangeCopy
 }
 
 // Planner holds the latest reports. Times are offsets on any one monotonic clock.
@@ -53,8 +58,9 @@ type Planner struct {
 type heard struct {
 	Report
 	effort
-	at     time.Duration
-	copies map[int]*apiv1.RangeCopy
+	at      time.Duration
+	savedAt time.Duration // when it could last save, as far as this planner has heard
+	copies  map[int]*apiv1.RangeCopy
 }
 
 // New returns a planner that has heard from nobody.
@@ -80,7 +86,7 @@ func DownAfter(members int) time.Duration { return Interval(members) * 5 / 2 }
 
 // Observe records a report.
 func (pl *Planner) Observe(r Report, now time.Duration) {
-	h := &heard{Report: r, effort: effort{restless: now}, at: now, copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
+	h := &heard{Report: r, effort: effort{restless: now}, at: now, savedAt: now, copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
 	for _, c := range r.Ranges {
 		if i := int(c.GetRange()); i < len(pl.loads) {
 			h.copies[i] = c
@@ -89,6 +95,9 @@ func (pl *Planner) Observe(r Report, now time.Duration) {
 	}
 	if last := pl.heard[r.Member.Name]; last != nil {
 		h.effort = last.effort.next(h, now-last.at)
+		if h.cannotSave() || pl.unfit(last) && h.ReserveUsed > 0 {
+			h.savedAt = last.savedAt
+		}
 	}
 	pl.heard[r.Member.Name] = h
 	if now-pl.swept > pl.cfg.ReplaceAfter {
@@ -161,6 +170,15 @@ func (pl *Planner) dead(m plan.Member, now time.Duration) bool {
 	}
 	return m.Down && now-last > pl.cfg.ReplaceAfter
 }
+
+// cannotSave reports whether the node's disk is all but full, or has stopped one of its logs.
+func (r *Report) cannotSave() bool {
+	return r.ReserveUsed > diskFullFrom || slices.ContainsFunc(r.Shards, stopped)
+}
+
+// unfit reports whether a node has been unable to save for long enough to be replaced. It stays so
+// until its reserve is whole, or it would be given back each copy that it had made room by dropping.
+func (pl *Planner) unfit(h *heard) bool { return h != nil && h.at-h.savedAt > pl.cfg.ReplaceAfter }
 
 func samePlacement(a, b *plan.Plan) bool {
 	return a.UnderLoad == b.UnderLoad && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&

@@ -152,7 +152,7 @@ func (r *round) rangeGroups(b budget) []*group {
 		}
 		gr.idle = g.Goal == nil && gr.allOpen() &&
 			!slices.ContainsFunc(g.Replicas, func(name string) bool { return r.copyOn(name, i).GetState() != serving })
-		if g.Goal != nil && gr.allHeard() {
+		if g.Goal != nil && gr.allHeard() && !slices.ContainsFunc(gr.slots, (*node).lost) {
 			b.charge(gr, r.resolve(r.unready(i))...)
 		}
 		groups[i] = gr

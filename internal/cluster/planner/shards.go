@@ -14,6 +14,9 @@ const (
 	retired = "retired"
 )
 
+// stopped reports whether a replica has failed, and has not been able to open its log since.
+func stopped(s *apiv1.ShardStatus) bool { return s.GetRole() == joining && s.GetRefusing() != "" }
+
 // A node takes in this many logs at once.
 const maxIncomingShards = 2
 
@@ -81,10 +84,11 @@ func (r *round) shardGroups(b budget) []*group {
 		g.weight, g.cost = 1, 1.0/maxIncomingShards
 		atRest := len(s.Leaving) == 0 && allVote(s, l)
 		g.idle = atRest && g.allOpen()
-		if lost := slices.ContainsFunc(g.sources, func(n *node) bool { return n.evicted && n.Down }); l != nil && (atRest || lost) {
+		lost := slices.ContainsFunc(g.sources, (*node).lost)
+		if l != nil && (atRest || lost) {
 			g.repairs = 1
 		}
-		if len(s.Leaving) > 0 && g.allHeard() {
+		if len(s.Leaving) > 0 && g.allHeard() && !lost {
 			b.charge(g, r.resolve(without(s.Nodes, l.GetVoters()...))...)
 		}
 		groups[i] = g

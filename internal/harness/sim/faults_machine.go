@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 )
 
@@ -12,6 +14,36 @@ func kill(g *region, _ time.Duration) func() {
 	n := g.victim()
 	n.Kill()
 	return n.hold()
+}
+
+// stayDown keeps a node down until the logs have stopped waiting for its checkpoints, and for d more.
+func stayDown(g *region, _ time.Duration) func() {
+	s, release := &g.run.shape, kill(g, 0)
+	return func() { g.run.After(s.replaceAfter+3*s.checkpointEvery+s.tuning.TrimSlack, release) }
+}
+
+// noteLeftBehind counts the nodes that a log is trimmed past while they are down and not replaced, and their returns.
+func (g *region) noteLeftBehind() {
+	for _, n := range g.present() {
+		trimmed := func(s *apiv1.ShardStatus) bool { return event.Millis(s.TrimmedMs) > n.upAt }
+		switch {
+		case n.Running():
+			if n.leftBehind {
+				g.run.Reached["a node returns that a log was trimmed past"]++
+			}
+			n.upAt, n.leftBehind = g.run.Now(), false
+		case !n.leftBehind && g.plan != nil && slices.Contains(g.plan.Holders(0), n.Name) && slices.ContainsFunc(g.shards(), trimmed):
+			g.run.Reached["log trimmed past a node that is down"]++
+			n.leftBehind = true
+		}
+	}
+}
+
+// shrinkDisk leaves a node only a little room, which its own data then fills.
+func shrinkDisk(g *region, _ time.Duration) func() {
+	disk := g.victim().Disk
+	disk.Capacity = disk.Used("") + 1 + g.run.Rand.Int64N(16<<10)
+	return func() { disk.Capacity = 0 }
 }
 
 func killLeader(g *region, _ time.Duration) func() {

@@ -328,20 +328,6 @@ func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
 	})
 }
 
-func TestANodeWithAFullDiskCanBeRemoved(t *testing.T) {
-	showBug(t, "STATE-5", "is still there", calmRegions(4, 1), func(r *run, east, _ *region) {
-		full := east.find(east.plan.LogNodes(0)[1])
-		full.Disk.Full = true
-		r.pass(5 * time.Second)
-		if !east.remove(full) {
-			r.fail(errors.New("the removal was refused"))
-		}
-		if r.pass(time.Minute); !full.gone {
-			r.fail(fmt.Errorf("after a minute %s is still there", full.Name))
-		}
-	})
-}
-
 // The logs and the twin are sound.
 func TestStatusAsksForARebuildWhenARangeHasNoCheckpointLeft(t *testing.T) {
 	showBug(t, "STATE-10", "asks for no rebuild", func(s *shape) {

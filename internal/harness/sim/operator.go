@@ -44,6 +44,7 @@ func (r *run) attend() {
 		}
 		g.attendRebuild()
 		g.attendClocks()
+		g.noteLeftBehind()
 		if lost {
 			r.Reached["lost entries given up"] = 1
 		}

@@ -104,7 +104,8 @@ func (g *region) adopt(next *plan.Plan) {
 
 // exchange takes a node's report, and gives it the latest plans.
 func (g *region) exchange(n *server) {
-	report := planner.Report{Member: plan.Member{Name: n.Name}, Cores: 1, Shards: n.shards(), Ranges: n.RangeStatus()}
+	report := planner.Report{Member: plan.Member{Name: n.Name}, Cores: 1, Shards: n.shards(), Ranges: n.RangeStatus(),
+		ReserveUsed: max(0, 1-float64(n.Disk.Free())/float64(g.run.shape.tuning.DiskReserve))}
 	view := &plan.View{Local: g.plan}
 	if n.told != nil {
 		report.Version, view.Twin = n.told.Local.Version, n.told.Twin

@@ -24,6 +24,9 @@ type server struct {
 	holds   int  // faults that keep it down
 	gone    bool // for good
 	givenUp bool // the operator would go on without it
+
+	upAt       event.Millis // when it was last seen running
+	leftBehind bool         // since then, a log has been trimmed past it while it held a range
 }
 
 // life is one process.
@@ -57,7 +60,7 @@ func (n *server) boot() {
 	l := &life{Process: n.Start(), id: fmt.Sprintf("%s (life %d)", n.Name, n.lives), restart: n.region.losses}
 	n.life = l
 	core := &node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
-		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery}
+		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery, ReplaceAfter: r.shape.replaceAfter}
 	if r.shape.witness {
 		core.Witness = actor.TheWitness.Node
 	}

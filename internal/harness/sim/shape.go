@@ -96,6 +96,14 @@ func (s *shape) addWitness() {
 	}
 }
 
+// addOutages has nodes stay down or full for longer than the logs wait for them, and scales the disks' reserve to the seed's data.
+func (s *shape) addOutages() {
+	s.tuning.Log.SpareBytes, s.tuning.DiskReserve = 2<<10, 32<<10
+	for range 1 + len(s.faults)/8 {
+		s.faults = append(s.faults, fault{"long outage of a node", stayDown}, fault{"small disk", shrinkDisk})
+	}
+}
+
 func (s *shape) String() string {
 	described := *s
 	described.faults = nil

@@ -53,6 +53,9 @@ type run struct {
 // caller has pinned that too.
 func Run(seed uint64, transcript io.Writer) Result {
 	return play(seed, transcript, func(s *shape) {
+		if seed%4 == 0 {
+			s.addOutages()
+		}
 		if seed%3 == 0 {
 			s.addWitness()
 		}

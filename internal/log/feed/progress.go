@@ -120,6 +120,12 @@ func shrunk(was, is *feedpb.Room) bool {
 // Tracker is a shard leader's picture of its readers. It knows only what nodes
 // have said lately, and concludes nothing from the plan.
 type Tracker struct {
+	// ThirdCopyLag is how far a range's third checkpoint may trail its second, or be missing, and still
+	// have the log kept for it. Zero is any distance. Without a limit, a node that is down or can't
+	// save fills the others' disks. The log that this gives up adds no copy: it would be of use only if
+	// both the disks with later checkpoints were lost, and a region loses one at a time.
+	ThirdCopyLag event.Millis
+
 	ranges int
 	nodes  map[string]heard
 	// canvassed is when every node has had time to report. Until then a range's
@@ -151,7 +157,7 @@ func (t *Tracker) Observe(node string, p *feedpb.Progress, head event.Millis, no
 
 // Assess returns how far the slowest range lags, going by its better replica,
 // and the commit time up to which no reader needs the log: every range has
-// checkpoints past it on plan.Copies disks, and none is still reading or loading before it.
+// checkpoints past it on plan.Copies disks (but see ThirdCopyLag), and none is still reading or loading before it.
 func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpointed event.Millis) {
 	const unknown = event.Millis(1 << 62)
 	maps.DeleteFunc(t.nodes, func(_ string, h heard) bool { return now > h.until })
@@ -179,13 +185,21 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 		})
 	}
 	for r := range t.ranges {
-		checkpointed = min(checkpointed, best[r][0])
+		checkpointed = min(checkpointed, t.saved(best[r]))
 		// Senders shouldn't wait for a range that was stopped for long, and now replays the log.
 		if lags[r] < timing.Replaying && (readers[r] > 1 || now >= t.canvassed) {
 			lag = max(lag, lags[r])
 		}
 	}
 	return lag, checkpointed
+}
+
+// saved returns how far a range can do without the log, given its best checkpoints in rising order.
+func (t *Tracker) saved(best [plan.Copies]event.Millis) event.Millis {
+	if t.ThirdCopyLag == 0 {
+		return best[0]
+	}
+	return max(best[0], best[1]-t.ThirdCopyLag)
 }
 
 // Busy returns the share of its cores that the busiest node has in use, while the log is behind its twin.

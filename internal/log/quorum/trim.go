@@ -76,10 +76,11 @@ func (g *Group) sweep() {
 }
 
 // catchingUpBefore reports whether a replica is busy reading the log before index.
+// One that is short of room is better served by a snapshot, and may never get there otherwise.
 func (g *Group) catchingUpBefore(index uint64) bool {
 	for _, m := range g.roster {
 		p := g.peers[m.id]
-		if g.leading && !g.diskLow && p != nil && g.env.Uptime()-p.heard < timing.Silence && g.progress(m.id).Match < index {
+		if g.leading && !g.diskLow && p != nil && !p.diskLow && g.env.Uptime()-p.heard < timing.Silence && g.progress(m.id).Match < index {
 			return true
 		}
 	}

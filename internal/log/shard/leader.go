@@ -162,6 +162,7 @@ func (l *leader) tick() {
 	}
 	if now := l.env.Uptime(); now-l.assessedAt >= timing.Poll {
 		l.assessedAt = now
+		l.readers.ThirdCopyLag = l.thirdCopyLag()
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 		l.lag = max(0, l.lag-feed.OrdinaryLag(l.view.Local))
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)

@@ -38,6 +38,14 @@ func (s *Shard) checkDisk() {
 	s.group.SetDiskLow(s.disk.Free < 0)
 }
 
+// thirdCopyLag sets no limit in a rebuild, which is over only once every range is on three disks.
+func (l *leader) thirdCopyLag() event.Millis {
+	if !l.open() {
+		return 0
+	}
+	return millis(l.ThirdCopyLag)
+}
+
 // trim drops the log that neither a range nor the twin can need. The twin needs
 // an entry until it has merged it; and we need it, to compare with the twin's
 // copies, until we have merged all that the twin accepted before then.

@@ -158,10 +158,9 @@ func (l *Log) rewriteLast() error {
 		return err
 	}
 	l.tail = newTail(seg, file)
-	if _, err := io.Copy(l.tail.out, io.NewSectionReader(seg.file, 0, seg.size.Load())); err != nil {
-		return err
-	}
-	if err := errors.Join(l.tail.out.Flush(), file.Sync()); err != nil {
+	_, err = io.Copy(l.tail.out, io.NewSectionReader(seg.file, 0, seg.size.Load()))
+	if err = errors.Join(err, l.tail.out.Flush(), file.Sync()); err != nil {
+		l.fs.Remove(path + ".new") // or each try would keep whatever room there was
 		return err
 	}
 	seg.close()

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
@@ -51,10 +52,36 @@ func (l *Log) writeRestart(base ID, snapshot []byte, state State) error {
 		l.tail = nil
 	}
 	state.Commit = base.Index
-	return l.writeSnapshot(snapshotHead{Base: base, State: state, Segment: l.nextSegment()}, func(w io.Writer) error {
+	head := snapshotHead{Base: base, State: state, Segment: l.nextSegment()}
+	encode := func(w io.Writer) error {
 		_, err := w.Write(slices.Clone(snapshot)) // see writeCopy
 		return err
-	})
+	}
+	err := l.writeSnapshot(head, encode)
+	if errors.Is(err, syscall.ENOSPC) && len(snapshot) > 0 && l.shed() == nil {
+		err = l.writeSnapshot(head, encode)
+	}
+	return err
+}
+
+// shed makes room for a leader's snapshot by deleting the entries that it is to replace. A majority
+// has committed past them without this replica. The latest go first, so that a crash leaves an older log.
+func (l *Log) shed() error {
+	l.files.Lock()
+	defer l.files.Unlock()
+	l.mu.Lock()
+	later := slices.Clone(l.segments[min(1, len(l.segments)):])
+	l.mu.Unlock()
+	for _, seg := range slices.Backward(later) {
+		seg.close()
+		if err := l.fs.Remove(l.segmentPath(seg.number)); err != nil {
+			return err
+		}
+		if err := durable.SyncDir(l.fs, l.dir); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) error {

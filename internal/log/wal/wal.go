@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,9 @@ type Lineage struct {
 type Limits struct {
 	SegmentBytes int64
 	CacheBytes   int // of written entries kept in memory
+	// SpareBytes of the disk are not filled with entries, once there are segments that a snapshot could free.
+	// It takes room to open a log and to write that snapshot, so a log that filled its disk could never shrink.
+	SpareBytes int64
 }
 
 // Log is changed in memory by its owner, which then runs Flush in the
@@ -218,9 +222,15 @@ func (l *Log) Unflushed() (dirty bool, bytes int) {
 func (l *Log) Flush() func() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	queue, state := l.queue, l.state
+	queue, state, bytes := l.queue, l.state, int64(l.queueBytes)
+	long := len(l.segments) > 1 || bytes > l.limits.SegmentBytes
 	l.queue, l.queueBytes, l.termDirty = nil, 0, false
 	return func() error {
+		if long {
+			if err := l.leaveSpare(queue, bytes); err != nil {
+				return err
+			}
+		}
 		if len(queue) > 0 && l.Damaged() {
 			if err := l.discardDamaged(); err != nil {
 				return err
@@ -242,6 +252,18 @@ func (l *Log) Flush() func() error {
 		}
 		return l.sync(state)
 	}
+}
+
+// leaveSpare refuses entries that would be written in the last SpareBytes, unless they come with a snapshot.
+// They count twice: they all go in the last segment, however long that makes it, and Open copies that.
+func (l *Log) leaveSpare(queue []write, bytes int64) error {
+	if len(queue) == 0 || slices.ContainsFunc(queue, func(w write) bool { return w.entry == nil }) {
+		return nil
+	}
+	if usage, err := l.fs.GetDiskUsage(l.dir); err == nil && int64(usage.AvailBytes) < l.limits.SpareBytes+2*bytes {
+		return fmt.Errorf("%s: the last %d bytes are kept for trimming the log: %w", l.dir, usage.AvailBytes, syscall.ENOSPC)
+	}
+	return nil
 }
 
 // written notes where entries are, and lets go of the oldest data in memory.

@@ -20,6 +20,7 @@ type holding struct {
 	savedAt  event.Millis
 	added    int64
 	damaged  bool // the store lacks some of saved's pieces
+	noRoom   bool // the last one made here didn't fit on the disk
 	inCommit bool // saved may be about to change
 	reported Report
 
@@ -74,7 +75,7 @@ func (h *holding) setBackBy(o offer) bool {
 
 // needsPeers reports whether there is anything to ask other nodes.
 func (h *holding) needsPeers() bool {
-	return h.role == Leaving || h.role == Keeper || h.role == Replica && (h.attempt == 0 || h.damaged)
+	return h.role == Leaving || h.role == Keeper || h.role == Replica && (h.attempt == 0 || h.damaged || h.noRoom)
 }
 
 func (h *holding) idle() bool { return h.inquiry == nil && h.transfer == nil && !h.inCommit }
@@ -93,7 +94,7 @@ func (h *holding) install(m *Manifest, now event.Millis) {
 			had[p.ID] = true
 		}
 	}
-	h.saved, h.savedAt, h.added, h.pinned = m, now, 0, nil
+	h.saved, h.savedAt, h.added, h.pinned, h.noRoom = m, now, 0, nil, false
 	for _, p := range m.Pieces {
 		if !had[p.ID] {
 			h.added += p.Size

@@ -197,10 +197,12 @@ func (c *Manager) conclude(h *holding) {
 		h.askAt = 0
 	case h.role == Leaving:
 		c.leaveIfSpare(h, q.offers)
+	case h.noRoom && h.advancing():
+		c.makeRoom(h, q.offers)
 	case h.damaged && !h.repairTried && len(q.answered) > 0:
 		// Mending our own is cheapest, and works even if every copy is damaged somewhere.
 		h.repairTried = true
-		c.startTransfer(h, h.saved, q.answered)
+		c.startTransfer(h, h.saved, q.answered, q.offers)
 	default:
 		c.takeBest(h, q)
 	}
@@ -217,13 +219,19 @@ func (c *Manager) leaveIfSpare(h *holding, offers []offer) {
 		h.askBy(c.env.Uptime() + c.patience)
 		return
 	}
-	c.unload(h)
-	c.store.drop(h.id)
-	h.saved, h.damaged = nil, false
+	c.drop(h)
 }
 
+func (c *Manager) drop(h *holding) {
+	c.unload(h)
+	c.store.drop(h.id)
+	h.saved, h.damaged, h.noRoom = nil, false, false
+}
+
+func (c *Manager) abroad(o offer) bool { return o.from.Region != c.env.Self().Region }
+
 func (c *Manager) takeBest(h *holding, q *inquiry) {
-	best, found := c.best(h, q.offers)
+	best, found := c.best(h, slices.Clone(q.offers))
 	if len(q.answered) > 0 {
 		h.source = actor.Addr{}
 	}
@@ -233,7 +241,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 	switch {
 	case found && h.improvedBy(best.Manifest):
 		others := slices.DeleteFunc(q.answered, func(peer actor.Addr) bool { return peer == best.from })
-		c.startTransfer(h, best.Manifest, slices.Insert(others, 0, best.from))
+		c.startTransfer(h, best.Manifest, slices.Insert(others, 0, best.from), q.offers)
 	case h.role == Replica:
 		c.makeDo(h)
 	case !best.advancing:
@@ -247,9 +255,8 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 // to fetch is what keeps a keeper with one of them.
 func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) || h.setBackBy(o) })
-	abroad := func(o offer) bool { return o.from.Region != c.env.Self().Region }
-	if slices.ContainsFunc(offers, func(o offer) bool { return !abroad(o) }) {
-		offers = slices.DeleteFunc(offers, abroad)
+	if slices.ContainsFunc(offers, func(o offer) bool { return !c.abroad(o) }) {
+		offers = slices.DeleteFunc(offers, c.abroad)
 	}
 	if len(offers) == 0 {
 		return offer{}, false

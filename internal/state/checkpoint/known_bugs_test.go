@@ -50,7 +50,7 @@ func TestOpenFilesDoNotGrowWithTheHistory(t *testing.T) {
 		id := must(b.put(noise(uint64(round), 100)))
 		pieces = append(slices.Clip(pieces), window.Piece{ID: id, Size: 100, Meta: []byte{1}})
 		b.set(&Manifest{At: Positions{{Closed: event.Millis(round)}, {}}, Pieces: pieces})
-		b.relocate(nil)
+		b.relocate(nil, usualEffort)
 		if err := b.commit(); err != nil {
 			t.Fatal(err)
 		}

@@ -26,6 +26,9 @@ type Config struct {
 
 	Interval time.Duration // between checkpoints; 15 s. Every other period follows from it.
 
+	DiskReserve  int64         // bytes of the disk that are kept for rounds of checkpoints: see room.go
+	ThirdCopyLag time.Duration // that of the logs' feed.Tracker; zero is no limit
+
 	Background actor.Background // for commits between rounds
 }
 
@@ -40,7 +43,8 @@ type Config struct {
 //     first been reported lost.
 //   - It is dropped only when three other nodes say that they hold one at or
 //     past it, and are meant to under a plan no older than ours. Of two nodes
-//     that count on each other, at most one can hear that.
+//     that count on each other, at most one can hear that. A disk that
+//     is full may also drop one that two other nodes have left far behind.
 //
 // Every message and timer only records a fact; reconcile then decides what to do.
 type Manager struct {
@@ -60,6 +64,7 @@ type Manager struct {
 	writer   writer
 	fetcher  fetcher
 	server   server
+	loan     loan
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -288,7 +293,7 @@ func (c *Manager) tellState(msg any) { c.env.Send(c.env.Self().Sibling(actor.Sta
 
 func (c *Manager) load(h *holding, m *Manifest) {
 	c.attempts++
-	h.attempt, h.live, h.inquiry = c.attempts, nil, nil
+	h.attempt, h.live, h.inquiry, h.noRoom = c.attempts, nil, nil, false
 	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store})
 }
 

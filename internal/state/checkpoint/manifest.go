@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
@@ -34,6 +35,15 @@ func (p Positions) covers(q Positions) bool {
 		}
 	}
 	return true
+}
+
+// after returns the positions that are d later in every shard.
+func (p Positions) after(d time.Duration) Positions {
+	later := slices.Clone(p)
+	for s := range later {
+		later[s].Closed += event.Millis(d.Milliseconds())
+	}
+	return later
 }
 
 // sameLogs reports whether p and q are positions in the same incarnations.

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ type node struct {
 	name    string
 	disk    *vfs.MemFS
 	full    bool
+	size    int64 // of its disk, unless zero
+	least   int64 // the least room that it has had since
 	env     actor.Env
 	manager *Manager // nil while the node is dead
 	reports map[event.Range]Report
@@ -142,11 +145,16 @@ func (n *node) start() {
 		if n.full && op.Kind == errorfs.OpFileWrite {
 			return errorfs.ErrInjected
 		}
+		if n.size > 0 && op.Kind == errorfs.OpFileWrite {
+			if n.least = min(n.least, n.room()); n.room() <= 0 {
+				return syscall.ENOSPC
+			}
+		}
 		return nil
 	}))
 	n.Start(n.addr(actor.State), func(env actor.Env) actor.Actor { n.env = env; return n })
 	n.Start(n.addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
-		n.manager = NewManager(env, Config{Cluster: testCluster, FS: fs, Dir: testDir, Interval: interval})
+		n.manager = NewManager(env, Config{Cluster: testCluster, FS: sizedDisk{fs, n}, Dir: testDir, Interval: interval, DiskReserve: reserve})
 		return n.manager
 	})
 	n.tell(n.view)

@@ -55,7 +55,7 @@ func saveRound(s *store, round int) error {
 		}
 		b.set(m)
 	}
-	b.relocate(nil)
+	b.relocate(nil, usualEffort)
 	err := b.commit()
 	s.sweep(nil)
 	return err

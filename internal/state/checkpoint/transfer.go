@@ -27,6 +27,7 @@ type transfer struct {
 	sources  []actor.Addr // the first is asked, and goes to the back when it can't help
 	misses   int          // in a row
 	asking   bool
+	floor    int64 // it goes on only while the disk has this much free
 }
 
 func (t *transfer) done() bool { return len(t.missing) == 0 }
@@ -47,8 +48,15 @@ type request struct {
 	size     int64
 }
 
-func (c *Manager) startTransfer(h *holding, m *Manifest, sources []actor.Addr) {
-	h.pinned, h.transfer = m, &transfer{manifest: m, missing: c.store.lacking(m), sources: sources}
+// startTransfer fetches m if the disk has room for it. The offers are what other nodes hold of its range.
+func (c *Manager) startTransfer(h *holding, m *Manifest, sources []actor.Addr, offers []offer) {
+	missing := c.store.lacking(m)
+	floor, found := c.findRoom(h, m, sizeOf(missing), offers)
+	if !found {
+		c.makeRoom(h, offers)
+		return
+	}
+	h.pinned, h.transfer = m, &transfer{manifest: m, missing: missing, sources: sources, floor: floor}
 }
 
 func (c *Manager) failTransfer(h *holding) {

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -72,12 +73,29 @@ func (s *store) unlistUnused(pinned []*Manifest) (gone []*pack) {
 	return gone
 }
 
-// relocate copies into the batch what is still needed of packs that are mostly
-// waste or partly damaged, so that a later sweep can delete them.
-func (b *batch) relocate(pinned []*Manifest) {
+// effort is how much one round relocates.
+type effort struct {
+	bytes  int64
+	pieces int
+	waste  float64 // a pack is emptied if it wastes more than this for each byte that is needed
+}
+
+var usualEffort = effort{bytes: relocateBytes, pieces: relocatePieces, waste: 2}
+
+// effortFor spends writes to win room once the disk is into its reserve, but never so many that the round wouldn't fit.
+func effortFor(free, reserve int64) effort {
+	if free >= reserve {
+		return usualEffort
+	}
+	return effort{bytes: free / 4, pieces: math.MaxInt, waste: 1.0 / 8}
+}
+
+// relocate copies into the batch what is still needed of packs that are wasteful
+// or partly damaged, so that a later sweep can delete them.
+func (b *batch) relocate(pinned []*Manifest, limit effort) {
 	var moved int64
-	for i, e := range b.store.stragglers(pinned) {
-		if moved >= relocateBytes || i >= relocatePieces {
+	for i, e := range b.store.stragglers(pinned, limit.waste) {
+		if moved >= limit.bytes || i >= limit.pieces {
 			return
 		}
 		piece := make([]byte, e.size)
@@ -88,7 +106,7 @@ func (b *batch) relocate(pinned []*Manifest) {
 	}
 }
 
-func (s *store) stragglers(pinned []*Manifest) (all []extent) {
+func (s *store) stragglers(pinned []*Manifest, waste float64) (all []extent) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	needed := s.needed(pinned)
@@ -100,7 +118,7 @@ func (s *store) stragglers(pinned []*Manifest) (all []extent) {
 				live, liveBytes = append(live, e), liveBytes+storedSize(e.size)
 			}
 		}
-		if p.suspect || p.size-liveBytes > max(2*liveBytes, minWasteBytes) {
+		if p.suspect || p.size-liveBytes > max(int64(waste*float64(liveBytes)), minWasteBytes) {
 			all = append(all, live...)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -20,6 +21,7 @@ type writer struct {
 	flushAt   time.Duration // when finished transfers stop waiting for the others; zero if none has
 	slow      bool          // the last round took so long that the next does no upkeep
 	scrubbing bool
+	storing   int64 // fetched bytes in the running commit
 }
 
 // job is one commit. While it runs, only its goroutine touches it.
@@ -30,6 +32,7 @@ type job struct {
 	pinned  []*Manifest
 	round   bool
 	upkeep  bool
+	effort  effort // of that
 	giveWay func()
 	err     error
 }
@@ -64,8 +67,9 @@ func (c *Manager) write() {
 		w.hurryAt = start + c.cfg.Interval/5
 	}
 	c.background(j.run, func() {
-		w.busy = false
+		w.busy, w.storing = false, 0
 		c.finish(j)
+		c.yieldRoom()
 		if round {
 			w.slow = c.env.Uptime()-start > c.cfg.Interval/3
 			c.scrub()
@@ -104,12 +108,13 @@ func (c *Manager) flushDue() bool {
 }
 
 func (c *Manager) gather(round, hurry bool) *job {
-	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow}
+	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow,
+		effort: effortFor(c.unclaimed(), c.cfg.DiskReserve)}
 	// A commit between rounds can wait until the next round is near, unless a rebuild waits for it.
 	until := c.writer.roundAt - c.patience
 	urgent := round || slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.stuck.rebuiltFrom != 0 })
 	j.giveWay = c.cfg.Background.While(func() bool { return !urgent && c.env.Uptime() < until })
-	c.fetcher.staged, c.fetcher.size = nil, 0
+	c.writer.storing, c.fetcher.staged, c.fetcher.size = c.fetcher.size, nil, 0
 	for _, h := range c.holdings {
 		if h.pinned != nil {
 			j.pinned = append(j.pinned, h.pinned)
@@ -151,7 +156,7 @@ func (j *job) run() {
 		e.set = e.manifest != nil && b.set(e.manifest)
 	}
 	if j.upkeep {
-		b.relocate(j.pinned)
+		b.relocate(j.pinned, j.effort)
 	}
 	j.err = b.commit()
 	for _, e := range j.entries {
@@ -182,6 +187,7 @@ func (c *Manager) finish(j *job) {
 		case e.err != nil:
 			c.env.Logger().Error("can't encode a checkpoint", "err", e.err)
 		case j.err != nil || !e.set:
+			h.noRoom = e.live != nil && errors.Is(j.err, syscall.ENOSPC)
 			h.askBy(c.env.Uptime() + 3*c.patience)
 		case e.live == nil:
 			c.adopt(h, e.manifest)
@@ -227,6 +233,9 @@ func (c *Manager) writeFailed(err error) {
 	for _, h := range c.holdings {
 		if h.transfer != nil {
 			h.transfer, h.askAt = nil, retry
+		}
+		if errors.Is(err, syscall.ENOSPC) { // what has been fetched so far may be what fills the disk
+			h.pinned = nil
 		}
 	}
 }

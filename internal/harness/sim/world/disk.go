@@ -3,6 +3,7 @@ package world
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type Disk struct {
 	Latency time.Duration
 	// Full fails whatever needs room.
 	Full bool
+	// Capacity is how many bytes its files may take. Zero is more than any run needs.
+	Capacity int64
 	// FailSyncs is the number of file syncs that are yet to fail.
 	FailSyncs int
 
@@ -24,6 +27,27 @@ type Disk struct {
 }
 
 func (d *Disk) wait() time.Duration { return d.machine.world.Between(0, d.Latency) }
+
+// Used returns the size of the files whose paths start with prefix.
+func (d *Disk) Used(prefix string) (bytes int64) {
+	d.root.walk("", func(path string, file *inode) {
+		if strings.HasPrefix(path, prefix) {
+			bytes += int64(len(file.data))
+		}
+	})
+	return bytes
+}
+
+// Free returns how many more bytes fit.
+func (d *Disk) Free() int64 {
+	switch {
+	case d.Full:
+		return 0
+	case d.Capacity == 0:
+		return diskBytes
+	}
+	return max(d.Capacity-d.Used(""), 0)
+}
 
 // DieAfter calls die, which must end the process, in place of the n-th change
 // to the disk from now. Zero calls it off.

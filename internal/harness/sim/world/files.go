@@ -145,10 +145,8 @@ func (m *mount) Stat(name string) (vfs.FileInfo, error) {
 }
 
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if m.disk.Full {
-		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
+	free := uint64(m.disk.Free())
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: free, UsedBytes: diskBytes - free}, nil
 }
 
 func (*mount) PathBase(name string) string    { return path.Base(name) }
@@ -194,6 +192,9 @@ func (f *file) Write(data []byte) (int, error) {
 		return 0, err
 	} else if err != nil {
 		data = data[:w.Rand.IntN(max(len(data), 1))]
+	} else if free := f.mount.disk.Free(); int64(len(data)) > free {
+		w.Reached["no space"]++
+		data, err = data[:free], syscall.ENOSPC
 	}
 	w.record(data)
 	f.inode.data = append(f.inode.data, data...)
