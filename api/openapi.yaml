@@ -1209,6 +1209,9 @@ components:
                     description: In order of cell. Empty at the end.
                 watermarks:
                     $ref: '#/components/schemas/Watermarks'
+                read_through_ms:
+                    type: string
+                    description: How far the range has read both regions' logs. It is past the watermarks only if a log may have lost entries.
         ScanRangeResponse_Row:
             type: object
             properties:

@@ -1944,8 +1944,10 @@ func (x *ScanRangeRequest) GetLimit() uint32 {
 type ScanRangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of cell. Empty at the end.
-	Rows          []*ScanRangeResponse_Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	Watermarks    *Watermarks              `protobuf:"bytes,2,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Rows       []*ScanRangeResponse_Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Watermarks *Watermarks              `protobuf:"bytes,2,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// How far the range has read both regions' logs. It is past the watermarks only if a log may have lost entries.
+	ReadThroughMs int64 `protobuf:"varint,3,opt,name=read_through_ms,json=readThroughMs,proto3" json:"read_through_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,6 +1994,13 @@ func (x *ScanRangeResponse) GetWatermarks() *Watermarks {
 		return x.Watermarks
 	}
 	return nil
+}
+
+func (x *ScanRangeResponse) GetReadThroughMs() int64 {
+	if x != nil {
+		return x.ReadThroughMs
+	}
+	return 0
 }
 
 type ScanRangeResponse_Row struct {
@@ -2220,12 +2229,13 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xcf\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf7\x01\n" +
 	"\x11ScanRangeResponse\x127\n" +
 	"\x04rows\x18\x01 \x03(\v2#.twinsurge.v1.ScanRangeResponse.RowR\x04rows\x128\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
-	"watermarks\x1aG\n" +
+	"watermarks\x12&\n" +
+	"\x0fread_through_ms\x18\x03 \x01(\x03R\rreadThroughMs\x1aG\n" +
 	"\x03Row\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
 	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xf3\a\n" +

@@ -153,6 +153,9 @@ of the last events that were acknowledged, and of the last leases: totals may th
 fall, the regions may differ until a rebuild, and an epoch may go back. Nothing is lost if the
 disks of the other nodes are as they were when they stopped, and none was away.
 
+A region that turns out to have lost events which the other holds gives no prices
+until you move its zones there with 'twinsurge zone move', or rebuild it.
+
 If the node can be started again, on any disk that it had, do that instead.
 
 --lost-entries is for when status says that no replica holds some committed entries

@@ -12,7 +12,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
-	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
 // Log is this node's log replicas. Errors are refusals; Elsewhere means that
@@ -34,7 +33,7 @@ type State interface {
 	// Await returns once the range's least watermark has reached min, or ctx ends.
 	Await(ctx context.Context, r event.Range, min event.Millis)
 	// Scan returns the totals of up to limit cells of r greater than after.
-	Scan(r event.Range, after event.Cell, limit int) ([]window.Row, replica.Watermarks, error)
+	Scan(r event.Range, after event.Cell, limit int) (replica.Page, error)
 }
 
 // Prices is this node's publisher.

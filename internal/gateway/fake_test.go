@@ -87,7 +87,10 @@ type node struct {
 	frozen    atomic.Bool
 	peerCalls atomic.Int64
 
-	watermarks replica.Watermarks // guarded by the world's lock
+	// Guarded by the world's lock.
+	watermarks replica.Watermarks
+	lacking    bool // its region has lost entries
+	strayed    bool
 }
 
 func newWorld(t testing.TB, options ...func(*Config)) *world {
@@ -254,7 +257,10 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	}
 	n.world.mu.Lock()
 	defer n.world.mu.Unlock()
-	*into = replica.Reading{Reading: madeUp(cell, end), Watermarks: n.watermarks}
+	if n.strayed {
+		return refusal.New(refusal.Unsound, "it has strayed")
+	}
+	*into = replica.Reading{Reading: madeUp(cell, end), Watermarks: n.watermarks, Lacking: n.lacking}
 	return nil
 }
 
@@ -265,6 +271,11 @@ func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 }
 
 func (n *node) PriceHistory(event.Range) (history.View, replica.Watermarks, error) {
+	n.world.mu.Lock()
+	defer n.world.mu.Unlock()
+	if n.lacking {
+		return history.View{Lacking: true}, n.watermarks, nil
+	}
 	return history.View{}, replica.Watermarks{testNow, testNow}, nil
 }
 
@@ -328,12 +339,12 @@ func (h fakeLog) Steps(after event.Millis, _ int) (steps []*leasepb.Step, throug
 	return steps, h.closed
 }
 
-func (n *node) Scan(_ event.Range, after event.Cell, _ int) ([]window.Row, replica.Watermarks, error) {
+func (n *node) Scan(_ event.Range, after event.Cell, _ int) (replica.Page, error) {
 	var r replica.Reading
 	if err := n.Read(testCell, 0, &r); err != nil || after >= testCell {
-		return nil, r.Watermarks, err
+		return replica.Page{Watermarks: r.Watermarks}, err
 	}
-	return []window.Row{{Cell: testCell, Shards: r.Shards}}, r.Watermarks, nil
+	return replica.Page{Rows: []window.Row{{Cell: testCell, Shards: r.Shards}}, Watermarks: r.Watermarks}, nil
 }
 
 // curl makes a request as curl would, with its default content type.

@@ -40,8 +40,7 @@ func (g *Gateway) scanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest
 	return res.GetScan(), err
 }
 
-// recall has one of a range's replicas read its history. They may have kept
-// different amounts of it, so only the last one's "too old" is final.
+// recall has a range's history read. If this region's may have lost publications, the twin's is better, unless it may have too.
 func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
 	q, err := g.parseRecall(req)
 	if err != nil {
@@ -49,22 +48,39 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 	}
 	visit := visitOf(ctx)
 	req.Client = string(visit.client)
+	found, err := g.recallIn(ctx, g.Region, q.id, req)
+	if (found.GetLacking() || refusal.ReasonOf(err) == refusal.Unsound) && g.reachesTwin(q.id) {
+		if theirs, failed := g.recallIn(ctx, g.Region.Twin(), q.id, req); failed == nil && (err != nil || !theirs.Lacking) {
+			found, err = theirs, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	size := len(found.List.GetPublications()) + len(found.Scan.GetRecords())
+	visit.resume(size)
+	return found, visit.hold(size * bytesPerQuote)
+}
+
+// recallIn asks one region's replicas. They may have kept different amounts of the history, so only the last one's "too old" is final.
+func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Range, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
+	client := admission.Client(req.Client)
 	type answer = *relaypb.RecallResponse
 	var found answer
 	var refused *refusal.Error
-	s := search[event.Range, answer]{Questions: []event.Range{q.id}, Hedge: timing.Silence, Patience: timing.Failover,
-		Nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(g.Region).ranges[id].planned) },
+	s := search[event.Range, answer]{Questions: []event.Range{id}, Hedge: timing.Silence, Patience: timing.Failover,
+		Nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(region).ranges[id].planned) },
 		Ask: func(to *peer, _ []event.Range, done func([]answer, error)) {
 			go func(ctx context.Context) {
 				if to == g.self {
 					done([]answer{g.recallHere(ctx, req)}, nil)
 					return
 				}
-				if refused := to.calls.Take(visit.client, 1); refused != nil {
+				if refused := to.calls.Take(client, 1); refused != nil {
 					done([]answer{{Refusal: encodeRefusal(to.congested(refused))}}, nil)
 					return
 				}
-				defer to.calls.Give(visit.client, 1)
+				defer to.calls.Give(client, 1)
 				res, err := call(to, timing.SlowCall, req, to.relay.Recall)
 				done([]answer{res}, err)
 			}(withoutVisit(ctx))
@@ -75,17 +91,15 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 				found = *a
 			case r.Reason != refusal.Elsewhere:
 				refused = r
-				return r.Reason != refusal.TooOld
+				return r.Reason != refusal.TooOld && r.Reason != refusal.Unsound
 			}
 			return found != nil
 		},
 		Enough: func(int) bool { return refused != nil }}
 	if run(ctx, &s); found == nil {
-		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", q.id))
+		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", id))
 	}
-	size := len(found.List.GetPublications()) + len(found.Scan.GetRecords())
-	visit.resume(size)
-	return found, visit.hold(size * bytesPerQuote)
+	return found, nil
 }
 
 // recollection is a RecallRequest that has been checked.
@@ -165,6 +179,10 @@ func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *r
 	return &relaypb.RecallResponse{Refusal: encodeRefusal(refusalOf(err))}
 }
 
+// errScanOverHole keeps a cursor from passing publications that a rebuild will bring back.
+var errScanOverHole = refusal.New(refusal.Unsound,
+	"this region's history may have lost publications that the other region has: ask there, and see 'twinsurge status'")
+
 // readHistory waits for a permit behind live reads.
 func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
 	q, err := g.parseRecall(req)
@@ -182,6 +200,9 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if view.Lacking && req.GetScan() != nil {
+		return nil, errScanOverHole
+	}
 	watermark := marks.Least()
 	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {
 		return nil, tooOld(q.field, q.start)
@@ -191,7 +212,7 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 		return nil, refused
 	}
 	defer permit.End()
-	res := new(relaypb.RecallResponse)
+	res := &relaypb.RecallResponse{Lacking: view.Lacking}
 	switch req.Question.(type) {
 	case *relaypb.RecallRequest_At:
 		res.At, err = g.inForce(view, &q, watermark, watermark < complete)

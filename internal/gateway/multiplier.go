@@ -177,6 +177,10 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 				quotes[open[at]], seen[at].disowned = *q, false
 				return true
 			}
+			if q.refused.Reason == refusal.Unsound { // and so would the range's other replica say
+				quotes[open[at]].refused, seen[at].disowned = public(q.refused), false
+				return true
+			}
 			seen[at] = progress{true, seen[at].disowned || q.refused.Reason == refusal.NotOwner, s.Listened()}
 			return seen[at].disowned && !thorough
 		},
@@ -217,7 +221,7 @@ func (g *Gateway) knownCut(ctx context.Context, cells []event.Cell) bool {
 	ctx, cancel := context.WithTimeout(ctx, readHedge)
 	defer cancel()
 	now := g.Clock.Now()
-	readings, err := g.read(ctx, cells[:1], now.Second()+1, 0)
+	readings, err := g.readIn(ctx, g.Region, cells[:1], now.Second()+1, 0)
 	return err == nil && partial(readings[0].Watermarks[g.Region.Twin()], now-millis(timing.Skew))
 }
 

@@ -109,16 +109,46 @@ func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
 
 var errNoReplica = refusal.New(refusal.Unavailable, "no replica of the cell's range answered in time: try again, or ask the other region")
 
-// read returns a reading for each cell: the first that is fresh and has
-// reached minWatermark, or else the freshest that the replicas have.
+// read returns a reading for each cell. It is the twin's if this region has lost entries, and the twin can do better.
 func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
+	ours, err := g.readIn(ctx, g.Region, cells, end, minWatermark)
+	lacking := func(r *replica.Reading) bool { return r.Lacking }
+	if refusal.ReasonOf(err) != refusal.Unsound && !slices.ContainsFunc(ours, lacking) || !g.reachesTwin(cells[0].Range(g.Cluster.Ranges)) {
+		return ours, err
+	}
+	if !g.isPast(end) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, watermarkWait+wanHedge)
+		defer cancel()
+	}
+	theirs, failed := g.readIn(ctx, g.Region.Twin(), cells, end, minWatermark)
+	if failed != nil {
+		return ours, err
+	}
+	for i, r := range ours {
+		if r.Watermarks.Least() > theirs[i].Watermarks.Least() {
+			theirs[i] = r
+		}
+	}
+	return theirs, nil
+}
+
+// reachesTwin reports whether one of the twin's replicas of a range may answer.
+func (g *Gateway) reachesTwin(id event.Range) bool {
+	twin := g.placement(g.Region.Twin())
+	return twin.plan != nil && slices.ContainsFunc(twin.ranges[id].planned, (*peer).Reachable)
+}
+
+// readIn returns one region's reading for each cell: the first that is fresh and has
+// reached minWatermark, or else the freshest that the replicas have.
+func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
 	start, now := time.Now(), g.Clock.Now()
 	good := func(r *replica.Reading) bool {
 		// The twin's watermark says nothing about the replica: in a cut it is old everywhere.
-		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[g.Region] < timing.Stale
+		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[region] < timing.Stale
 	}
 	live := end >= now.Second() // and so in memory
-	if len(cells) <= fewCells && live {
+	if len(cells) <= fewCells && live && region == g.Region {
 		if readings := g.readAtOnce(cells, end, good); readings != nil {
 			return readings, nil
 		}
@@ -130,7 +160,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 	}
 	var refused *refusal.Error
 	s := search[query, reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
-		Nodes: func(q query) []*peer { return g.selfFirst(g.placement(g.Region).rangeOf(q.cell).planned) },
+		Nodes: func(q query) []*peer { return g.selfFirst(g.placement(region).rangeOf(q.cell).planned) },
 		Ask: func(to *peer, queries []query, done func([]reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
 		},
@@ -140,13 +170,16 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 					return false
 				}
 				refused = r.refused
-				return !resendable(refused.Reason)
+				return !resendable(refused.Reason) && refused.Reason != refusal.Unsound // the other replica may not have strayed
 			}
-			if good(&r.Reading) || best[i] == nil || g.fresher(r.Watermarks, best[i].Watermarks, minWatermark) {
+			if good(&r.Reading) || best[i] == nil || fresher(region, r.Watermarks, best[i].Watermarks, minWatermark) {
 				best[i] = &r.Reading
 			}
 			return good(best[i])
 		}}
+	if region != g.Region {
+		s.Hedge = wanHedge
+	}
 	past := g.isPast(end)
 	if past {
 		s.Restraint, s.Patience = recountRestraint, recountPatience
@@ -156,15 +189,18 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 		case best[i] == nil && s.Expecting():
 			return overloaded && !past
 		case best[i] == nil:
-			return overloaded || time.Since(start) >= timing.Stuck || g.placement(g.Region).rangeOf(cells[i]).cold
+			unsound := refused != nil && refused.Reason == refusal.Unsound
+			return overloaded || unsound || time.Since(start) >= timing.Stuck || g.placement(region).rangeOf(cells[i]).cold
+		case best[i].Lacking && region == g.Region && g.reachesTwin(cells[0].Range(g.Cluster.Ranges)):
+			return true // its watermark won't move
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
-		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[g.Region], now) && s.Expecting()
+		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[region], now) && s.Expecting()
 		return !wanting || time.Since(start) >= watermarkWait
 	}
 	run(ctx, &s)
 	for i, r := range best {
-		if r == nil && refused == nil && g.placement(g.Region).rangeOf(cells[i]).cold {
+		if r == nil && refused == nil && g.placement(region).rangeOf(cells[i]).cold {
 			return nil, errLoading
 		} else if r == nil {
 			return nil, cmp.Or(refused, errNoReplica)
@@ -186,10 +222,10 @@ func (g *Gateway) readAtOnce(cells []event.Cell, end event.Second, good func(*re
 }
 
 // fresher reports whether a is at least as good as b. Reaching the wanted
-// watermark counts for most, and then our own region's.
-func (g *Gateway) fresher(a, b replica.Watermarks, wanted event.Millis) bool {
+// watermark counts for most, and then that of the region which was asked.
+func fresher(region event.Region, a, b replica.Watermarks, wanted event.Millis) bool {
 	return cmp.Or(cmp.Compare(min(a.Least(), wanted), min(b.Least(), wanted)),
-		cmp.Compare(a[g.Region], b[g.Region]), cmp.Compare(a.Least(), b.Least())) >= 0
+		cmp.Compare(a[region], b[region]), cmp.Compare(a.Least(), b.Least())) >= 0
 }
 
 // askRead shares a call only among reads that wait for nothing.

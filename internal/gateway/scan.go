@@ -77,13 +77,14 @@ func (g *Gateway) scanAt(client admission.Client, node *peer, req *apiv1.ScanRan
 		return nil, refused
 	}
 	defer permit.End()
-	rows, watermarks, err := g.State.Scan(event.Range(req.Range), after, limit)
+	page, err := g.State.Scan(event.Range(req.Range), after, limit)
 	if err != nil {
 		return nil, err
 	}
-	res := &apiv1.ScanRangeResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, watermarks)}
-	for i := range rows {
-		res.Rows = append(res.Rows, &apiv1.ScanRangeResponse_Row{Cell: uint64(rows[i].Cell), Shards: new(shardsMessage).fill(&rows[i].Shards)})
+	res := &apiv1.ScanRangeResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, page.Watermarks), ReadThroughMs: int64(page.ReadThrough)}
+	for i := range page.Rows {
+		row := &page.Rows[i]
+		res.Rows = append(res.Rows, &apiv1.ScanRangeResponse_Row{Cell: uint64(row.Cell), Shards: new(shardsMessage).fill(&row.Shards)})
 	}
 	return res, nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -67,6 +68,7 @@ func (p *peer) read(client admission.Client, queries []query, minWatermark event
 			*count = numbers[2+at]
 		}
 		r.refused = decodeRefusal(res.Refusals[uint32(i)])
+		_, r.Lacking = slices.BinarySearch(res.Lacking, uint32(i))
 	}
 	return readings, nil
 }
@@ -81,6 +83,9 @@ func encodeReadings(readings []reading) *relaypb.ReadResponse {
 		}
 		if r.refused != nil {
 			res.Refusals[uint32(i)] = encodeRefusal(r.refused)
+		}
+		if r.Lacking {
+			res.Lacking = append(res.Lacking, uint32(i))
 		}
 	}
 	return res

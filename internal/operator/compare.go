@@ -95,8 +95,8 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 			progress(fmt.Sprintf("compared %d of %d ranges", done, len(status.Ranges)))
 		}
 	}
-	if err := c.compareWindows(ctx, sample[:min(len(sample), sampleCells)], int(routes.Resolution), result); err != nil {
-		return nil, err
+	if err := c.compareWindows(ctx, sample[:min(len(sample), sampleCells)], int(routes.Resolution), result); err != nil && len(result.Differences) == 0 {
+		return nil, err // else the totals have answered, and may be why no windows are given
 	}
 	result.Agree = len(result.Differences) == 0
 	return result, nil

@@ -73,7 +73,7 @@ func scanRange(ctx context.Context, r Region, which uint32, upToMs int64) (snaps
 	for after := ""; ; {
 		page, err := caughtUp(ctx, r, node.ScanRange, &apiv1.ScanRangeRequest{Range: which, After: after, Limit: scanPage}, upToMs,
 			func(page *apiv1.ScanRangeResponse) int64 {
-				return min(page.Watermarks.GetEast(), page.Watermarks.GetWest())
+				return max(page.ReadThroughMs, min(page.Watermarks.GetEast(), page.Watermarks.GetWest())) // an older node gives only those
 			})
 		if err != nil || len(page.Rows) == 0 {
 			return cells, err

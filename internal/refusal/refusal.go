@@ -32,6 +32,10 @@ const (
 // its lease. The gateway acts on it; a client never sees it.
 const Elsewhere Reason = "elsewhere"
 
+// Unsound means that entries which a log has lost could make this node's answer a wrong one.
+// The gateway asks the other region if that can answer; a client sees Unavailable.
+const Unsound Reason = "unsound"
+
 // Error is a refusal. Its message says what is wrong and what to do.
 type Error struct {
 	Reason   Reason

@@ -6,7 +6,7 @@
 
 **Cause.** The region publishes once it has heard from its twin, though that same exchange shows that it has lost entries. Its terms recur, as in PROM-2.
 
-**Tried.** Nothing yet.
+**Tried.** Since [OVER-1](OVER-1-known-loss-served-whole.md), a region that the twin shows to have lost events gives no price while it hears the twin. That leaves one that has lost only prices, or is cut off again.
 
 **To try.** Stay muted, or take a term above the twin's, when the twin holds entries that this log lacks.
 

@@ -106,7 +106,11 @@ func (a *assessment) checkAgreement() {
 		if theirs > ours {
 			lost = lost.Twin()
 		}
-		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost), adviseRebuild(lost))
+		advice := adviseRebuild(lost)
+		if max(ours, theirs) == forgetful {
+			advice = fmt.Sprintf("%[1]s can't price its zones rightly, so give them to %[2]s with `twinsurge zone move %[1]s --to %[2]s`; then %[3]s", lost, lost.Twin(), advice)
+		}
+		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost), advice)
 	case ours == forgetful:
 		a.add(degraded, differ+", and each has lost events that the other holds",
 			"have senders resend what they sent before the loss, then `twinsurge region rebuild` either region; without that, what only it holds of the other's events is gone")

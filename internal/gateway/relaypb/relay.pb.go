@@ -442,7 +442,9 @@ type ReadResponse struct {
 	// thirteen allocations at each end.
 	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	// By the cell's index.
-	Refusals      map[uint32]*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Refusals map[uint32]*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The indexes of the readings that lack events which the other region has.
+	Lacking       []uint32 `protobuf:"varint,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *ReadResponse) GetNumbers() []uint64 {
 func (x *ReadResponse) GetRefusals() map[uint32]*Refusal {
 	if x != nil {
 		return x.Refusals
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetLacking() []uint32 {
+	if x != nil {
+		return x.Lacking
 	}
 	return nil
 }
@@ -831,11 +840,13 @@ func (*RecallRequest_List) isRecallRequest_Question() {}
 func (*RecallRequest_Scan) isRecallRequest_Question() {}
 
 type RecallResponse struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Refusal       *Refusal                    `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	At            *v1.Multiplier              `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
-	List          *v1.ListMultipliersResponse `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
-	Scan          *v1.ScanHistoryResponse     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	state   protoimpl.MessageState      `protogen:"open.v1"`
+	Refusal *Refusal                    `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	At      *v1.Multiplier              `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	List    *v1.ListMultipliersResponse `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
+	Scan    *v1.ScanHistoryResponse     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	// The other region may have publications that this history has lost.
+	Lacking       bool `protobuf:"varint,5,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +907,13 @@ func (x *RecallResponse) GetScan() *v1.ScanHistoryResponse {
 		return x.Scan
 	}
 	return nil
+}
+
+func (x *RecallResponse) GetLacking() bool {
+	if x != nil {
+		return x.Lacking
+	}
+	return false
 }
 
 type AppendRequest_Span struct {
@@ -1260,10 +1278,11 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +
 	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\tR\x06client\"\xc8\x01\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\"\xe2\x01\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12G\n" +
-	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x1aU\n" +
+	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x12\x18\n" +
+	"\alacking\x18\x03 \x03(\rR\alacking\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
@@ -1302,12 +1321,13 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x04scan\x18\x03 \x01(\v2 .twinsurge.v1.ScanHistoryRequestH\x00R\x04scan\x12\x16\n" +
 	"\x06client\x18\x04 \x01(\tR\x06clientB\n" +
 	"\n" +
-	"\bquestion\"\xe0\x01\n" +
+	"\bquestion\"\xfa\x01\n" +
 	"\x0eRecallResponse\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12(\n" +
 	"\x02at\x18\x02 \x01(\v2\x18.twinsurge.v1.MultiplierR\x02at\x129\n" +
 	"\x04list\x18\x03 \x01(\v2%.twinsurge.v1.ListMultipliersResponseR\x04list\x125\n" +
-	"\x04scan\x18\x04 \x01(\v2!.twinsurge.v1.ScanHistoryResponseR\x04scan2\xec\x03\n" +
+	"\x04scan\x18\x04 \x01(\v2!.twinsurge.v1.ScanHistoryResponseR\x04scan\x12\x18\n" +
+	"\alacking\x18\x05 \x01(\bR\alacking2\xec\x03\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12?\n" +
 	"\x06Append\x12\x18.twinsurge.relay.Appends\x1a\x19.twinsurge.relay.Receipts0\x01\x12C\n" +

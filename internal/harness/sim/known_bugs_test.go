@@ -209,12 +209,14 @@ func (g *region) copyDisks() (putBack func()) {
 
 // The twin is alive, and has every publication that the region has forgotten.
 func TestARegionOnAnOldSnapshotGivesNoOldEpoch(t *testing.T) {
-	showBug(t, "PROM-7", "its old epoch|went back|two owners|two values", calmRegions(3, 1), func(r *run, east, _ *region) {
+	untrimmed := func(s *shape) { calmRegions(3, 1)(s); s.tuning.TrimSlack = time.Hour }
+	showBug(t, "PROM-7", "its old epoch|went back|two owners|two values", untrimmed, func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		defer release()
-		putBack := east.copyDisks()
-		r.pass(15 * time.Second)
+		r.clients.closing = true // a region that has lost events gives no price at all
 		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(time.Second) // the price is still climbing
+		putBack := east.copyDisks()
 		r.pass(15 * time.Second)
 		last := east.awaitPrice(cells[0])
 		putBack()

@@ -307,5 +307,6 @@ func (g *region) wipe() {
 		n.former, n.copies = append(n.former, n.copies...), nil
 	}
 	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
+	g.twinPrices = nil
 	g.incarnation++
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -48,6 +50,9 @@ func (g *region) readSteps() {
 	if g.stepsRead++; !n.Running() {
 		return
 	}
+	if g.stepsRead%historyEvery == 0 {
+		r.readHistory(n, r.clients.cells[g.stepsRead/historyEvery%len(r.clients.cells)])
+	}
 	for s, replica := range n.Shards {
 		after := max(g.stepsThrough[s], replica.History().Extent().Trimmed)
 		steps, through := replica.History().Steps(after, 1<<20)
@@ -57,6 +62,7 @@ func (g *region) readSteps() {
 		for _, logged := range steps {
 			var step board.Step
 			if r.fail(step.Parse(logged)); step.Region != g.id {
+				g.noteTwinPrices(&step)
 				continue
 			}
 			if len(step.Published) > 0 && step.Commit-step.Published[0].Published > lease.CommitWithin(r.shape.cluster.Lease) {
@@ -71,6 +77,37 @@ func (g *region) readSteps() {
 			}
 		}
 	}
+}
+
+func (g *region) noteTwinPrices(step *board.Step) {
+	if g.twinPrices == nil {
+		g.twinPrices = map[event.Cell][]history.Record{}
+	}
+	for _, q := range step.Published {
+		g.twinPrices[q.Cell] = append(g.twinPrices[q.Cell], history.Record{Publication: step.Publication(&q), Commit: step.Commit})
+	}
+}
+
+// historyEvery is prime to any number of nodes, so that each has its turn.
+const historyEvery = 11
+
+// readHistory wants, up to its watermark, every publication of a node's region that the twin holds.
+func (r *run) readHistory(n *server, cell event.Cell) {
+	view, marks, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges))
+	if err != nil {
+		return
+	}
+	held, err := view.Between(cell, 0, math.MaxInt64, math.MaxInt)
+	if err != nil {
+		return
+	}
+	for _, owed := range n.region.twin().twinPrices[cell] {
+		same := func(h history.Record) bool { return h.Epoch == owed.Epoch && h.Version == owed.Version }
+		if owed.Commit <= marks[n.Region] && owed.Published > view.Start() && !slices.ContainsFunc(held, same) {
+			r.fail(fmt.Errorf("history lacks: %s has watermarks %v, and not %+v", n.Name, marks, owed))
+		}
+	}
+	r.Reached["history read"]++
 }
 
 func (r *run) readCell(n *server, cell event.Cell, end event.Second) (audit.Read, bool) {

@@ -35,7 +35,7 @@ func (g *region) status() *apiv1.Status {
 
 // forfeit releases the region from what it has acknowledged so far, unless its twin has that.
 func (g *region) forfeit() {
-	g.forfeited, g.run.prices.Unordered = true, true
+	g.forfeited, g.run.prices.Unordered, g.twinPrices = true, true, nil
 	g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
 // region is one site's nodes, and a stand-in for its coordinator: the real
@@ -29,12 +31,13 @@ type region struct {
 	plannedAt time.Duration
 	takenOver bool // at some time
 
-	incarnation int           // the times that it has been lost for good
-	established bool          // it has been paired since it last started from nothing
-	forfeited   bool          // an operator has given up some of its acknowledged data
-	spared      bool          // the operator doesn't rebuild it for that yet
-	startedOver bool          // at some time
-	unsureUntil time.Duration // an order to start over may still arrive
+	incarnation int                             // the times that it has been lost for good
+	established bool                            // it has been paired since it last started from nothing
+	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold
+	forfeited   bool                            // an operator has given up some of its acknowledged data
+	spared      bool                            // the operator doesn't rebuild it for that yet
+	startedOver bool                            // at some time
+	unsureUntil time.Duration                   // an order to start over may still arrive
 	diskBudget
 
 	stepsRead    int                  // how many times
@@ -96,6 +99,7 @@ func (g *region) coordinate() {
 
 func (g *region) adopt(next *plan.Plan) {
 	if next != g.plan {
+		next.Raised = format.Directory.Newest // as the coordinator would, since every node reads it
 		g.run.Note("%v plan %d: %v %v", g.id, next.Version, next.Shards, next.Ranges)
 		g.run.fail(next.Check(g.run.shape.cluster.Shards, g.run.shape.cluster.Ranges))
 		g.plan, g.plans, g.settled = next, append(g.plans, next), false

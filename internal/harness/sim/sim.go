@@ -188,11 +188,6 @@ func (r *run) converge() {
 
 func (r *run) audit() {
 	r.Reached["epoch change"], r.Reached["surge carried on by a new owner"] = r.prices.EpochChanges, r.prices.CarriedOn
-	for _, g := range r.regions {
-		if g.forfeited {
-			r.ledger.ExcuseReads(g.id)
-		}
-	}
 	if r.err == nil && !r.outOfTime {
 		r.fail(r.compareReplicas())
 	}

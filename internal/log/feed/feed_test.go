@@ -315,7 +315,7 @@ func marshal(m proto.Message) []byte {
 	return data
 }
 
-var someCursors = []*feedpb.Cursor{{At: Position{incarnation, actortest.Epoch, 1}.proto(), Ranges: []uint32{0, 3, 3, ranges}}, {Ranges: []uint32{1}}}
+var someCursors = []*feedpb.Cursor{{At: Position{Incarnation: incarnation, Closed: actortest.Epoch, TwinClosed: 1}.proto(), Ranges: []uint32{0, 3, 3, ranges}}, {Ranges: []uint32{1}}}
 
 func FuzzPull(f *testing.F) {
 	f.Add(marshal(&feedpb.Pull{Id: 1, Cursors: someCursors}))
@@ -329,7 +329,7 @@ func FuzzPull(f *testing.F) {
 
 // FuzzPullResponse changes any fields of a true answer to a pull.
 func FuzzPullResponse(f *testing.F) {
-	f.Add(marshal(&feedpb.PullResponse{Through: Position{1, 2, 3}.proto(), Ranges: []uint32{0, ranges}, Counts: []uint32{4, 6},
+	f.Add(marshal(&feedpb.PullResponse{Through: Position{Incarnation: 1, Closed: 2, TwinClosed: 3}.proto(), Ranges: []uint32{0, ranges}, Counts: []uint32{4, 6},
 		Blocks: [][]byte{event.AppendBlock(nil, eventsAt(1))}, Stranded: []uint32{1, 1, ranges}, Leader: "x"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s := newStage(1)

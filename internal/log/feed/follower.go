@@ -209,7 +209,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		}
 		return nil
 	}
-	frame := Frame{Shard: s, Through: answer.through, Head: answer.head, Parts: answer.parts[:0]}
+	frame := Frame{Shard: s, Through: answer.through, Head: answer.head, Parts: answer.parts[:0], Integrity: answer.integrity}
 	var ahead []Frame // see Server.deal
 	for _, part := range answer.parts {
 		r := waiting(part.Range)
@@ -219,7 +219,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		through := answer.through
 		if r.at[s].Incarnation == through.Incarnation && r.at[s].TwinClosed > through.TwinClosed {
 			through.TwinClosed = r.at[s].TwinClosed
-			ahead = append(ahead, Frame{s, through, answer.head, []Part{part}})
+			ahead = append(ahead, Frame{s, through, answer.head, []Part{part}, answer.integrity})
 		} else {
 			frame.Parts = append(frame.Parts, part)
 		}

@@ -22,6 +22,9 @@ type Position struct {
 	Closed event.Millis
 	// TwinClosed is how far the twin's log had been merged by that entry.
 	TwinClosed event.Millis
+	// Strayed, unless zero, is the commit time at which the range was found to have read entries that
+	// the log has lost. A resend of their events would count twice. It is the range's to keep: see Part.Astray.
+	Strayed event.Millis
 }
 
 func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }
@@ -32,6 +35,8 @@ type Frame struct {
 	Through Position     // where each Part's range stands once the Part is applied
 	Head    event.Millis // the latest commit time that the replica which sent it knew
 	Parts   []Part
+
+	Integrity Integrity // as of Head
 }
 
 // Part is one range's share of a Frame. Its events are borrowed: they are not
@@ -46,6 +51,7 @@ type Part struct {
 	// After an override, one of the twin's may come twice.
 	Steps   []*leasepb.Step
 	Notices Notices // about the neighbours of its cells
+	Astray  bool    // the range stood at an entry that the log doesn't have
 }
 
 // Len returns the number of events that a part stands for.

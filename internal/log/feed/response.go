@@ -21,6 +21,7 @@ type response struct {
 	rebuiltFrom event.Millis
 	leader      string
 	busy        float32
+	integrity   Integrity
 	register    *registerpb.Update
 	borrowed    []*split // what the parts point into, if nobody else has them
 	room        *[]Part  // what holds the parts, if that is from spareParts
@@ -43,7 +44,7 @@ func (s *response) release() {
 
 func (s *response) marshal(hotPart int) *feedpb.PullResponse {
 	pb := &feedpb.PullResponse{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
-		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register}
+		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register, Integrity: s.integrity.proto()}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
 	for _, part := range s.parts {
@@ -56,7 +57,9 @@ func (s *response) marshal(hotPart int) *feedpb.PullResponse {
 			}
 		}
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
-		pb.Steps = append(pb.Steps, part.Steps...)
+		if pb.Steps = append(pb.Steps, part.Steps...); part.Astray {
+			pb.Astray = append(pb.Astray, uint32(part.Range))
+		}
 	}
 	w.flush(pb)
 	if slices.ContainsFunc(s.parts, func(p Part) bool { return p.Late != digest.Sum{} }) {
@@ -125,7 +128,7 @@ var errBadResponse = errors.New("malformed response of log")
 // unmarshalResponse unpacks the events into buf, and returns that too.
 func unmarshalResponse(pb *feedpb.PullResponse, buf []event.Event) (*response, []event.Event, error) {
 	s := &response{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
-		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, busy: pb.Busy, register: pb.Register}
+		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, busy: pb.Busy, register: pb.Register, integrity: integrityOf(pb.Integrity)}
 	if buf = buf[:0]; len(pb.Blocks) > maxUnpacked/blockEvents {
 		return nil, buf, errBadResponse
 	}
@@ -143,7 +146,7 @@ func unmarshalResponse(pb *feedpb.PullResponse, buf []event.Event) (*response, [
 		if i >= len(pb.Counts) || int(pb.Counts[i]) > len(rest) {
 			return nil, buf, errBadResponse
 		}
-		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}}
+		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}, Astray: slices.Contains(pb.Astray, r)}
 		late = late[copy(part.Late[:], late):]
 		if i < len(pb.Notices) {
 			part.Notices = pb.Notices[i]
@@ -173,7 +176,7 @@ func (p *Part) setRepeats(pb *feedpb.Repeats) (sound bool) {
 }
 
 func positionOf(pb *feedpb.Position) Position {
-	return Position{pb.GetIncarnation(), event.Millis(pb.GetClosed()), event.Millis(pb.GetTwinClosed())}
+	return Position{Incarnation: pb.GetIncarnation(), Closed: event.Millis(pb.GetClosed()), TwinClosed: event.Millis(pb.GetTwinClosed())}
 }
 
 func (p Position) proto() *feedpb.Position {

@@ -51,6 +51,7 @@ type Extent struct {
 	Rebuilding bool
 	Leader     string             // if known
 	Register   *register.Register // as of Head
+	Integrity  Integrity          // likewise
 }
 
 func (e *Extent) continues(p Position) bool {
@@ -144,7 +145,7 @@ type reader struct {
 
 func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	extent := s.log.Extent()
-	answer := &response{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader}
+	answer := &response{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader, integrity: extent.Integrity}
 	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
@@ -174,7 +175,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	from := slices.MinFunc(readers, func(a, b reader) int { return cmp.Compare(a.at.Closed, b.at.Closed) }).at.Closed
 	for entries, events := 0, 0; entries < maxResponseEntries && events < maxResponseEvents; entries++ {
 		next, ok := s.log.Next(max(from, answer.through.Closed))
-		if !ok || next.Incarnation != s.incarnation {
+		if !ok || next.Incarnation != s.incarnation || next.Closed > answer.head { // the extent says nothing of a later entry
 			break
 		}
 		if i, cached := s.find(next.Closed); cached {
@@ -223,6 +224,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	readers := s.scratch[:0]
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
+		astray := s.astray(at)
 		for _, r := range cursor.Ranges {
 			switch {
 			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
@@ -231,7 +233,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 			case at.Incarnation != s.incarnation:
 				readers = append(readers, reader{Position{Closed: at.Closed}, Part{Range: event.Range(r)}})
 			default:
-				readers = append(readers, reader{at, Part{Range: event.Range(r)}})
+				readers = append(readers, reader{at, Part{Range: event.Range(r), Astray: astray}})
 			}
 		}
 	}

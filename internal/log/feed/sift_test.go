@@ -56,7 +56,7 @@ func TestAPullForAnyRangesGetsAllOfTheirEvents(t *testing.T) {
 			var list cursors
 			want := map[event.Range][]event.Event{}
 			for _, r := range log.Rand.Perm(of)[:1+log.Rand.IntN(of/3)] {
-				at := Position{incarnation, someTime(), someTime()}
+				at := Position{Incarnation: incarnation, Closed: someTime(), TwinClosed: someTime()}
 				list.add(event.Range(r), at)
 				want[event.Range(r)] = log.after(at, event.Range(r), of)
 			}

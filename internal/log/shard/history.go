@@ -79,7 +79,7 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 
 func (h *History) moveHead(at *frontier) {
 	p := at.pairing
-	h.extent.Register = at.register
+	h.extent.Register, h.extent.Integrity = at.register, at.integrity()
 	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING

@@ -256,6 +256,7 @@ func (l *leader) commit() {
 	l.carryOut(p)
 	l.decideSupport(p, now)
 	l.recordFindings(p)
+	l.recordIntegrity(p)
 	l.fence.acceptSteps(p, l.draining())
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {

@@ -7,6 +7,7 @@
 //
 // reconcile.go counts once what both regions took, and steps.go fences prices.
 // support.go deals with the witness, and time.go with wrong clocks.
+// integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.

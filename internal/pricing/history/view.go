@@ -18,6 +18,9 @@ var ErrTooMany = errors.New("too many publications")
 
 // View is a History at one moment. It needs no lock, and may read the disk.
 type View struct {
+	// Lacking is for the caller to set if the twin may have publications that this one's log has lost.
+	Lacking bool
+
 	disk     window.Disk
 	segments []segment
 	unsaved  []unsaved

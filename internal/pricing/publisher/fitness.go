@@ -25,7 +25,7 @@ func (p *Publisher) fitness(id event.Range, r *priced, locked replica.Locked, te
 	}
 	calm := p.tickedAt - max(r.lateAt, p.stalledAt)
 	switch {
-	case span(tenure.Stamp-p.read(id, locked)) > timing.Failover || p.clockAhead(tenure):
+	case span(tenure.Stamp-p.read(id, locked)) > timing.Failover || p.clockAhead(tenure) || locked.Strayed():
 		return lease.Lagging
 	case calm >= recovery || calm >= recovery/2 && tenure.Term != 0:
 		return lease.Steady

@@ -17,6 +17,7 @@ var (
 	errNoLease   = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
 	errNotServed = refusal.New(refusal.Elsewhere, "this node isn't serving the range")
 	errNotOwner  = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
+	errAbstains  = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
@@ -35,6 +36,8 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	switch {
 	case zoneTerm.Owner() != p.region:
 		return board.Publication{}, errNotOwner
+	case locked.Abstains():
+		return board.Publication{}, errAbstains
 	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
 		return board.Publication{}, errNoLease
 	}
@@ -75,7 +78,8 @@ func (p *Publisher) Term(id event.Range) (term uint64) {
 func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.Watermarks, err error) {
 	err = errNotServed
 	p.with(id, func(r *priced, locked replica.Locked) {
-		v, marks, err = r.history.View(), locked.Watermarks(p.region), nil
+		v, err = r.history.View(), nil
+		marks, v.Lacking = locked.PriceWatermarks(p.region)
 	})
 	return v, marks, err
 }

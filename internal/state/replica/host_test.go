@@ -170,7 +170,7 @@ func TestReadersRunBesideTheActor(t *testing.T) {
 				if atLeast := uint64(got.Watermarks[event.West]-actortest.Epoch)/100*shards + shards; total < atLeast {
 					t.Errorf("%d events under a watermark that promises %d", total, atLeast)
 				}
-				_, _, _ = host.Scan(id, 0, 10)
+				_, _ = host.Scan(id, 0, 10)
 				host.Status()
 			}
 		})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -151,7 +152,7 @@ func (h *Host) loaded(p parked) {
 	}
 	h.drop(h.slots[m.Range].Load())
 	r := &running{id: m.Range, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
-		at: slices.Clone(m.At), unheard: slices.Repeat([]bool{true}, len(m.At))}
+		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At))}
 	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())
 	r.progress.awaited = h.awaited(r.id)
 	h.slots[r.id].Store(r)

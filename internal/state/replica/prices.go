@@ -59,10 +59,7 @@ func (l Locked) Prices() Prices { return l.r.prices }
 func (l Locked) At() checkpoint.Positions { return l.r.at }
 
 // Watermark returns the older of the range's two.
-func (l Locked) Watermark() event.Millis { return l.r.leastMark() }
-
-// Watermarks returns both, as a node of that region has them.
-func (l Locked) Watermarks(here event.Region) Watermarks { return l.r.watermarks(here) }
+func (l Locked) Watermark() event.Millis { return l.r.watermark() }
 
 // Retired reports whether the range has moved away, and is served only until routes catch up.
 func (l Locked) Retired() bool { return l.r.retired }

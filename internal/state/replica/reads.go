@@ -28,6 +28,14 @@ func (w Watermarks) Least() event.Millis { return min(w[0], w[1]) }
 type Reading struct {
 	window.Reading
 	Watermarks Watermarks
+	Lacking    bool // the twin has events that this region has lost
+}
+
+// Page is the totals of some cells as this copy has them, right or wrong, since it is for comparing the regions.
+type Page struct {
+	Rows        []window.Row
+	Watermarks  Watermarks
+	ReadThrough event.Millis // of both regions' logs
 }
 
 var errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
@@ -66,7 +74,11 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 	if r == nil {
 		return errNotServing
 	}
-	into.Watermarks = r.watermarks(h.region)
+	if r.strayed() {
+		r.mu.Unlock()
+		return errStrayed
+	}
+	into.Watermarks, into.Lacking = r.watermarks(h.region), r.lacksEvents()
 	finish := r.windows.Read(cell, end, &into.Reading)
 	r.mu.Unlock()
 	if finish == nil {
@@ -76,15 +88,15 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 }
 
 // Scan implements gateway.State.
-func (h *Host) Scan(id event.Range, after event.Cell, limit int) ([]window.Row, Watermarks, error) {
+func (h *Host) Scan(id event.Range, after event.Cell, limit int) (Page, error) {
 	r := h.lockServing(id)
 	if r == nil {
-		return nil, Watermarks{}, errNotServing
+		return Page{}, errNotServing
 	}
-	marks, scan := r.watermarks(h.region), r.windows.Scan(after, limit)
+	marks, read, scan := r.watermarks(h.region), r.leastMark(), r.windows.Scan(after, limit)
 	r.mu.Unlock()
 	rows, err := scan()
-	return rows, marks, diskRefusal(id, err)
+	return Page{rows, marks, read}, diskRefusal(id, err)
 }
 
 // Await implements gateway.State. It returns at once if the range isn't served here.
@@ -93,7 +105,7 @@ func (h *Host) Await(ctx context.Context, id event.Range, min event.Millis) {
 	if r == nil {
 		return
 	}
-	if r.leastMark() >= min {
+	if r.watermark() >= min {
 		r.mu.Unlock()
 		return
 	}
@@ -161,7 +173,7 @@ func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.memoryBytes())
 		}
 		if level = loaded && r.serving; level {
-			marks := r.watermarks(h.region)
+			marks := r.reached(h.region)
 			out.Watermarks = &apiv1.Watermarks{East: int64(marks[event.East]), West: int64(marks[event.West])}
 		}
 	}

@@ -42,6 +42,7 @@ type running struct {
 	// Written only by the actor, which may therefore read them without the lock.
 	mu        sync.Mutex
 	at        checkpoint.Positions
+	integrity []feed.Integrity // by shard
 	serving   bool   // from when it is first level
 	retired   bool   // it has moved away, and serves only a little longer
 	applied   uint64 // events since ratedAt
@@ -70,7 +71,8 @@ func (r *running) marks() (own, twin event.Millis) {
 
 func (r *running) leastMark() event.Millis { return min(r.marks()) }
 
-func (r *running) watermarks(region event.Region) (w Watermarks) {
+// reached is how far the range has read. What it can vouch for may be less: see watermarks.
+func (r *running) reached(region event.Region) (w Watermarks) {
 	w[region], w[region.Twin()] = r.marks()
 	return w
 }
@@ -87,21 +89,22 @@ func (r *running) newest() (closed event.Millis) {
 // If it is this node's clock that is wrong, so is the present that its readers ask about.
 func (r *running) ahead(now event.Millis) bool { return r.newest()-now > timing.Ahead }
 
-func (r *running) apply(shard event.Shard, through feed.Position, part *feed.Part, now event.Millis) {
+func (r *running) apply(frame *feed.Frame, part *feed.Part, now event.Millis) {
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.advance(now, through.Closed)
+	r.advance(now, frame.Through.Closed)
 	r.countInSlices(part.Events)
 	r.windows.ApplyRepeats(part.Repeats)
 	for _, step := range part.Steps {
 		r.prices.Apply(step)
 	}
 	r.prices.Hear(part.Notices)
-	r.at[shard], r.applied = through, r.applied+uint64(part.Len())
+	r.follow(frame, part.Astray)
+	r.applied += uint64(part.Len())
 	if len(r.waiters) > 0 {
-		r.wake(r.leastMark())
+		r.wake(r.watermark())
 	}
 }
 

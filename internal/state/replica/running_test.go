@@ -28,13 +28,13 @@ func TestACutHoldsWholeFrames(t *testing.T) {
 	const frames, each = 10, 50 * sliceEvents
 	frame := [][]event.Event{slices.Repeat([]event.Event{{Time: actortest.Epoch, Cell: stadium, Kind: event.DriverBusy}}, each)}
 	windows, _ := window.Load(nil, new(shelf), window.Spans{History: 60}, func() {})
-	r := &running{windows: windows, prices: noPrices{}, at: make([]feed.Position, 1)}
+	r := &running{windows: windows, prices: noPrices{}, at: make([]feed.Position, 1), integrity: make([]feed.Integrity, 1)}
 	defer r.stop()
 	var feeder sync.WaitGroup
 	defer feeder.Wait()
 	feeder.Go(func() {
 		for n := range event.Millis(frames) {
-			r.apply(0, feed.Position{Closed: actortest.Epoch, TwinClosed: n + 1}, &feed.Part{Events: frame}, actortest.Epoch)
+			r.apply(&feed.Frame{Through: feed.Position{Closed: actortest.Epoch, TwinClosed: n + 1}}, &feed.Part{Events: frame}, actortest.Epoch)
 		}
 	})
 	for applied := uint64(0); applied < frames; {

@@ -56,9 +56,8 @@ var doctorings = []struct {
 		countBusyDriver(s.finalWest, 1)
 	}},
 	{"an owner admits that its windows lag", kept, func(s *story) { s.streamFromOldWindows(50_000) }},
-	{"an overridden region lacks an event, and says so", kept, func(s *story) {
+	{"an overridden region says that the regions differ", kept, func(s *story) {
 		s.under(record.Conditions{Mode: record.Faulty, Overridden: record.Regions[s.read.Region]})
-		cellOf(s.read).Windows[2].Riders--
 		s.alarm = &record.Alarm{At: s.read.End}
 	}},
 	{"a new owner repeats the last publication", kept, func(s *story) { s.readPrice(east, 15_000, 4, 8, 50, 8000) }},
@@ -75,6 +74,10 @@ var doctorings = []struct {
 	{"an acknowledged event is missing", Lost, func(s *story) { cellOf(s.read).Totals.RideRequest--; cellOf(s.read).Shards.East.RideRequest-- }},
 	{"a late event misses its window", Lost, func(s *story) { cellOf(s.read).Windows[1].Counts.RideRequest-- }},
 	{"a fare is short", Lost, func(s *story) { cellOf(s.read).Windows[2].Counts.FareCents-- }},
+	{"an overridden region lacks an event", Lost, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Overridden: record.Regions[s.read.Region]})
+		cellOf(s.read).Windows[2].Riders--
+	}},
 	{"the twin of an overridden region lacks an event", Lost, func(s *story) {
 		s.under(record.Conditions{Mode: record.Faulty, Overridden: record.Regions[1-s.read.Region]})
 		cellOf(s.read).Windows[2].Riders--

@@ -32,9 +32,7 @@ func (c *Checker) checkRead(call *record.Call) {
 		c.checkWatermark(call, got)
 		c.checkWindowEnd(call, got)
 		c.checkShardSum(call, got)
-		if !c.timeline.overridden(call) {
-			c.checkCounts(call, got)
-		}
+		c.checkCounts(call, got)
 		if read.Final {
 			c.checkFinal(call, got)
 		}

@@ -5,7 +5,6 @@ package audit
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -89,11 +88,6 @@ func (l *Ledger) LoseRegion(r event.Region, at time.Duration) {
 			s.voidAt = min(s.voidAt, at)
 		}
 	})
-}
-
-// ExcuseReads forgets what a region has answered so far.
-func (l *Ledger) ExcuseReads(r event.Region) {
-	l.reads = slices.DeleteFunc(l.reads, func(read Read) bool { return read.Region == r })
 }
 
 // LoseFutureWatermarks releases a lost region's next life from the watermarks that

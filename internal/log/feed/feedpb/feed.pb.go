@@ -224,8 +224,12 @@ type PullResponse struct {
 	// Brings that copy up to `head`, and so to `through` at least.
 	Register *registerpb.Update `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// The share of the replica's cores that is in use; left out unless the log is behind its twin.
-	Busy          float32    `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
-	Repeats       []*Repeats `protobuf:"bytes,12,rep,name=repeats,proto3" json:"repeats,omitempty"`
+	Busy    float32    `protobuf:"fixed32,11,opt,name=busy,proto3" json:"busy,omitempty"`
+	Repeats []*Repeats `protobuf:"bytes,12,rep,name=repeats,proto3" json:"repeats,omitempty"`
+	// As of `head`.
+	Integrity *Integrity `protobuf:"bytes,21,opt,name=integrity,proto3" json:"integrity,omitempty"`
+	// The ranges whose cursors are at an entry that the log doesn't have.
+	Astray        []uint32 `protobuf:"varint,22,rep,packed,name=astray,proto3" json:"astray,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +369,113 @@ func (x *PullResponse) GetRepeats() []*Repeats {
 	return nil
 }
 
+func (x *PullResponse) GetIntegrity() *Integrity {
+	if x != nil {
+		return x.Integrity
+	}
+	return nil
+}
+
+func (x *PullResponse) GetAstray() []uint32 {
+	if x != nil {
+		return x.Astray
+	}
+	return nil
+}
+
+// See feed.Integrity.
+type Integrity struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IntactThrough     int64                  `protobuf:"varint,1,opt,name=intact_through,json=intactThrough,proto3" json:"intact_through,omitempty"`
+	Unconfirmed       bool                   `protobuf:"varint,2,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	LacksEvents       bool                   `protobuf:"varint,3,opt,name=lacks_events,json=lacksEvents,proto3" json:"lacks_events,omitempty"`
+	LacksPrices       bool                   `protobuf:"varint,4,opt,name=lacks_prices,json=lacksPrices,proto3" json:"lacks_prices,omitempty"`
+	Abstains          bool                   `protobuf:"varint,5,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	Agreed            int64                  `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	TwinIntactThrough int64                  `protobuf:"varint,7,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Integrity) Reset() {
+	*x = Integrity{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Integrity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Integrity) ProtoMessage() {}
+
+func (x *Integrity) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Integrity.ProtoReflect.Descriptor instead.
+func (*Integrity) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Integrity) GetIntactThrough() int64 {
+	if x != nil {
+		return x.IntactThrough
+	}
+	return 0
+}
+
+func (x *Integrity) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Integrity) GetLacksEvents() bool {
+	if x != nil {
+		return x.LacksEvents
+	}
+	return false
+}
+
+func (x *Integrity) GetLacksPrices() bool {
+	if x != nil {
+		return x.LacksPrices
+	}
+	return false
+}
+
+func (x *Integrity) GetAbstains() bool {
+	if x != nil {
+		return x.Abstains
+	}
+	return false
+}
+
+func (x *Integrity) GetAgreed() int64 {
+	if x != nil {
+		return x.Agreed
+	}
+	return 0
+}
+
+func (x *Integrity) GetTwinIntactThrough() int64 {
+	if x != nil {
+		return x.TwinIntactThrough
+	}
+	return 0
+}
+
 // How many more there were like some of a range's events: see event.Repeat.
 type Repeats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +490,7 @@ type Repeats struct {
 
 func (x *Repeats) Reset() {
 	*x = Repeats{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +502,7 @@ func (x *Repeats) String() string {
 func (*Repeats) ProtoMessage() {}
 
 func (x *Repeats) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[4]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +515,7 @@ func (x *Repeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repeats.ProtoReflect.Descriptor instead.
 func (*Repeats) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Repeats) GetPart() uint32 {
@@ -451,7 +562,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +574,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +587,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetSession() uint64 {
@@ -556,7 +667,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +679,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +692,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Room) GetCells() int64 {
@@ -625,7 +736,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +748,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +761,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListCells) GetRange() uint32 {
@@ -687,7 +798,7 @@ type KnownCells struct {
 
 func (x *KnownCells) Reset() {
 	*x = KnownCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +810,7 @@ func (x *KnownCells) String() string {
 func (*KnownCells) ProtoMessage() {}
 
 func (x *KnownCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +823,7 @@ func (x *KnownCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownCells.ProtoReflect.Descriptor instead.
 func (*KnownCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KnownCells) GetRange() uint32 {
@@ -759,7 +870,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xdf\x03\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xb0\x04\n" +
 	"\fPullResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -776,7 +887,17 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\anotices\x18\x11 \x03(\fR\anotices\x126\n" +
 	"\bregister\x18\x14 \x01(\v2\x1a.twinsurge.register.UpdateR\bregister\x12\x12\n" +
 	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
-	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\"K\n" +
+	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
+	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
+	"\x06astray\x18\x16 \x03(\rR\x06astray\"\xfe\x01\n" +
+	"\tIntegrity\x12%\n" +
+	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
+	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
+	"\flacks_events\x18\x03 \x01(\bR\vlacksEvents\x12!\n" +
+	"\flacks_prices\x18\x04 \x01(\bR\vlacksPrices\x12\x1a\n" +
+	"\babstains\x18\x05 \x01(\bR\babstains\x12\x16\n" +
+	"\x06agreed\x18\x06 \x01(\x03R\x06agreed\x12.\n" +
+	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\"K\n" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +
@@ -822,38 +943,40 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 	return file_twinsurge_feed_feed_proto_rawDescData
 }
 
-var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Position)(nil),          // 0: twinsurge.feed.Position
 	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
 	(*Pull)(nil),              // 2: twinsurge.feed.Pull
 	(*PullResponse)(nil),      // 3: twinsurge.feed.PullResponse
-	(*Repeats)(nil),           // 4: twinsurge.feed.Repeats
-	(*Progress)(nil),          // 5: twinsurge.feed.Progress
-	(*Room)(nil),              // 6: twinsurge.feed.Room
-	(*ListCells)(nil),         // 7: twinsurge.feed.ListCells
-	(*KnownCells)(nil),        // 8: twinsurge.feed.KnownCells
-	(*registerpb.Have)(nil),   // 9: twinsurge.register.Have
-	(*leasepb.Step)(nil),      // 10: twinsurge.lease.Step
-	(*registerpb.Update)(nil), // 11: twinsurge.register.Update
+	(*Integrity)(nil),         // 4: twinsurge.feed.Integrity
+	(*Repeats)(nil),           // 5: twinsurge.feed.Repeats
+	(*Progress)(nil),          // 6: twinsurge.feed.Progress
+	(*Room)(nil),              // 7: twinsurge.feed.Room
+	(*ListCells)(nil),         // 8: twinsurge.feed.ListCells
+	(*KnownCells)(nil),        // 9: twinsurge.feed.KnownCells
+	(*registerpb.Have)(nil),   // 10: twinsurge.register.Have
+	(*leasepb.Step)(nil),      // 11: twinsurge.lease.Step
+	(*registerpb.Update)(nil), // 12: twinsurge.register.Update
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1,  // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
-	9,  // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
+	10, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
 	0,  // 3: twinsurge.feed.PullResponse.through:type_name -> twinsurge.feed.Position
-	10, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
-	11, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
-	4,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
-	1,  // 7: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1,  // 8: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1,  // 9: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	6,  // 10: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
+	12, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
+	5,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
+	4,  // 7: twinsurge.feed.PullResponse.integrity:type_name -> twinsurge.feed.Integrity
+	1,  // 8: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1,  // 9: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1,  // 10: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	7,  // 11: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }
@@ -867,7 +990,7 @@ func file_twinsurge_feed_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_feed_feed_proto_rawDesc), len(file_twinsurge_feed_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

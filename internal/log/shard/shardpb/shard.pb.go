@@ -533,8 +533,16 @@ type Pairing struct {
 	// The twin's overridden_at, as last heard.
 	TwinOverriddenAt int64 `protobuf:"varint,9,opt,name=twin_overridden_at,json=twinOverriddenAt,proto3" json:"twin_overridden_at,omitempty"`
 	// The worst that this log has lost of its own, and that the twin has; and the reverse, as last heard.
-	Forgot        Loss `protobuf:"varint,10,opt,name=forgot,proto3,enum=twinsurge.shard.Loss" json:"forgot,omitempty"`
-	TwinForgot    Loss `protobuf:"varint,11,opt,name=twin_forgot,json=twinForgot,proto3,enum=twinsurge.shard.Loss" json:"twin_forgot,omitempty"`
+	Forgot     Loss `protobuf:"varint,10,opt,name=forgot,proto3,enum=twinsurge.shard.Loss" json:"forgot,omitempty"`
+	TwinForgot Loss `protobuf:"varint,11,opt,name=twin_forgot,json=twinForgot,proto3,enum=twinsurge.shard.Loss" json:"twin_forgot,omitempty"`
+	// Whatever overrides have lost of this log is after this commit time. Zero if that is not known.
+	IntactThrough int64 `protobuf:"varint,20,opt,name=intact_through,json=intactThrough,proto3" json:"intact_through,omitempty"`
+	// The twin had merged none of that by this commit time of its own.
+	TwinIntactThrough int64 `protobuf:"varint,23,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
+	// The twin has yet to say whether it holds entries that the latest override lost.
+	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The region leaves pricing to its twin, which has events that this log has lost, and is heard.
+	Abstains      bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +652,34 @@ func (x *Pairing) GetTwinForgot() Loss {
 		return x.TwinForgot
 	}
 	return Loss_LOSS_NONE
+}
+
+func (x *Pairing) GetIntactThrough() int64 {
+	if x != nil {
+		return x.IntactThrough
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinIntactThrough() int64 {
+	if x != nil {
+		return x.TwinIntactThrough
+	}
+	return 0
+}
+
+func (x *Pairing) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Pairing) GetAbstains() bool {
+	if x != nil {
+		return x.Abstains
+	}
+	return false
 }
 
 // Greeting heads every message between twins. It tells of no entry that is not committed.
@@ -1818,7 +1854,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xc7\x03\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xdc\x04\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1833,7 +1869,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06forgot\x18\n" +
 	" \x01(\x0e2\x15.twinsurge.shard.LossR\x06forgot\x126\n" +
 	"\vtwin_forgot\x18\v \x01(\x0e2\x15.twinsurge.shard.LossR\n" +
-	"twinForgot\"\xc2\x03\n" +
+	"twinForgot\x12%\n" +
+	"\x0eintact_through\x18\x14 \x01(\x03R\rintactThrough\x12.\n" +
+	"\x13twin_intact_through\x18\x17 \x01(\x03R\x11twinIntactThrough\x12 \n" +
+	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12\x1a\n" +
+	"\babstains\x18\x16 \x01(\bR\babstains\"\xc2\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// loseEntries holds the east's watermarks before a hole of a minute ago.
+func (w *world) loseEntries() {
+	for _, n := range w.nodes[event.East] {
+		n.lag(60_000, 60_000)
+		w.set(func() { n.lacking = true })
+	}
+}
+
+func TestTheTwinCountsForARegionThatHasLostEvents(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.loseEntries()
+		for _, n := range w.nodes[event.East] {
+			if got := n.cell(t, testNow-100); got.Partial {
+				t.Errorf("%s gave %v, and the west has it all", n.Node, got.Watermarks)
+			}
+		}
+		w.cut.Store(true)
+		if got := w.nodes[event.East][0].cell(t, 0); !got.Partial {
+			t.Errorf("in a cut it gave %v", got.Watermarks)
+		}
+	})
+}
+
+func TestCountsThatMayBeDoubledComeFromElsewhereOrNotAtAll(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		east := w.nodes[event.East]
+		w.cut.Store(true)
+		w.set(func() { east[1].strayed = true })
+		east[1].cell(t, 0)
+
+		w.cut.Store(false)
+		w.set(func() { east[2].strayed = true })
+		east[1].cell(t, 0)
+
+		w.cut.Store(true)
+		_, err := east[1].client.GetCell(t.Context(), connect.NewRequest(&apiv1.GetCellRequest{Cell: testCell.String()}))
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("with no sound copy in reach: %v", err)
+		}
+	})
+}
+
+func TestNoCursorPassesAHoleInTheHistory(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.loseEntries()
+		east := w.nodes[event.East][0].client
+		scan := connect.NewRequest(new(apiv1.ScanHistoryRequest))
+		list := connect.NewRequest(&apiv1.ListMultipliersRequest{Cell: testCell.String(), ToMs: int64(testNow - 10_000)})
+		if page, err := east.ScanHistory(t.Context(), scan); err != nil || page.Msg.WatermarkMs != int64(testNow) {
+			t.Errorf("the page is not the west's: %v, %v", page, err)
+		}
+		if got, err := east.ListMultipliers(t.Context(), list); err != nil || got.Msg.Partial {
+			t.Errorf("the list is not the west's: %v, %v", got, err)
+		}
+
+		w.cut.Store(true)
+		if page, err := east.ScanHistory(t.Context(), scan); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("a scan in a cut: %v, %v", page, err)
+		}
+		if got, err := east.ListMultipliers(t.Context(), list); err != nil || !got.Msg.Partial {
+			t.Errorf("a list in a cut: %v, %v", got, err)
+		}
+	})
+}

@@ -1,0 +1,173 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
+)
+
+func quietly(s *shape) {
+	s.wildClocks, s.weather, s.sendEvery = false, world.Weather{}, 24*time.Hour
+	s.cluster.MaxAge, s.cluster.PriceHistory = time.Hour, time.Hour
+}
+
+// newCrowd returns a function that sends a rider in each of the cells to a region's leader, the same each time.
+func (r *run) newCrowd(cells []event.Cell) (send func(*region)) {
+	var events []event.Event
+	var facts []*audit.Fact
+	for actor, cell := range cells {
+		events = append(events, event.Event{Time: r.Now(), Cell: cell, Kind: event.RideRequest, Actor: uint64(actor)})
+		facts = append(facts, r.ledger.Add(events[actor]))
+	}
+	return func(g *region) {
+		r.clients.pending++
+		r.attempt(&batch{Span: event.NewSpan("crowd", 0, events), facts: facts, to: g}, g.leader())
+	}
+}
+
+// loseCrowd has the owner of the crowded cell lose a crowd, and its prices, which the twin holds. It
+// calls meanwhile just before the override, and is not rebuilt until it is no longer spared.
+func (r *run) loseCrowd(meanwhile func()) (owner *region) {
+	owner = r.regions[r.shape.cluster.Home(crowded.Zone())]
+	owner.spared = true
+	send := r.newCrowd(slices.Repeat([]event.Cell{crowded}, 100))
+	r.After(4*time.Second, func() { send(owner) })
+	r.After(7*time.Second, func() {
+		r.readEverywhere(owner.twin()) // which binds the owner to what it acknowledged
+		meanwhile()
+	})
+	owner.abandonBehind(8 * time.Second)
+	return owner
+}
+
+// readEverywhere has the crowded cell's counts and history judged at each of a region's nodes, and returns how many gave counts.
+func (r *run) readEverywhere(g *region) (answers int) {
+	for _, n := range g.nodes {
+		if n.Running() {
+			r.readHistory(n, crowded)
+			if _, ok := r.readCell(n, crowded, r.Now().Second()+1); ok {
+				answers++
+			}
+		}
+	}
+	return answers
+}
+
+func (r *run) keepReading(g *region, d time.Duration) (answers int) {
+	for range d / stride {
+		r.pass(stride)
+		answers = r.readEverywhere(g)
+	}
+	return answers
+}
+
+func TestAKnownLossIsNotVouchedFor(t *testing.T) {
+	scenario(t, 3, quietly, func(r *run, _, _ *region) {
+		owner := r.loseCrowd(func() {})
+		if r.keepReading(owner, 10*time.Second) == 0 {
+			r.fail(errors.New("it gives no counts, though it has counted nothing twice"))
+		}
+		owner.spared = false
+	})
+}
+
+// The twin takes the resend for a duplicate, and so its watermark answers for an event that it never ships.
+func TestAKnownLossIsNotVouchedForByTheTwinsWatermark(t *testing.T) {
+	scenario(t, 3, quietly, func(r *run, east, west *region) {
+		send := r.newCrowd([]event.Cell{crowded})
+		east.spared = true
+		r.After(4*time.Second, func() { send(east) })
+		east.abandonBehind(6 * time.Second)
+		send(west)
+		r.keepReading(east, 5*time.Second)
+		east.spared = false
+	})
+}
+
+func TestAnOverrideInACutVouchesForNothingUntilTheTwinHasAnswered(t *testing.T) {
+	scenario(t, 3, quietly, func(r *run, east, _ *region) {
+		var heal func()
+		owner := r.loseCrowd(func() { heal = cutRegions(east, 0) })
+		if r.keepReading(owner, 10*time.Second) == 0 {
+			r.fail(errors.New("it gives no counts in the cut"))
+		}
+		heal()
+		r.keepReading(owner, 5*time.Second)
+		owner.spared = false
+	})
+}
+
+func TestARegionThatHasLostEventsLeavesPricingToItsTwin(t *testing.T) {
+	scenario(t, 3, quietly, func(r *run, _, _ *region) {
+		owner := r.loseCrowd(func() {})
+		r.pass(10 * time.Second)
+		for _, n := range owner.nodes {
+			if got, err := n.Prices.Multiplier(crowded); err == nil {
+				r.fail(fmt.Errorf("%s prices without the crowd: %+v", n.Name, got))
+			}
+		}
+		owner.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(owner.id))}}, func() {})
+		r.pass(15 * time.Second)
+		owner.twin().expectPrice(crowded, r.shape.cluster.Price.Max)
+		owner.spared = false
+	})
+}
+
+// Nobody could do better then, and a takeover would never finish.
+func TestARegionThatHasLostEventsPricesWhileItsTwinIsSilent(t *testing.T) {
+	scenario(t, 3, func(s *shape) { quietly(s); s.witness = false }, func(r *run, east, _ *region) {
+		owner, before := r.regions[r.shape.cluster.Home(crowded.Zone())], r.Now()
+		r.loseCrowd(func() {})
+		r.pass(5 * time.Second)
+		heal := cutRegions(east, 0)
+		if got := owner.awaitPrice(crowded); got.Watermark > before+4000 {
+			r.fail(fmt.Errorf("%+v vouches for the crowd, which came at %d", got, before+4000))
+		}
+		heal()
+		owner.spared = false
+	})
+}
+
+// With five nodes, some ranges outlive the log's replicas. The twin never had the crowd, so the log can't tell that it is resent.
+func TestARangeThatCountedLostEventsDoesNotShowThemTwice(t *testing.T) {
+	var refused int
+	scenario(t, 4, func(s *shape) { quietly(s); s.nodes, s.cluster.Ranges = 5, 4 }, func(r *run, east, _ *region) {
+		cells := append(slices.Clone(r.clients.cells), crowded)
+		heal, send := cutRegions(east, 0), r.newCrowd(cells)
+		east.spared = true
+		r.After(4*time.Second, func() { send(east) })
+		east.abandonBehind(6 * time.Second)
+		send(east)
+		r.keepReading(east, 5*time.Second)
+		for _, n := range east.nodes { // a checkpoint must not forget it
+			n.Kill()
+			n.start()
+			r.keepReading(east, 3*time.Second)
+		}
+		heal()
+		r.keepReading(east, 15*time.Second)
+		for _, n := range east.nodes {
+			for _, cell := range cells {
+				if refusal.ReasonOf(n.State.Read(cell, r.Now().Second()+1, new(replica.Reading))) == refusal.Unsound {
+					refused++
+				}
+			}
+		}
+		east.spared = false
+	})
+	if refused == 0 {
+		t.Error("no range had read what its log lost")
+	}
+}

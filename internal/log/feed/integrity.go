@@ -1,0 +1,47 @@
+package feed
+
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+)
+
+// Integrity is what a log knows of entries that it has lost. Its commit times go on
+// over such a hole, so a position is a watermark only as far as this allows.
+type Integrity struct {
+	// IntactThrough is a commit time up to which nothing is lost, whatever the other fields say.
+	IntactThrough event.Millis
+	// TwinIntactThrough is the same in the twin's log. After it, the twin may have
+	// acknowledged a resend of a lost event, and passed nothing on, taking this region to have it.
+	TwinIntactThrough event.Millis
+	// Unconfirmed holds from an override until the twin has said what it has.
+	Unconfirmed bool
+	// The twin has events, or prices, that the log has lost. Only a rebuild ends that.
+	LacksEvents, LacksPrices bool
+	// Abstains says that the region is to give no price, as its twin could give the right one.
+	Abstains bool
+	// Agreed is the commit time up to which both regions' copies were found equal, of the
+	// ranges whose leases the log keeps. It is zero while some differ.
+	Agreed event.Millis
+}
+
+// MayLackEvents reports whether acknowledged events may be missing after IntactThrough.
+func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.LacksEvents }
+
+// MayLackPrices is the same for publications.
+func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.LacksPrices }
+
+func (i Integrity) proto() *feedpb.Integrity {
+	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
+		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed)}
+}
+
+func integrityOf(pb *feedpb.Integrity) Integrity {
+	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
+		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed())}
+}
+
+// astray reports whether a position in this log is at an entry that it has gone on without.
+func (s *Server) astray(at Position) bool {
+	next, ok := s.log.Next(at.Closed - 1)
+	return ok && at.Incarnation == next.Incarnation && next.Closed != at.Closed
+}

@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// An override may leave a hole in a log, and only the twin can tell whether it did. So the first
+// entry after one says that the log is unconfirmed, unless the twin has already answered, and the
+// ranges give no watermark past the hole until an entry says that there is none.
+
+// integrityVersion is the cluster version from which a Pairing says where a hole may be.
+const integrityVersion = 3
+
+// recordIntegrity must follow recordFindings in an entry.
+func (l *leader) recordIntegrity(p *proposal) {
+	if !l.view.Allows(integrityVersion) {
+		return
+	}
+	was, is := l.tip.pairing, cmp.Or(p.Pairing, l.tip.pairing)
+	overridden := is.OverriddenAt != was.OverriddenAt
+	// A receipt counts only once any loss that it shows is committed. A twin that was adopted has nothing to show.
+	unconfirmed := (overridden || is.Unconfirmed) && l.receiptAt == 0 && is.TwinIncarnation == was.TwinIncarnation
+	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded) && l.twinIsThere(is.Abstains)
+	if !overridden && unconfirmed == is.Unconfirmed && abstains == is.Abstains {
+		return
+	}
+	p.Pairing = proto.CloneOf(is)
+	p.Pairing.Unconfirmed, p.Pairing.Abstains = unconfirmed, abstains
+	if overridden && !was.Unconfirmed && was.Forgot == shardpb.Loss_LOSS_NONE { // else an earlier hole comes first
+		// Our entries after those that the twin had merged may be of another history than it has.
+		p.Pairing.IntactThrough, p.Pairing.TwinIntactThrough = int64(l.tip.twinSaw), int64(l.tip.twinClosed)
+	}
+}
+
+// twinIsThere reports whether the twin could be given the zones. A new leader goes by what the last one found.
+func (l *leader) twinIsThere(found bool) bool {
+	if l.heardAt == 0 {
+		return found && l.env.Uptime()-l.ledAt < timing.Failover
+	}
+	return l.discord == "" && l.env.Uptime()-l.heardAt < timing.Failover
+}
+
+// integrity is what the ranges are told.
+func (f *frontier) integrity() feed.Integrity {
+	p, loss := f.pairing, f.pairing.GetForgot()
+	if p.GetAbstains() { // the events that it lacks may be the twin's own
+		loss = shardpb.Loss_LOSS_EVENTS
+	}
+	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
+		Unconfirmed: p.GetUnconfirmed(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
+	if len(f.verdict.GetDiffering()) == 0 {
+		i.Agreed = event.Millis(f.verdict.GetComparedMs())
+	}
+	return i
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// A log that has lost entries harms a range in one of two ways. If the range had not read them, it
+// lacks their events, and its watermark must stay before them. If it had, it has strayed: the log
+// takes a resend of those events for new, so the range may count them twice, which no watermark
+// can make right. Its counts are then refused until the regions have been compared and found equal.
+
+var errStrayed = refusal.New(refusal.Unsound,
+	"this region has lost entries that the cell's range had counted, so its counts may be wrong: ask the other region, and see 'twinsurge status'")
+
+// follow moves the range to the end of a frame.
+func (r *running) follow(frame *feed.Frame, astray bool) {
+	strayed := r.at[frame.Shard].Strayed
+	if astray {
+		strayed = frame.Head
+	}
+	r.at[frame.Shard], r.integrity[frame.Shard] = frame.Through, frame.Integrity
+	if strayed != 0 && !r.agreedAfter(strayed) {
+		r.at[frame.Shard].Strayed = strayed
+	}
+}
+
+// agreedAfter reports whether the range was found to count what the twin does after that time, and has no resend to fear.
+func (r *running) agreedAfter(t event.Millis) bool {
+	return r.unheard == nil && r.integrity[r.id.LeaseShard(len(r.at))].Agreed > t && !slices.ContainsFunc(r.integrity, feed.Integrity.MayLackEvents)
+}
+
+func (r *running) strayed() bool {
+	return slices.ContainsFunc(r.at, func(at feed.Position) bool { return at.Strayed != 0 })
+}
+
+// vouch returns the range's watermarks, held before any hole of that kind.
+func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w Watermarks, held bool) {
+	w = r.reached(here)
+	for s, log := range r.integrity {
+		if mayLack(log) || r.at[s].Strayed != 0 {
+			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
+			w[here.Twin()], held = min(w[here.Twin()], max(log.TwinIntactThrough, 1)), true
+		}
+	}
+	return w, held
+}
+
+func (r *running) watermarks(here event.Region) Watermarks {
+	w, _ := r.vouch(here, feed.Integrity.MayLackEvents)
+	return w
+}
+
+// watermark is the least of them, whichever region this is.
+func (r *running) watermark() event.Millis { return r.watermarks(event.East).Least() }
+
+func (r *running) lacksEvents() bool {
+	return slices.ContainsFunc(r.integrity, func(log feed.Integrity) bool { return log.LacksEvents })
+}
+
+// PriceWatermarks returns the times up to which the Prices have each region's steps, as a
+// node of that region has them, and whether they are held before steps that may be lost.
+func (l Locked) PriceWatermarks(here event.Region) (_ Watermarks, held bool) {
+	return l.r.vouch(here, feed.Integrity.MayLackPrices)
+}
+
+// Strayed reports whether the Windows may count an event twice.
+func (l Locked) Strayed() bool { return l.r.strayed() }
+
+// Abstains reports whether no price is to be made from the Windows, which lack events that the twin has.
+func (l Locked) Abstains() bool {
+	return slices.ContainsFunc(l.r.integrity, func(log feed.Integrity) bool { return log.Abstains })
+}
