@@ -1188,6 +1188,9 @@ components:
                 from_ms:
                     type: string
                     description: Nothing has expired since this time.
+                final_ms:
+                    type: string
+                    description: And so is all that came into force up to this time, since a publication is dated before its commit.
         ScanHistoryResponse_Record:
             type: object
             properties:

@@ -106,18 +106,6 @@ func TestNodeRemoveFailsForANodeOfTheOtherRegion(t *testing.T) {
 	}
 }
 
-// As when a script names the end of the hour, and runs a little early. It may refuse, or wait.
-func TestExportDoesNotSucceedForASpanThatHasNotEnded(t *testing.T) {
-	bug := known.Bug(t, "EDGE-12")
-	long(t)
-	c := newCluster(t)
-	from, to := time.Now(), time.Now().Add(time.Minute)
-	o := execute("", "export", filepath.Join(t.TempDir(), "prices.parquet"), "--from", fmt.Sprint(from.UnixMilli()), "--to", fmt.Sprint(to.UnixMilli()), "--dir", c.dir)
-	if early := time.Until(to); o.err == nil && early > 0 {
-		bug.Errorf("it succeeded %v before the span's end:\n%s", early, o)
-	}
-}
-
 // Nothing is broken. The stream is reopened whenever the zone has been quiet for a while, which is made short here.
 func TestThePythonWatchMissesNoPriceInAQuietZone(t *testing.T) {
 	bug := known.Bug(t, "EDGE-8")

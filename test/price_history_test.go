@@ -140,3 +140,14 @@ func TestTheHistoryExpiresButKeepsWhatWasInForce(t *testing.T) {
 	contains(t, c.run("status"), "prices kept for 2s")
 	fails(t, "have expired", "export", filepath.Join(t.TempDir(), "prices.parquet"), "--from", "1m", "--dir", c.dir)
 }
+
+// As when a script names the end of the hour, and runs a little early. It may refuse, or wait.
+func TestExportDoesNotSucceedForASpanThatHasNotEnded(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	from, to := time.Now(), time.Now().Add(time.Minute)
+	o := execute("", "export", filepath.Join(t.TempDir(), "prices.parquet"), "--from", fmt.Sprint(from.UnixMilli()), "--to", fmt.Sprint(to.UnixMilli()), "--dir", c.dir)
+	if early := time.Until(to); o.err == nil && early > 0 {
+		t.Errorf("it succeeded %v before the span's end:\n%s", early, o)
+	}
+}

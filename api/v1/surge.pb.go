@@ -1265,7 +1265,9 @@ type ScanHistoryResponse struct {
 	// All that either region committed up to this time is in the range's history here.
 	WatermarkMs int64 `protobuf:"varint,5,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	// Nothing has expired since this time.
-	FromMs        int64 `protobuf:"varint,6,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	FromMs int64 `protobuf:"varint,6,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// And so is all that came into force up to this time, since a publication is dated before its commit.
+	FinalMs       int64 `protobuf:"varint,7,opt,name=final_ms,json=finalMs,proto3" json:"final_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,6 +1340,13 @@ func (x *ScanHistoryResponse) GetWatermarkMs() int64 {
 func (x *ScanHistoryResponse) GetFromMs() int64 {
 	if x != nil {
 		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ScanHistoryResponse) GetFinalMs() int64 {
+	if x != nil {
+		return x.FinalMs
 	}
 	return 0
 }
@@ -2679,14 +2688,15 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xd8\x02\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xf3\x02\n" +
 	"\x13ScanHistoryResponse\x12B\n" +
 	"\arecords\x18\x01 \x03(\v2(.twinsurge.v1.ScanHistoryResponse.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
 	"\askipped\x18\x04 \x01(\bR\askipped\x12!\n" +
 	"\fwatermark_ms\x18\x05 \x01(\x03R\vwatermarkMs\x12\x17\n" +
-	"\afrom_ms\x18\x06 \x01(\x03R\x06fromMs\x1a{\n" +
+	"\afrom_ms\x18\x06 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\bfinal_ms\x18\a \x01(\x03R\afinalMs\x1a{\n" +
 	"\x06Record\x128\n" +
 	"\n" +
 	"multiplier\x18\x01 \x01(\v2\x18.twinsurge.v1.MultiplierR\n" +

@@ -95,7 +95,7 @@ func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
 			describeInputs(m.Inputs))
 	}
 	if t.flush(); list.Partial {
-		fmt.Fprintln(cmd.OutOrStdout(), "PARTIAL: the regions are not level, so later publications may be missing")
+		fmt.Fprintln(cmd.OutOrStdout(), "PARTIAL: the regions are not level, or that time is not long past, so later publications may be missing")
 	}
 }
 
@@ -113,7 +113,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Write the history of prices as Parquet",
 		Long: `Writes the publications of every cell and product to FILE, one row each, with the API's names for columns.
 ` + timeHelp + `
-It fails, though it leaves the file, if part of the span has expired or may be missing.`,
+It fails, though it leaves the file, if part of the span has expired or may be missing.
+It refuses a span that has not ended.`,
 		Example: `  twinsurge export prices.parquet --from 30m --dir /tmp/surge
   duckdb -c "select cell, max(multiplier) from 'prices.parquet' group by cell"`,
 		Args: cobra.ExactArgs(1),
@@ -123,7 +124,10 @@ It fails, though it leaves the file, if part of the span has expired or may be m
 	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		now := client.Millis(time.Now().UnixMilli())
-		e := &export.Export{From: *from, To: min(cmp.Or(*to, now), now), OnProgress: exportProgress(cmd)}
+		if *to > now {
+			return fmt.Errorf("the span has not ended: run this again after %s, or leave out --to", dateAndTime(int64(*to)))
+		}
+		e := &export.Export{From: *from, To: cmp.Or(*to, now), OnProgress: exportProgress(cmd)}
 		if e.Zone, err = parseZone(*place); err != nil {
 			return err
 		}
@@ -138,7 +142,7 @@ It fails, though it leaves the file, if part of the span has expired or may be m
 		case done.Expired != 0:
 			err = fmt.Errorf("the file lacks publications from before %s, which have expired", dateAndTime(int64(done.Expired)))
 		case done.Partial:
-			err = errors.New("the regions are not level, so the file may lack the other region's latest publications; see 'twinsurge status'")
+			err = errors.New("the regions are not level, so the file may lack the latest publications; see 'twinsurge status'")
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s publications to %s.\n", humanize.Comma(done.Rows), args[0])
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -48,6 +49,11 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 	}
 	visit := visitOf(ctx)
 	req.Client = string(visit.client)
+	// It waits here rather than at a replica, where it would take up a connection between nodes.
+	if left := time.Duration(q.final-g.Clock.Now()) * time.Millisecond; left > 0 && q.waits {
+		releasePermit(ctx)
+		sleep(ctx, left)
+	}
 	found, err := g.recallIn(ctx, g.Region, q.id, req)
 	if (found.GetLacking() || refusal.ReasonOf(err) == refusal.Unsound) && g.reachesTwin(q.id) {
 		if theirs, failed := g.recallIn(ctx, g.Region.Twin(), q.id, req); failed == nil && (err != nil || !theirs.Lacking) {
@@ -110,6 +116,10 @@ type recollection struct {
 	// start is that of the history by the clock. All replicas have at least that much, unless their disks are short.
 	start event.Millis
 	field string // that gave From
+	// final is the watermark from which the answer can't change, as a publication is dated before its commit.
+	// With no end given it is now: a multiplier that anyone has been given was committed by then.
+	final event.Millis
+	waits bool // for that time to come
 }
 
 func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ error) {
@@ -128,6 +138,10 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ err
 		q.id, q.From, q.To = q.cell.Range(g.Cluster.Ranges), event.Millis(question.List.GetFromMs()), event.Millis(question.List.GetToMs())
 	default:
 		refused = g.parseScan(req.GetScan(), &q)
+	}
+	if q.final = now; q.To != 0 && req.GetScan() == nil {
+		q.final = min(q.To, math.MaxInt64/2) + lease.CommitWithin(g.Cluster.Lease)
+		q.waits = q.To <= now+millis(timing.Skew) && q.final < now+millis(timing.Stuck)
 	}
 	switch q.To = cmp.Or(q.To, math.MaxInt64); {
 	case refused != nil:
@@ -189,10 +203,12 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	if err != nil {
 		return nil, err
 	}
-	// A multiplier that anyone has been given was committed before now, and this replica may be a moment behind that.
-	now := g.Clock.Now()
-	complete := min(now, min(q.To, now)+lease.CommitWithin(g.Cluster.Lease))
-	coming := func(mark event.Millis) bool { return mark < complete && !partial(mark, g.Clock.Now()) }
+	// This replica may be a moment behind, and so may its clock.
+	awaited := q.final
+	if now := g.Clock.Now(); awaited > now+millis(timing.Skew) {
+		awaited = now
+	}
+	coming := func(mark event.Millis) bool { return mark < awaited && !partial(mark, g.Clock.Now()) }
 	view, marks, err := g.Prices.PriceHistory(q.id)
 	for err == nil && req.GetScan() == nil && slices.ContainsFunc(marks[:], coming) && sleep(ctx, timing.Beat) {
 		view, marks, err = g.Prices.PriceHistory(q.id)
@@ -215,9 +231,9 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	res := &relaypb.RecallResponse{Lacking: view.Lacking}
 	switch req.Question.(type) {
 	case *relaypb.RecallRequest_At:
-		res.At, err = g.inForce(view, &q, watermark, watermark < complete)
+		res.At, err = g.inForce(view, &q, watermark, watermark < q.final)
 	case *relaypb.RecallRequest_List:
-		res.List, err = g.listed(view, &q, watermark < complete)
+		res.List, err = g.listed(view, &q, watermark < q.final)
 	default:
 		res.Scan, err = g.scanned(view, &q, watermark)
 	}
@@ -255,7 +271,7 @@ func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*
 func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {
 	page, err := view.Next(q.Query)
 	res := &apiv1.ScanHistoryResponse{Cursor: fmt.Sprintf(cursorForm, page.Next[0], page.Next[1]), More: page.More, Skipped: page.Skipped,
-		WatermarkMs: int64(watermark), FromMs: int64(view.Start())}
+		WatermarkMs: int64(watermark), FinalMs: int64(watermark - lease.CommitWithin(g.Cluster.Lease)), FromMs: int64(view.Start())}
 	for i := range page.Records {
 		r := &page.Records[i]
 		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: g.recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})

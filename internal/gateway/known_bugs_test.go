@@ -2,30 +2,13 @@ package gateway
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
-
-// A publication is dated back to its tick, so one from before the watermark may be yet to commit.
-func TestAHistoryThatMayStillChangeIsPartial(t *testing.T) {
-	bug := known.Bug(t, "PRICE-15")
-	inMadeUpTime(t, func(t *testing.T) {
-		res, body := newWorld(t).nodes[0][1].curl(t, fmt.Sprintf("/v1/cells/%v/multiplier?at_ms=%d", testCell, testNow), "")
-		if res.StatusCode != http.StatusOK {
-			t.Fatalf("got %s %s", res.Status, body)
-		}
-		if !strings.Contains(body, `"partial":true`) {
-			bug.Errorf("the price at this very moment is called final: %s", body)
-		}
-	})
-}
 
 // The stream's node gets a range's last step under one holder and its first under the next at once, as when it wakes from a freeze.
 func TestAStreamGivesNoEpochThatReadsHaveLeftBehind(t *testing.T) {

@@ -1,13 +1,12 @@
 # PRICE-13: The owning region answers `not_owner`
 
-**Open.** Found at 03d6772.
-
-**How it shows.** A zone is away from its home, the twin can't be reached, and a node has just started. For a moment that node sends callers to the dead region.
+**How it showed.** A zone is away from its home, the twin can't be reached, and a node has just started. For a moment that node sends callers to the dead region.
 
 **Cause.** A replica that has had no grant yet takes every zone to be at home (`Publisher.Multiplier`). The gateway takes that one replica's word, and finds the twin cut off.
 
-**Tried.** Nothing yet.
+**Fix.** A replica disowns a cell only if the claims in its range's prices, which come from the log, don't give the zone to its region under a later term than its last grant does.
+To refuse everything until the first grant would have cost the twin's prices at a node whose own log has no leader.
 
-**To try.** Answer that there is no lease until the first grant, and ask the region's other replicas before giving up.
+**Cost.** None. Between a takeover's entry and its claim, while the command has yet to return, such a node may still answer `not_owner`.
 
-**Shown by** `TestAReplicaThatHasJustStartedDoesNotDisownAZone` in internal/harness/sim.
+**Test.** `TestAReplicaThatHasJustStartedDoesNotDisownAZone` in internal/harness/sim.

@@ -2,6 +2,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -18,8 +19,8 @@ const (
 	rangesAtOnce = 4
 	rowsPerGroup = 1 << 20
 	pageTimeout  = time.Minute
-	// A publication is committed within about this time of its published_ms.
-	commitMs = 1000
+	// With the default lease, a publication is committed within this time of its published_ms. An older node doesn't say.
+	commitMs = 4000
 	// A watermark that is this old isn't waited for.
 	partialAge = 2 * time.Second
 )
@@ -98,7 +99,7 @@ func (e *Export) copyRange(ctx context.Context, r uint32) error {
 		if cancel(); err != nil {
 			return err
 		}
-		complete := page.WatermarkMs >= int64(e.To)+commitMs
+		complete := cmp.Or(page.FinalMs, page.WatermarkMs-commitMs) >= int64(e.To)
 		cursor, done = page.Cursor, !page.More && (complete || time.Since(time.UnixMilli(page.WatermarkMs)) > partialAge)
 		if err := e.add(page, done, complete); err != nil {
 			return err

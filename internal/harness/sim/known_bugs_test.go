@@ -16,8 +16,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -285,31 +283,6 @@ func TestTheHistoryEndsASurgeThatATakeoverEnded(t *testing.T) {
 				if listed, _ := v.Between(quiet, 1, r.Now(), 1000); len(listed) > 0 && listed[len(listed)-1].Value != price.Value {
 					r.fail(fmt.Errorf("the last publication at %s is %v, and the price is %v", n.Name, listed[len(listed)-1].Value, price.Value))
 				}
-			}
-		}
-	})
-}
-
-// A gateway takes one replica's word for it, and sends the caller to the dead region.
-func TestAReplicaThatHasJustStartedDoesNotDisownAZone(t *testing.T) {
-	showBug(t, "PRICE-13", "disowns", calmRegions(3, 1), func(r *run, east, west *region) {
-		cells, release := east.holdStill()
-		defer release()
-		for _, n := range east.nodes {
-			n.Kill()
-			defer n.start()
-		}
-		west.insist(takeOverOrder, func() {})
-		west.expectTakeover()
-		r.pass(5 * time.Second)
-		n := west.find(west.plan.Ranges[0].Replicas[1])
-		n.Kill()
-		n.start()
-		n.Stall(actor.Lease, 3*time.Second) // so that it has its range before its first grant
-		for range 500 {
-			r.pass(10 * ms)
-			if _, err := n.Prices.Multiplier(cells[0]); refusal.ReasonOf(err) == refusal.NotOwner {
-				r.fail(fmt.Errorf("%s disowns a cell that its region prices", n.Name))
 			}
 		}
 	})

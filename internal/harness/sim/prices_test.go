@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -652,6 +653,31 @@ func TestAHolderThatCannotHearTheLogLosesItsLeases(t *testing.T) {
 		for _, cell := range cells {
 			if east.priced(cell) == 0 {
 				r.fail(fmt.Errorf("after 20 s nobody prices %v", cell))
+			}
+		}
+	})
+}
+
+// A gateway takes one replica's word for it, and sends the caller to the dead region.
+func TestAReplicaThatHasJustStartedDoesNotDisownAZone(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		for _, n := range east.nodes {
+			n.Kill()
+			defer n.start()
+		}
+		west.insist(takeOverOrder, func() {})
+		west.expectTakeover()
+		r.pass(5 * time.Second)
+		n := west.find(west.plan.Ranges[0].Replicas[1])
+		n.Kill()
+		n.start()
+		n.Stall(actor.Lease, 3*time.Second) // so that it has its range before its first grant
+		for range 500 {
+			r.pass(10 * ms)
+			if _, err := n.Prices.Multiplier(cells[0]); refusal.ReasonOf(err) == refusal.NotOwner {
+				r.fail(fmt.Errorf("%s disowns a cell that its region prices", n.Name))
 			}
 		}
 	})

@@ -177,12 +177,17 @@ func (t *Table) Accepts(step *leasepb.Step, zonesSeen uint64) bool {
 
 // CommitWithin is the most by which a step's commit time can be after its publications' times,
 // so the history is whole up to that long before a watermark.
-func CommitWithin(lease time.Duration) event.Millis { return event.Millis(2 * lease.Milliseconds()) }
+func CommitWithin(lease time.Duration) event.Millis {
+	const datedBack = 250 // a publication's time is rounded down to its board.Tick
+	return timelyWithin(lease) + datedBack
+}
+
+func timelyWithin(lease time.Duration) event.Millis { return event.Millis(lease.Milliseconds() * 3 / 2) }
 
 // Timely reports whether a proposal may go into the entry with that commit time. One that was long on its way may
-// not, even if its holder has kept the lease. The margin of half a lease covers the rounding of a publication's time.
+// not, even if its holder has kept the lease.
 func (t *Table) Timely(p *leasepb.Proposal, commit event.Millis) bool {
-	return commit-event.Millis(p.StampMs) <= CommitWithin(t.cluster.Lease)*3/4
+	return commit-event.Millis(p.StampMs) <= timelyWithin(t.cluster.Lease)
 }
 
 // Advance records a step that was accepted.

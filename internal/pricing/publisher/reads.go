@@ -34,7 +34,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	zoneTerm, owned := p.owns(cell.Zone(), tenure)
 	books := p.latestBooks().neededBy(r)
 	switch {
-	case zoneTerm.Owner() != p.region:
+	case zoneTerm.Owner() != p.region && max(zoneTerm, r.ZoneTerm(cell.Zone())).Owner() != p.region: // the log may know better than a grant, or the lack of one
 		return board.Publication{}, errNotOwner
 	case locked.Abstains():
 		return board.Publication{}, errAbstains
