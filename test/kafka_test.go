@@ -331,3 +331,62 @@ func (p *pipeline) aProductGoesInAndComesOut() {
 		return unless(plain.Multiplier == 1.2 && xl.Multiplier == 1.4 && xl.Product == "xl" && len(letters()) == 1, "got %+v and %+v, and %v", plain, xl, letters())
 	})
 }
+
+// East prices a cell during a cut, and is then lost. West takes over, has never heard of the cell, and gives 1.0.
+func TestTheSinkEndsASurgeThatATakeoverEnded(t *testing.T) {
+	p := plainPipeline(t)
+	p.broker.create(1, "prices")
+	table, cell, other := p.priceTable("prices"), cells[0], cells[1]
+	sink := p.connector("sink", "prices", "--region", east)
+	p.waitUntilHealthy()
+	p.Cut()
+	p.gather(cell, "RIDE_REQUEST", 100)
+	eventually(t, "the topic has the surge", func() error { return unless(table()[cell].Multiplier == 5, "it has %+v", table()[cell]) })
+	p.kill(p.names(east)...)
+	must(t, sink.Process.Kill())
+	p.run("region", "takeover", "--by", west, "--yes")
+	p.connector("sink", "prices", "--region", west)
+	p.send(new(ledger), west, batch{Source: "one", Events: []event{{TimeMs: time.Now().UnixMilli(), Cell: other, Kind: "RIDE_REQUEST"}}})
+	eventually(t, "the sink writes again", func() error { return unless(table()[other].Version > 0, "it doesn't") })
+	var now multiplier
+	eventually(t, "west prices the cell", func() error { return get(p.any(west)+"/v1/cells/"+cell+"/multiplier", &now) })
+	eventually(t, "the topic has that price", func() error {
+		return unless(table()[cell].Multiplier == now.Multiplier, "the cluster gives %+v, and the topic %+v", now, table()[cell])
+	})
+}
+
+func TestTheSinkEndsASurgeWhoseEndHasExpired(t *testing.T) {
+	p := plainPipeline(t, "--price-history", "5s", "--shards", "1", "--ranges", "1", "--checkpoint-every", "1s")
+	p.broker.create(1, "prices")
+	table, cell, busy := p.priceTable("prices"), cells[0], cells[1]
+	sink := p.connector("sink", "prices")
+	p.gather(cell, "RIDE_REQUEST", 100)
+	eventually(t, "the topic has the surge", func() error { return unless(table()[cell].Multiplier == 5, "it has %+v", table()[cell]) })
+	must(t, sink.Process.Signal(syscall.SIGTERM))
+	sink.Wait()
+
+	p.gather(cell, "DRIVER_AVAILABLE", 5000)
+	p.priceReaches(cell, 1)
+	turn := 0
+	eventually(t, "the history has forgotten the cell", func() error { // it expires only as others publish
+		turn++
+		p.gather(busy, []string{"RIDE_REQUEST", "DRIVER_AVAILABLE"}[turn%2], 40*turn)
+		time.Sleep(time.Second)
+		for _, url := range p.URLs(east) {
+			var page struct {
+				Records []struct{ Multiplier multiplier }
+			}
+			if err := get(url+"/v1/ranges/0/multipliers", &page); err != nil {
+				return err
+			}
+			for _, r := range page.Records {
+				if r.Multiplier.Cell == cell {
+					return fmt.Errorf("%s has %+v", url, r.Multiplier)
+				}
+			}
+		}
+		return nil
+	})
+	p.connector("sink", "prices")
+	eventually(t, "the topic has its end", func() error { return unless(table()[cell].Multiplier == 1, "it has %+v", table()[cell]) })
+}

@@ -162,30 +162,6 @@ func (p *pipeline) priceTable(topic string) func() map[string]multiplier {
 	}
 }
 
-// East prices a cell during a cut, and is then lost. West takes over, has never heard of the cell, and gives 1.0.
-func TestTheSinkEndsASurgeThatATakeoverEnded(t *testing.T) {
-	bug := known.Bug(t, "EDGE-5")
-	p := plainPipeline(t)
-	p.broker.create(1, "prices")
-	table, cell, other := p.priceTable("prices"), cells[0], cells[1]
-	sink := p.connector("sink", "prices", "--region", east)
-	p.waitUntilHealthy()
-	p.Cut()
-	p.gather(cell, "RIDE_REQUEST", 100)
-	eventually(t, "the topic has the surge", func() error { return unless(table()[cell].Multiplier == 5, "it has %+v", table()[cell]) })
-	p.kill(p.names(east)...)
-	must(t, sink.Process.Kill())
-	p.run("region", "takeover", "--by", west, "--yes")
-	p.connector("sink", "prices", "--region", west)
-	p.send(new(ledger), west, batch{Source: "one", Events: []event{{TimeMs: time.Now().UnixMilli(), Cell: other, Kind: "RIDE_REQUEST"}}})
-	eventually(t, "the sink writes again", func() error { return unless(table()[other].Version > 0, "it doesn't") })
-	var now multiplier
-	eventually(t, "west prices the cell", func() error { return get(p.any(west)+"/v1/cells/"+cell+"/multiplier", &now) })
-	if err := holdsWithin(5*time.Second, func() error { return unless(table()[cell].Multiplier == now.Multiplier, "%+v", table()[cell]) }); err != nil {
-		bug.Errorf("the cluster gives %+v, and the topic's latest record is %v", now, err)
-	}
-}
-
 // A source must either read the new topic or stop, as docs/guides/kafka.md says that it does.
 func TestASourceWhoseTopicIsMadeAnewReadsItOrStops(t *testing.T) {
 	bug := known.Bug(t, "EDGE-10")

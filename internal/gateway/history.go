@@ -43,7 +43,7 @@ func (g *Gateway) scanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest
 
 // recall has a range's history read. If this region's may have lost publications, the twin's is better, unless it may have too.
 func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
-	q, err := g.parseRecall(req)
+	q, err := g.parseRecall(req, req.GetScan() != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,8 @@ type recollection struct {
 	waits bool // for that time to come
 }
 
-func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ error) {
+// parseRecall doesn't call a time too old for having become so while the asker waited for a final answer. The history itself says what it has kept.
+func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q recollection, _ error) {
 	var refused *refusal.Error
 	now := g.Clock.Now()
 	q.start, q.field = now-millis(g.Cluster.PriceHistory), "from_ms"
@@ -143,14 +144,18 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest) (q recollection, _ err
 		q.final = min(q.To, math.MaxInt64/2) + lease.CommitWithin(g.Cluster.Lease)
 		q.waits = q.To <= now+millis(timing.Skew) && q.final < now+millis(timing.Stuck)
 	}
+	oldest := q.start - millis(timing.Skew)
+	if mayHaveWaited {
+		oldest -= lease.CommitWithin(g.Cluster.Lease) + timing.Partial
+	}
 	switch q.To = cmp.Or(q.To, math.MaxInt64); {
 	case refused != nil:
 		return q, refused
 	case q.To < q.From:
 		return q, invalid("to_ms", "it is before from_ms")
-	case q.From != 0 && q.From < q.start-millis(timing.Skew) && req.GetScan() == nil:
+	case q.From != 0 && q.From < oldest && req.GetScan() == nil:
 		return q, tooOld(q.field, q.start)
-	case q.To < q.start-millis(timing.Skew):
+	case q.To < oldest:
 		return q, tooOld("to_ms", q.start)
 	}
 	return q, nil
@@ -199,7 +204,7 @@ var errScanOverHole = refusal.New(refusal.Unsound,
 
 // readHistory waits for a permit behind live reads.
 func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
-	q, err := g.parseRecall(req)
+	q, err := g.parseRecall(req, true)
 	if err != nil {
 		return nil, err
 	}

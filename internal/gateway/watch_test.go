@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -246,4 +247,49 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	if staleBytes > 1<<20 || lines.Err() != nil {
 		t.Errorf("%d bytes of old values came first: %v", staleBytes, lines.Err())
 	}
+}
+
+// The west takes over, and has heard of only one of two cells that surge.
+func TestAStreamEndsASurgeThatATakeoverEnded(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
+		defer hangUp()
+		next, id, nearby := watchers["REST"](ctx, t, w.nodes[0][0]), testCell.Range(w.cluster.Ranges), cellsAround(100)
+		known := nearby[slices.IndexFunc(nearby, func(c event.Cell) bool {
+			return c != testCell && c.Zone() == testCell.Zone() && c.Range(w.cluster.Ranges) == id
+		})]
+		time.Sleep(time.Second)
+		w.nodes[0][1].publish(publication(testCell, 1, 8, 23), publication(known, 1, 3, 15))
+		next()
+		next()
+
+		claim := board.Step{Node: "west-1", Claim: zone.Table{}.Seize(event.West, testNow)}
+		term := claim.Claim.Term(testCell.Zone(), w.cluster.Home(testCell.Zone()))
+		commit := func(restated ...board.Dated) {
+			claim.Restated = restated
+			w.set(func() {
+				w.closed++
+				w.steps = append(w.steps, &leasepb.Step{Range: uint32(id), Term: 1, Region: uint32(event.West), CommitMs: int64(w.closed), Body: claim.Body()})
+			})
+		}
+		commit(board.Dated{Quote: publication(known, 1, 3, 15).Quote, ZoneTerm: term})
+		got := map[string]float64{}
+		for range 2 {
+			m := next()
+			if got[m.Cell] = m.Multiplier; lease.Epoch(m.Epoch) != lease.EpochOf(term, 1) {
+				t.Errorf("%v is not the new owner's", m)
+			}
+		}
+		if got[testCell.String()] != 1 || got[known.String()] != 1.5 {
+			t.Errorf("the stream's last words are %v", got)
+		}
+
+		commit() // a later claim repeats the term, and not the quotes
+		time.Sleep(time.Second)
+		w.nodes[1][1].publish(publication(testCell, lease.EpochOf(term, 1), 1, 12))
+		if m := next(); m.Cell != testCell.String() {
+			t.Errorf("then it gave %v", m)
+		}
+	})
 }

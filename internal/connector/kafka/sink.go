@@ -43,7 +43,10 @@ type position struct {
 	written     map[client.Cell]stamp
 }
 
-type stamp struct{ epoch, version uint64 }
+type stamp struct {
+	epoch, version uint64
+	surging        bool
+}
 
 // Run returns when ctx ends, or on a failure that needs an operator.
 func (s *Sink) Run(ctx context.Context) (err error) {
@@ -90,7 +93,7 @@ func (s *Sink) advance(m *apiv1.Multiplier) *position {
 	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
 		return nil
 	}
-	if p.written[cell] = (stamp{m.Epoch, m.Version}); !known {
+	if p.written[cell] = (stamp{m.Epoch, m.Version, m.Multiplier > 1}); !known {
 		s.meters.cells.Inc()
 	}
 	return p
@@ -101,7 +104,7 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 	if s.Zone != 0 {
 		zone = s.Zone.String()
 	}
-	p, skipping := &s.ranges[r], false
+	p, skipping, review := &s.ranges[r], false, new(review)
 	for wait := s.Every * time.Duration(r) / time.Duration(len(s.ranges)); ; {
 		select {
 		case <-time.After(wait):
@@ -110,7 +113,10 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 		}
 		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: p.cursor, Zone: zone})
 		if err == nil {
-			err = s.write(ctx, page, p.cursor)
+			err = s.write(ctx, page.Records, p.cursor)
+		}
+		if err == nil && !page.More {
+			err = s.write(ctx, review.endedSurges(ctx, s.Cluster, p, page.FromMs), page.Cursor)
 		}
 		if err != nil {
 			return err
@@ -133,10 +139,10 @@ func keyOf(m *apiv1.Multiplier) []byte {
 	return []byte(m.Cell + "/" + m.Product)
 }
 
-func (s *Sink) write(ctx context.Context, page *apiv1.ScanHistoryResponse, cursor string) error {
+func (s *Sink) write(ctx context.Context, page []*apiv1.ScanHistoryResponse_Record, cursor string) error {
 	var records []*kgo.Record
 	var published []int64
-	for _, r := range page.Records {
+	for _, r := range page {
 		m := r.Multiplier
 		if s.advance(m) == nil {
 			continue
@@ -156,7 +162,9 @@ func (s *Sink) write(ctx context.Context, page *apiv1.ScanHistoryResponse, curso
 	}
 	s.meters.written.Add(float64(len(records)))
 	for _, ms := range published {
-		s.meters.delay.Observe(time.Since(time.UnixMilli(ms)).Seconds())
+		if ms != 0 {
+			s.meters.delay.Observe(time.Since(time.UnixMilli(ms)).Seconds())
+		}
 	}
 	return nil
 }

@@ -668,7 +668,9 @@ type TailResponse struct {
 	// The log has been trimmed past `after`.
 	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// With only the quotes of the zones that were asked for.
-	Steps         []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Each claim among them has the quotes of all zones, and says what overrules it. An older node doesn't see to that.
+	WholeClaims   bool `protobuf:"varint,5,opt,name=whole_claims,json=wholeClaims,proto3" json:"whole_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *TailResponse) GetSteps() []*leasepb.Step {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *TailResponse) GetWholeClaims() bool {
+	if x != nil {
+		return x.WholeClaims
+	}
+	return false
 }
 
 // Reads the history of prices.
@@ -1309,12 +1318,13 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\x06R\x05zones\"\x83\x01\n" +
+	"\x05zones\x18\x03 \x03(\x06R\x05zones\"\xa6\x01\n" +
 	"\fTailResponse\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x03R\x04head\x12\x18\n" +
 	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12+\n" +
-	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xdd\x01\n" +
+	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12!\n" +
+	"\fwhole_claims\x18\x05 \x01(\bR\vwholeClaims\"\xdd\x01\n" +
 	"\rRecallRequest\x124\n" +
 	"\x02at\x18\x01 \x01(\v2\".twinsurge.v1.GetMultiplierRequestH\x00R\x02at\x12:\n" +
 	"\x04list\x18\x02 \x01(\v2$.twinsurge.v1.ListMultipliersRequestH\x00R\x04list\x126\n" +

@@ -39,6 +39,7 @@ type Hub struct {
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
 	// but after a takeover the former owner's last steps may follow the new one's first.
 	epochs map[event.Cell]map[event.Range]lease.Epoch
+	surges surges
 }
 
 // Logs reaches the replicas of this region's log shards.
@@ -69,7 +70,7 @@ func (h *Hub) Join(zone event.Cell, product event.Product, client admission.Clie
 	if len(h.byZone) == 0 {
 		var life context.Context
 		life, h.stop = context.WithCancel(context.Background())
-		h.latest, h.epochs = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}
+		h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}, surges{}
 		for shard := range event.Shard(h.cluster.Shards) {
 			go (&tail{Hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
 		}
@@ -92,6 +93,7 @@ func (h *Hub) Leave(s *Subscriber) {
 	}
 	delete(h.byZone, s.zone)
 	maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]lease.Epoch) bool { return !h.watched(zone) })
+	h.surges.keepOnly(h.watched)
 	if len(h.byZone) == 0 {
 		h.stop()
 		h.latest = nil
@@ -162,6 +164,7 @@ func (h *Hub) deliver(life context.Context, r event.Range, step *board.Step) {
 			q, zone := Publication{Publication: step.Publication(&list[i]), Region: step.Region, Node: step.Node}, list[i].Cell.Zone()
 			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
 				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
+				h.surges.note(zone, r, &q.Quote)
 			}
 		}
 	}

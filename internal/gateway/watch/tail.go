@@ -71,6 +71,9 @@ func (t *tail) poll(life context.Context) (more bool) {
 		if seen := t.seen[r]; t.step.Parse(step) == nil && t.step.Commit > seen[t.step.Region] {
 			seen[t.step.Region] = t.step.Commit
 			t.seen[r] = seen
+			if res.WholeClaims && t.step.Claims() {
+				t.endSurges(life, r, &t.step, lease.DecodeZones(step.Overruled))
+			}
 			t.deliver(life, r, &t.step)
 		}
 	}
@@ -87,7 +90,7 @@ type History interface {
 // Answer answers a tail from this node's replica of the log.
 func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *relaypb.TailResponse {
 	extent := log.Extent()
-	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed)}
+	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed), WholeClaims: true}
 	if res.Trimmed = req.After != 0 && event.Millis(req.After) < extent.Trimmed; res.Trimmed || req.After == 0 {
 		return res
 	}
@@ -102,20 +105,23 @@ func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *r
 		if wanted[everyZone] && step.Overruled == nil {
 			res.Steps = append(res.Steps, lease.WithoutNotices(step))
 		} else if parsed.Parse(step) == nil && sift(&parsed, cluster, wanted, step.Overruled) {
-			res.Steps = append(res.Steps, &leasepb.Step{Range: step.Range, Term: step.Term, Region: step.Region, CommitMs: step.CommitMs, Body: parsed.Body()})
+			res.Steps = append(res.Steps, &leasepb.Step{Range: step.Range, Term: step.Term, Region: step.Region, CommitMs: step.CommitMs, Body: parsed.Body(), Overruled: step.Overruled})
 		}
 	}
 	return res
 }
 
 // sift leaves in a step the quotes of the wanted zones that were in force, and reports whether there are any.
+// A claim keeps those of every zone, since it also speaks of the cells that it doesn't name.
 func sift(s *board.Step, cluster *settings.Cluster, wanted map[event.Cell]bool, overruled *leasepb.Zones) bool {
 	terms := lease.DecodeZones(overruled)
 	unwanted := func(q board.Dated) bool {
 		zone := q.Cell.Zone()
-		return !wanted[zone] && !wanted[everyZone] || overruled != nil && q.ZoneTerm < terms.Term(zone, cluster.Home(zone))
+		return !wanted[zone] && !wanted[everyZone] && !s.Claims() || overruled != nil && q.ZoneTerm < terms.Term(zone, cluster.Home(zone))
 	}
 	s.Published, s.Restated = slices.DeleteFunc(s.Published, unwanted), slices.DeleteFunc(s.Restated, unwanted)
-	s.Carried = nil
-	return len(s.Published)+len(s.Restated) > 0
+	if !s.Claims() {
+		s.Carried = nil
+	}
+	return len(s.Published)+len(s.Restated) > 0 || s.Claims()
 }

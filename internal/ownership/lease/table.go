@@ -182,7 +182,9 @@ func CommitWithin(lease time.Duration) event.Millis {
 	return timelyWithin(lease) + datedBack
 }
 
-func timelyWithin(lease time.Duration) event.Millis { return event.Millis(lease.Milliseconds() * 3 / 2) }
+func timelyWithin(lease time.Duration) event.Millis {
+	return event.Millis(lease.Milliseconds() * 3 / 2)
+}
 
 // Timely reports whether a proposal may go into the entry with that commit time. One that was long on its way may
 // not, even if its holder has kept the lease.

@@ -43,9 +43,9 @@ type running struct {
 	mu        sync.Mutex
 	at        checkpoint.Positions
 	integrity []feed.Integrity // by shard
-	serving   bool   // from when it is first level
-	retired   bool   // it has moved away, and serves only a little longer
-	applied   uint64 // events since ratedAt
+	serving   bool             // from when it is first level
+	retired   bool             // it has moved away, and serves only a little longer
+	applied   uint64           // events since ratedAt
 	eventRate float64
 
 	// Guarded by mu.

@@ -1,0 +1,94 @@
+package watch
+
+import (
+	"context"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+// maxSurges bounds the memory of surges, at about 30 MB. Further cells go unnoted.
+const maxSurges = 1 << 20
+
+// surges has the cells whose last word to the streams was above par.
+type surges struct {
+	cells map[event.Cell]map[event.Range]map[event.Cell]struct{} // by zone
+	count int
+}
+
+func (s *surges) note(z event.Cell, r event.Range, q *board.Quote) {
+	cells := s.cells[z][r]
+	before := len(cells)
+	if q.Value == rule.Par {
+		delete(cells, q.Cell)
+	} else if s.count < maxSurges {
+		cells = s.of(z, r)
+		cells[q.Cell] = struct{}{}
+	}
+	s.count += len(cells) - before
+}
+
+func (s *surges) of(z event.Cell, r event.Range) map[event.Cell]struct{} {
+	if s.cells == nil {
+		s.cells = map[event.Cell]map[event.Range]map[event.Cell]struct{}{}
+	}
+	if s.cells[z] == nil {
+		s.cells[z] = map[event.Range]map[event.Cell]struct{}{}
+	}
+	if s.cells[z][r] == nil {
+		s.cells[z][r] = map[event.Cell]struct{}{}
+	}
+	return s.cells[z][r]
+}
+
+func (s *surges) keepOnly(watched func(zone event.Cell) bool) {
+	for z, ranges := range s.cells {
+		if watched(z) {
+			continue
+		}
+		for _, cells := range ranges {
+			s.count -= len(cells)
+		}
+		delete(s.cells, z)
+	}
+}
+
+// endSurges comes before the delivery of a claim. After a takeover or an override, the claimant may never have heard of a
+// cell whose surge the streams were given. It then prices the cell at par, and publishes nothing, so they are told here.
+func (h *Hub) endSurges(life context.Context, r event.Range, claim *board.Step, overruled zone.Table) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if life.Err() != nil {
+		return
+	}
+	named := map[event.Cell]bool{}
+	for _, q := range slices.Concat(claim.Carried, claim.Restated, claim.Published) {
+		named[q.Cell] = true
+	}
+	for z, ranges := range h.surges.cells {
+		epoch, replaced := h.replaces(claim, z, r, overruled)
+		if !replaced || !h.inOrder(z, r, epoch) {
+			continue
+		}
+		for cell := range ranges[r] {
+			if !named[cell] {
+				q := Publication{Region: claim.Region, Node: claim.Node}
+				q.Cell, q.Value, q.Previous, q.Epoch, q.Watermark = cell, rule.Par, rule.Par, epoch, claim.Watermark
+				h.mark(z, cell.Product(), h.latest.keep(&q))
+				h.surges.note(z, r, &q.Quote)
+			}
+		}
+	}
+}
+
+// replaces reports whether a claim replaces the quotes that were heard of a zone, as in board.Board.Yields, and under what epoch.
+func (h *Hub) replaces(claim *board.Step, z event.Cell, r event.Range, overruled zone.Table) (lease.Epoch, bool) {
+	home, heard := h.cluster.Home(z), h.epochs[z][r]
+	term := claim.Claim.Term(z, home)
+	epoch := lease.EpochOf(term, claim.Term)
+	return epoch, term.Owner() == claim.Region && term >= overruled.Term(z, home) && epoch > heard && (term > heard.ZoneTerm() || claim.Afresh)
+}
