@@ -110,3 +110,20 @@ func TestTheClusterVersionRisesOnlyWithTheLastNode(t *testing.T) {
 	c.start("west-3")
 	refuses("west-3", "the cluster has moved to version 3")
 }
+
+// The guide's first steps are to leave the east nothing to price while it is stopped.
+func TestTheBackupGuideMovesEveryZoneOutOfTheEast(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t)}
+	c.launch("--zone-home", zone+"=west")
+	c.run("zone", "move", zone, "--to", east)
+	firstSteps, _, stops := strings.Cut(shellBlocks(t, "backup.md", 3)[0], "for node in")
+	must(t, unless(stops, "the guide no longer stops the nodes in a loop"))
+	shell(t, firstSteps, "TWINSURGE_DIR="+c.dir, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
+	var m multiplier
+	eventually(t, "the cell has a price", func() error { return get(c.any(west)+"/v1/cells/"+cells[0]+"/multiplier", &m) })
+	if m.OwnerRegion != west {
+		t.Errorf("the east is about to be stopped, and still prices a zone that it was given")
+	}
+}

@@ -235,24 +235,6 @@ func TestARegionIsNotHealthyWhileANodesFsyncHangs(t *testing.T) {
 	}
 }
 
-// The guide's first steps are to leave the east nothing to price while it is stopped.
-func TestTheBackupGuideMovesEveryZoneOutOfTheEast(t *testing.T) {
-	bug := known.Bug(t, "PROM-14")
-	long(t)
-	t.Parallel()
-	c := &cluster{t: t, dir: clusterDir(t)}
-	c.launch("--zone-home", zone+"=west")
-	c.run("zone", "move", zone, "--to", east)
-	firstSteps, _, stops := strings.Cut(shellBlocks(t, "backup.md", 3)[0], "for node in")
-	must(t, unless(stops, "the guide no longer stops the nodes in a loop"))
-	shell(t, firstSteps, "TWINSURGE_DIR="+c.dir, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
-	var m multiplier
-	eventually(t, "the cell has a price", func() error { return get(c.any(west)+"/v1/cells/"+cells[0]+"/multiplier", &m) })
-	if m.OwnerRegion != west {
-		bug.Errorf("the east is about to be stopped, and still prices a zone that it was given")
-	}
-}
-
 func TestASurgeOutlastsTheUpgradeFromVersionOne(t *testing.T) {
 	bug := known.Bug(t, "OVER-2")
 	long(t)

@@ -6,8 +6,12 @@
 
 **Cause.** A restarted replica can't tell whether its disk is an old copy, so a log whose majority has stopped waits for all. See [the restart rule](../restart-rule.md).
 
-**Tried.** Nothing yet.
+**Why no fix keeps the promise on old disks.** Call the nodes A, B and C. B has restarted, C has run throughout, and A is silent. Take two pasts:
 
-**To try.** To go on would give up the promise about old disks, unless something outside the disk can vouch for it.
+1. A and B crashed, and B is back on its own disk. Nothing was acknowledged that C lacks.
+2. C was cut off for a moment. A and B went on without it, under a new term if C led, and acknowledged an event. Then both crashed, and B is back on a copy of its disk from just before that moment.
+
+B's disk and C's memory are the same in both, and so is all that the twin and the witness have heard, if the event had yet to cross. So any rule goes on in both or in neither, and going on in the second loses an acknowledged event through one old disk.
+Only a word from outside tells them apart: A's, or an operator's by `region abandon`. To have every ack wait for a third site would be such a word, at the price of a region that can't take events in a cut.
 
 **Shown by** `TestARegionGoesOnWithTwoOfItsThreeNodes` in internal/harness/sim. On real processes, the scenario `two_crash_one_returns` of test/promises.

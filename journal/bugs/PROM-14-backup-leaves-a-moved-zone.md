@@ -1,13 +1,14 @@
 # PROM-14: A zone that was given to the east has no price during a backup
 
-**Open.** Found at 03d6772.
+**Fixed.** Found at 03d6772.
 
 **How it shows.** A zone whose home is the west was moved to the east. The guide is then followed to the letter, and that zone has no price while the east is stopped.
 
 **Cause.** `zone move east` moves the zones whose home is the east, and not all that it owns.
 
-**Tried.** Nothing yet.
+**Fix.** The guide also runs `zone move west --to west`, which brings back those of the west's zones that were moved. The command is unchanged: the runbook relies on `zone move R` naming a home.
+The scenario `backup:moved` of test/promises has the guide's commands written out, and so has the new one too.
 
-**To try.** Have the guide move the west's zones home too.
+**Cost.** A zone that was moved by hand must be moved again after a backup, as the east's always had to be.
 
-**Shown by** `TestTheBackupGuideMovesEveryZoneOutOfTheEast` in test. On real processes, the scenario `backup:moved` of test/promises.
+**Test.** `TestTheBackupGuideMovesEveryZoneOutOfTheEast` in test.
