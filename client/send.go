@@ -69,6 +69,11 @@ func (c *Client) SendAsync(ctx context.Context, b Batch, done func(Ack, error)) 
 	return c.start(ctx, b, false, done)
 }
 
+// SendEachAsync is to SendEach what SendAsync is to Send.
+func (c *Client) SendEachAsync(ctx context.Context, b Batch, done func(Ack, error)) error {
+	return c.start(ctx, b, true, done)
+}
+
 func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, error)) error {
 	if err := b.check(c.Grid()); err != nil {
 		return err

@@ -104,6 +104,20 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual((ack.accepted, answers[0]["totals"]["ride_request"]), (1, 1))
         self.assertEqual(shape(list(answers)), shape([plain.cell(cell), plain.multiplier(cell)]))
 
+    @unittest.skipUnless(STREAMS, "only streams are shared")
+    def test_streams_let_threads_wait_for_a_frozen_node_side_by_side(self):
+        client, threads, dialling = self.connect("east", pinned=True), 4, []
+
+        def frozen_link(*_):
+            dialling.append(1)
+            self.eventually(lambda: len(dialling) >= threads)
+            raise Error("forbidden", "all have dialled")
+
+        client._nodes["east"] = client._nodes["east"][:1]
+        with mock.patch("twinsurge._streams._Link", frozen_link), mock.patch.object(client, "_refresh_routes"), ThreadPoolExecutor(threads) as pool:
+            reasons = list(pool.map(lambda _: attempt(lambda: client.cell(CELL), "forbidden"), range(threads)))
+        self.assertEqual(reasons, ["forbidden"] * threads)
+
     def test_caps_and_the_policy_are_shared_by_the_regions(self):
         east, west = self.connect("east"), self.connect("west")
         cap = east.set_cap(1.5, areas=[OTHER], reason="911", id="0000000000000123")

@@ -24,6 +24,8 @@ With --dead-letters such records are written there, each with its reason, and th
 It is safe to run twice, or again after a failure: an event's identity is the file's
 content and its place in it, so it counts once. A file that has changed is another
 file, and counts afresh; for one that grows at its end, give the same --source each time.
+A last row with no newline is then left for the next run, and records that are too old or
+too new make it fail only once the others are stored.
 
 --replay plays an old trace as if it began now, at its own pace or --speed times that.
 Each replay is new events. To finish an interrupted one, repeat it with the --start
@@ -72,6 +74,9 @@ func newSendCommand() *cobra.Command {
 		survey, err := load.Check(file)
 		if err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
+		}
+		if survey.Unfinished > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The last line is not sent, as it has no newline and may be unfinished. If it is whole, end it and run this again.\n")
 		}
 		if *replay && load.Start.IsZero() {
 			load.Start = time.Now().UTC().Truncate(time.Second)

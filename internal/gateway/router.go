@@ -147,12 +147,13 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
 // end the stream: a line of another shape would be taken for a publication.
+// For that reason, only a client that asks for them gets empty lines as signs of life.
 func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
 	var req apiv1.WatchMultipliersRequest
 	if err := r.decoder.rest(hr, path, &req); err != nil {
 		return err
 	}
-	started := false
+	started, keepAlive := false, hr.Header.Get("Twinsurge-Keep-Alive") == "true"
 	var line []byte
 	err := r.gateway.watch(hr.Context(), &req, func(messages iter.Seq[*apiv1.Multiplier]) error {
 		if !started {
@@ -160,8 +161,14 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			w.Header().Set("Cache-Control", "no-store")
 		}
+		if keepAlive {
+			messages = orNil(messages)
+		}
 		return streamTo(w, messages, func(m *apiv1.Multiplier) (err error) {
-			if line, err = appendJSON(line[:0], m); err == nil {
+			if line = line[:0]; m != nil {
+				line, err = appendJSON(line, m)
+			}
+			if err == nil {
 				_, err = w.Write(append(line, '\n'))
 			}
 			return err
@@ -171,6 +178,21 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 		return nil
 	}
 	return err
+}
+
+// orNil yields the messages, or one nil if there are none.
+func orNil(messages iter.Seq[*apiv1.Multiplier]) iter.Seq[*apiv1.Multiplier] {
+	return func(yield func(*apiv1.Multiplier) bool) {
+		none := true
+		for m := range messages {
+			if none = false; !yield(m) {
+				return
+			}
+		}
+		if none {
+			yield(nil)
+		}
+	}
 }
 
 // streamTo sends and flushes messages, and renews the server's time limits for each few of them.

@@ -1,13 +1,13 @@
-# EDGE-10: A Kafka source whose topic is made anew reads nothing
+# EDGE-10: A Kafka source whose topic was made anew read nothing
 
-**Open.** Found at 03d6772.
+**Fixed.** Found at 03d6772.
 
-**How it shows.** It logs `UNKNOWN_TOPIC_ID` every 5 s and never exits, though the guide says that it stops. Its lag metric doesn't rise.
+**How it showed.** The topic was deleted and made again under a running source, which logged `UNKNOWN_TOPIC_ID` every 5 s and never exited.
 
-**Cause.** The source only logs the errors of a fetch, and the library never takes up a new topic ID by itself.
+**Cause.** Every error of a fetch was only logged, and the library never takes up a new topic ID.
 
-**Tried.** Nothing yet.
+**Fix.** After such an error the source asks for the topic's ID. If that is another than at its start, it exits, with the advice about `--source-prefix`. The error alone doesn't show it, since a broker that is behind gives the same.
 
-**To try.** Exit on that error, and on any that can't be retried, with the advice about `--source-prefix`.
+**Cost.** A request for metadata after a failed fetch.
 
-**Shown by** `TestASourceWhoseTopicIsMadeAnewReadsItOrStops` in test.
+**Shown by** `TestASourceWhoseTopicIsMadeAnewStops`.

@@ -1,13 +1,14 @@
-# EDGE-11: The sink never starts if a partition's last offset holds no record
+# EDGE-11: The sink never started if a partition's last offset held no record
 
-**Open.** Found at 03d6772.
+**Fixed.** Found at 03d6772.
 
-**How it shows.** Another writer deletes a key in a transaction. A sink that starts after that writes nothing, and says nothing. By the code, a tombstone that compaction has removed does the same.
+**How it showed.** A tool had deleted a key in a transaction. The sink then wrote nothing, and said nothing.
 
-**Cause.** At its start the sink reads the topic, and waits for a record at each partition's last offset.
+**Cause.** It reads its topic before it writes, and waited for a record at each partition's last offset. A marker is none, and compaction may have removed one.
 
-**Tried.** Nothing yet.
+**Fix.** When a poll brings nothing for a second, it fetches from each unread partition's leader itself, and goes past the offsets that the answer shows to be empty.
+Silence alone is not taken for the end: with a slow broker the sink would then write an older price over a newer one.
 
-**To try.** Keep control records, and count a partition as read once a poll brings nothing while its brokers answer.
+**Cost.** A second at the start, for such a topic.
 
-**Shown by** `TestTheSinkStartsThoughAPartitionEndsInAMarker` in test.
+**Shown by** `TestTheSinkStartsThoughAPartitionEndsInAMarker`. No test has a compacted end.

@@ -1,13 +1,15 @@
-# EDGE-4: `twinsurge send` counts records twice, and stores an unfinished row
+# EDGE-4: `twinsurge send` counted records twice, and stored an unfinished row
 
-**Open.** Found at 03d6772.
+**Fixed.** Found at 03d6772.
 
-**How it shows.** A file with dead letters is sent again after its mapping was mended: 900 ride requests count as 990. And a CSV row that is only partly written is stored as it is: a fare of 1250 counts as 12.
+**How it showed.** A file was sent again once its mapping had been mended, and 900 ride requests counted as 990. With `--source`, a row whose writer had flushed only `12` of `1250` was stored so, for good.
 
-**Cause.** A seq is an event's place among the events, so each record that becomes an event shifts all later ones. And the reader takes a last row without its newline.
+**Cause.** A seq was the event's place among the events, so each record that became an event shifted all later ones. And a last row was taken without its newline.
 
-**Tried.** Nothing yet.
+**Fix.** A seq is the record's place, and a batch ends at each gap. With `--source`, a last line that has no newline is left for the next run, unless it is a whole object of JSON.
+Mistimed records then no longer stop the run, since the start of a growing file becomes too old: the rest are stored, and the command fails at the end.
 
-**To try.** Number by the record's place, and end a batch at each gap. With `--source`, leave a last line that has no newline for the next run.
+**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it, so it must not be sent by both within `--max-age`. The old ones depend on the mapping, and can't be kept. Other files keep theirs.
+Each gap makes a batch. Giving or dropping a mapping's `columns` decides whether the first line is a record, and so still shifts the seqs by one.
 
-**Shown by** `TestAFileThatIsSentAgainWithAMendedMappingCountsOnce` and `TestAGrowingFilesUnfinishedRowIsLeftForTheNextRun` in test.
+**Shown by** `TestAFileThatIsSentAgainWithAMendedMappingCountsOnce`, `TestAGrowingFilesUnfinishedRowIsLeftForTheNextRun` and `TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut`.

@@ -1,13 +1,13 @@
-# EDGE-8: The Python `watch` misses prices in a healthy cluster
+# EDGE-8: The Python `watch` missed prices in a healthy cluster
 
-**Open.** Found at 03d6772.
+**Fixed.** Found at 03d6772.
 
-**How it shows.** A zone has been quiet for 10 s. The stream is closed, and opened again after 50 to 250 ms. What is published between is missed, and the caller can't tell.
+**How it showed.** About one in 70 of the publications that followed 10 s of quiet never reached a watcher.
 
-**Cause.** The node's keep-alive writes no byte, so a quiet zone and a frozen node look alike.
+**Cause.** Over REST a quiet stream carried no byte, and looked like a frozen node. The client closed it after 10 s, and opened another 50 to 250 ms later.
 
-**Tried.** Nothing yet.
+**Fix.** The client sends `Twinsurge-Keep-Alive: true`, and the node then writes an empty line in each quiet second. Other clients get what they got before.
 
-**To try.** Open the next stream before closing a quiet one, or keep it and ask `/healthz` on another connection.
+**Cost.** A byte a second for each quiet watch. Nodes of an earlier release ignore the header, so the fix needs them upgraded.
 
-**Shown by** `TestThePythonWatchMissesNoPriceInAQuietZone` in test.
+**Shown by** `TestThePythonWatchMissesNoPriceInAQuietZone`. While it was marked it allowed 0.3 s of silence, which is less than a sound node keeps. It now allows 4 s, and spreads its watchers over them.

@@ -13,7 +13,7 @@ from ._process import PerProcess
 _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
 _ROUTES_LAST = 10  # seconds
 _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked first; elections are over by then
-_QUIET_STREAM = 10  # seconds after which a stream is opened anew, in case its node is frozen
+_QUIET_STREAM = 10  # seconds without a sign of life after which a stream is opened anew
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _TWINS = {"east": "west", "west": "east"}
 _EVENT_PATH = re.compile(r"batches\[(\d+)\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
@@ -136,7 +136,7 @@ class Client:
     def watch(self, zone=None, *, product=""):
         """Yields the publications of a zone, or of all, in the order that multiplier promises.
 
-        It reconnects for as long as it is iterated, and may then repeat a publication or skip some.
+        If its node stops or falls silent it turns to another, and may then repeat a publication or skip some.
         """
         path = "/v1/multipliers:watch" + _query(zone=zone, product=product)
         served = time.monotonic()

@@ -116,17 +116,18 @@ class Node:
             raise self._silence(cause) from cause
 
     def stream(self, path, timeout):
-        """Yields objects until the stream ends, or has been quiet for timeout."""
+        """Yields objects until the stream ends, or has given no sign of life for timeout."""
         connection, process = self._connect(timeout), this_process()
         try:
-            response = self._request(connection, Call(path))
+            response = self._request(connection, Call(path), {"Twinsurge-Keep-Alive": "true"})
             try:
                 for line in response:
-                    yield _decode(line)
+                    if line.strip():
+                        yield _decode(line)
                     if this_process() != process:
                         return  # the connection is the parent's
             except (OSError, ValueError, http.client.HTTPException):
-                return  # a quiet zone and a frozen node look alike: the next connection tells
+                return  # a node of an earlier release gives none in a quiet zone: the next connection tells if it is frozen
         except (OSError, http.client.HTTPException) as cause:
             raise self._silence(cause) from cause
         finally:
@@ -141,8 +142,8 @@ class Node:
             return http.client.HTTPSConnection(self._address.netloc, timeout=timeout, context=self._ssl_context)
         return http.client.HTTPConnection(self._address.netloc, timeout=timeout)
 
-    def _request(self, connection, call):
-        connection.request(call.method, call.path, call.body(), self._headers)
+    def _request(self, connection, call, headers=None):
+        connection.request(call.method, call.path, call.body(), {**self._headers, **(headers or {})})
         response = connection.getresponse()
         if response.status != 200:
             raise _refusal(response)

@@ -35,11 +35,7 @@ class StreamingNode(Node):
             return super().call(call, timeout)
         name, field, request = call.streamed
         try:
-            with self._linking:
-                if not self._link or self._link.ended():
-                    self._unlink()
-                    self._link = _Link(self._dial(), self._metadata, timeout)
-                stream = self._link.streams[name]
+            stream = self._linked(timeout).streams[name]
             try:
                 message = stream.request_type(**{field: request})
             except (TypeError, ValueError):
@@ -53,6 +49,19 @@ class StreamingNode(Node):
         if this_process() == _GRPC_PROCESS:
             with self._linking:
                 self._unlink()
+
+    def _linked(self, timeout):
+        """It dials without the lock, or threads would wait for a frozen node one after another."""
+        if (link := self._link) and not link.ended():
+            return link
+        link = _Link(self._dial(), self._metadata, timeout)
+        with self._linking:
+            if self._link and not self._link.ended():
+                link.close()
+            else:
+                self._unlink()
+                self._link = link
+            return self._link
 
     def _unlink(self):
         if self._link:

@@ -73,6 +73,10 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	if err := checkTopics(ctx, kafka, s.Topic, s.DeadLetters); err != nil {
 		return err
 	}
+	id, err := topicID(ctx, kafka, s.Topic)
+	if err != nil {
+		return err
+	}
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.Group, "region", s.Cluster.Region())
 	for {
 		fetches := kafka.PollRecords(ctx, maxPollRecords)
@@ -82,6 +86,9 @@ func (s *Source) Run(ctx context.Context) (err error) {
 		fetches.EachError(func(_ string, partition int32, err error) {
 			s.Logger.Warn("fetching", "partition", partition, "error", err)
 		})
+		if fetches.Err() != nil && madeAnew(ctx, kafka, s.Topic, id) {
+			return fmt.Errorf("the topic %s was deleted and made anew, so its offsets start again: give it a --source-prefix of its own", s.Topic)
+		}
 		records := fetches.Records()
 		if err := s.deliver(ctx, kafka, records); err != nil {
 			return err

@@ -3,10 +3,13 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // checkTopics fails at the start, rather than at the first record that needs a topic.
@@ -23,6 +26,17 @@ func checkTopics(ctx context.Context, kafka *kgo.Client, topics ...string) error
 	return nil
 }
 
+func topicID(ctx context.Context, kafka *kgo.Client, topic string) (kadm.TopicID, error) {
+	details, err := kadm.NewClient(kafka).ListTopics(ctx, topic)
+	return details[topic].ID, cmp.Or(err, details[topic].Err)
+}
+
+// madeAnew tells a topic that will never be fetched from again from one whose broker is only behind the news.
+func madeAnew(ctx context.Context, kafka *kgo.Client, topic string, was kadm.TopicID) bool {
+	id, err := topicID(ctx, kafka, topic)
+	return err == nil && id != was && id != kadm.TopicID{} && was != kadm.TopicID{}
+}
+
 // replay visits the records that a topic holds now.
 func replay(ctx context.Context, kafka *kgo.Client, topic string, visit func(*kgo.Record)) error {
 	admin := kadm.NewClient(kafka)
@@ -31,24 +45,66 @@ func replay(ctx context.Context, kafka *kgo.Client, topic string, visit func(*kg
 	if err := cmp.Or(startErr, endErr, starts.Error(), ends.Error()); err != nil {
 		return err
 	}
-	unread := ends[topic]
-	for partition, start := range starts[topic] {
-		if start.Offset >= unread[partition].Offset {
-			delete(unread, partition)
+	next := map[int32]int64{} // of each partition that isn't read to its end
+	advance := func(partition int32, to int64) {
+		if next[partition] = to; to >= ends[topic][partition].Offset {
+			delete(next, partition)
 		}
+	}
+	for partition, start := range starts[topic] {
+		advance(partition, start.Offset)
 	}
 	kafka.AddConsumeTopics(topic)
 	defer kafka.PurgeTopicsFromConsuming(topic)
-	for len(unread) > 0 {
-		fetches := kafka.PollFetches(ctx)
-		if err := fetches.Err(); err != nil {
+	for len(next) > 0 {
+		records, err := pollBriefly(ctx, kafka)
+		if err != nil {
 			return err
 		}
-		for record := range fetches.RecordsAll() {
-			if visit(record); record.Offset+1 >= unread[record.Partition].Offset {
-				delete(unread, record.Partition)
+		for _, record := range records {
+			visit(record)
+			advance(record.Partition, record.Offset+1)
+		}
+		if len(records) == 0 {
+			for partition, offset := range next {
+				advance(partition, pastEmpty(ctx, kafka, topic, partition, offset))
 			}
 		}
 	}
 	return nil
+}
+
+func pollBriefly(ctx context.Context, kafka *kgo.Client) ([]*kgo.Record, error) {
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	fetches := kafka.PollFetches(brief)
+	if err := fetches.Err(); !errors.Is(err, context.DeadlineExceeded) {
+		return fetches.Records(), err
+	}
+	return fetches.Records(), ctx.Err()
+}
+
+// pastEmpty moves an offset past transactions' markers and what compaction has removed, as far as one fetch shows
+// that there is no record. A poll passes over those without a word, and its silence may as well be a slow broker's.
+func pastEmpty(ctx context.Context, kafka *kgo.Client, topic string, partition int32, offset int64) int64 {
+	details, err := kadm.NewClient(kafka).ListTopics(ctx, topic)
+	if err != nil {
+		return offset
+	}
+	asked, req := kmsg.NewFetchRequestTopicPartition(), kmsg.NewPtrFetchRequest()
+	asked.Partition, asked.FetchOffset, asked.PartitionMaxBytes = partition, offset, 1<<20
+	req.Topics = []kmsg.FetchRequestTopic{{Topic: topic, TopicID: details[topic].ID, Partitions: []kmsg.FetchRequestTopicPartition{asked}}}
+	res, err := req.RequestWith(ctx, kafka.Broker(int(details[topic].Partitions[partition].Leader)))
+	if err != nil || len(res.Topics) != 1 || len(res.Topics[0].Partitions) != 1 {
+		return offset
+	}
+	answer := &res.Topics[0].Partitions[0]
+	fetched, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset}, answer, kgo.DefaultDecompressor(), nil)
+	switch {
+	case fetched.Err != nil || len(fetched.Records) > 0:
+		return offset
+	case len(answer.RecordBatches) == 0: // a broker gives at least one batch, if it has any from there on
+		return max(offset, answer.HighWatermark)
+	}
+	return next
 }

@@ -29,6 +29,8 @@ type Survey struct {
 	Bytes    int64
 	Digest   []byte
 	Earliest event.Millis
+	// Unfinished is the length of a last line that is left out of Bytes, for a later run.
+	Unfinished int
 }
 
 // Check reads a whole file. It stops at the first misfit, unless there is a place for DeadLetters.
@@ -36,8 +38,15 @@ func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
 	if err := l.Mapping.CheckProducts(l.Grid.Products); err != nil {
 		return s, err
 	}
+	var whole io.Reader = file
+	if l.Source != "" { // the file may be growing, and what is stored can't be corrected
+		if s.Bytes, s.Unfinished, err = finished(file); err != nil {
+			return s, err
+		}
+		whole = io.LimitReader(file, s.Bytes)
+	}
 	digest := sha256.New()
-	for record, err := range Read(io.TeeReader(file, digest), l.Mapping, l.Grid) {
+	for record, err := range Read(io.TeeReader(whole, digest), l.Mapping, l.Grid) {
 		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
 			s.Misfits, err = s.Misfits+1, json.NewEncoder(l.DeadLetters).Encode(misfit)
 		} else if err == nil {
@@ -54,8 +63,8 @@ func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
 	return s, err
 }
 
-// Load says how to send a file. The i-th event has seq i, so sending the same
-// file in the same way again adds nothing.
+// Load says how to send a file. An event's seq is its record's Place, so sending
+// the same file again adds only what a mended mapping makes of the other records.
 type Load struct {
 	Source      string // if empty, a digest of the file, the resolution, Start and Speed
 	Mapping     *mapping.Mapping
@@ -71,16 +80,20 @@ type Result struct {
 	Source      string `json:"source"`
 	Events      int    `json:"events"`
 	DeadLetters int    `json:"dead_letters"`
+	// The length of a last line that was not sent, as it has no newline yet.
+	UnfinishedBytes int `json:"unfinished_bytes,omitempty"`
 	// Read with this as min_watermark_ms to see them all.
 	Commit event.Millis `json:"commit_ms,string"`
 }
 
-// Send stores the events of a file that has been checked, and stops at the
-// first refusal.
+// Send stores the events of a file that has been checked, and stops at the first refusal.
+// With a Source it goes on past mistimed events, and fails for them at the end: the start
+// of a growing file becomes too old, and must not keep its new records out.
 func (l Load) Send(ctx context.Context, c *client.Client, file io.Reader, survey Survey) (Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	u := &upload{client: c, fail: fail, result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits}}
+	u := &upload{client: c, fail: fail, goesOn: l.Source != "",
+		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
@@ -88,7 +101,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, file io.Reader, survey
 		fail(err)
 	}
 	u.pending.Wait()
-	err := context.Cause(ctx)
+	err := cmp.Or(context.Cause(ctx), u.mistimed)
 	fail(nil)
 	reports.Wait()
 	return u.result, err
@@ -112,11 +125,13 @@ func (l Load) queueAll(ctx context.Context, u *upload, file io.Reader, survey Su
 			record.Time = event.Millis(l.Start.UnixMilli()) + event.Millis(float64(record.Time-survey.Earliest)/l.Speed)
 			wait = time.Until(time.UnixMilli(int64(record.Time)))
 		}
-		if wait > replayStep || len(batch) == batchEvents {
+		if n := len(batch); wait > replayStep || n == batchEvents || n > 0 && record.Place != batch[n-1].Place+1 {
 			if err := u.queue(ctx, batch); err != nil {
 				return err
 			}
 			batch = nil
+		}
+		if wait > replayStep {
 			select {
 			case <-time.After(wait):
 			case <-ctx.Done():
@@ -132,39 +147,50 @@ func (l Load) queueAll(ctx context.Context, u *upload, file io.Reader, survey Su
 type upload struct {
 	client  *client.Client
 	fail    context.CancelCauseFunc
-	nextSeq uint64
+	goesOn  bool // past mistimed events
 	pending sync.WaitGroup
 
-	mu     sync.Mutex
-	result Result
+	mu       sync.Mutex
+	result   Result
+	mistimed error // the first to be refused
 }
 
 func (u *upload) queue(ctx context.Context, records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	batch := client.Batch{Source: u.result.Source, FirstSeq: u.nextSeq, Events: make([]event.Event, len(records))}
+	batch := client.Batch{Source: u.result.Source, FirstSeq: records[0].Place, Events: make([]event.Event, len(records))}
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}
-	u.nextSeq += uint64(len(records))
 	u.pending.Add(1)
-	err := u.client.SendAsync(ctx, batch, func(ack client.Ack, err error) {
+	send := u.client.SendAsync
+	if u.goesOn {
+		send = u.client.SendEachAsync
+	}
+	err := send(ctx, batch, func(ack client.Ack, err error) {
 		defer u.pending.Done()
-		if err != nil {
-			u.fail(blame(records, err))
-			return
-		}
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.result.Events += len(records)
-		u.result.Commit = max(u.result.Commit, ack.Commit)
+		u.settle(records, ack, err)
 	})
 	if err != nil {
 		u.pending.Done()
 		return blame(records, err)
 	}
 	return nil
+}
+
+func (u *upload) settle(records []Record, ack client.Ack, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	stored := len(records)
+	if refused, ok := errors.AsType[*client.Refused](err); ok {
+		stored, u.mistimed = stored-len(refused.Events), cmp.Or(u.mistimed, blame(records, refused.Events[0]))
+	} else if err != nil {
+		u.fail(blame(records, err))
+		return
+	}
+	u.result.Events += stored
+	u.result.Commit = max(u.result.Commit, ack.Commit)
 }
 
 func (u *upload) report(ctx context.Context, progress func(int)) {

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,12 +18,17 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-const maxRecordBytes = 1 << 20
+const (
+	maxRecordBytes = 1 << 20
+	byteOrderMark  = "\ufeff"
+)
 
 // Record is an event, and where in the file it began.
 type Record struct {
 	event.Event
 	Line int
+	// Place counts the records before it, with those that make no event, so mending a mapping doesn't change it.
+	Place uint64
 }
 
 // Misfit is a record that makes no event.
@@ -38,7 +44,7 @@ func (m *Misfit) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Me
 // a *Misfit, and ends after any other error.
 func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for next := splitter(r, m); ; {
+		for next, place := splitter(r, m), uint64(0); ; place++ {
 			raw, err := next()
 			if err != nil {
 				if err != io.EOF {
@@ -55,11 +61,30 @@ func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, er
 			} else if err != nil {
 				err = &Misfit{raw.line, err.Error(), raw.text()}
 			}
-			if !yield(Record{e, raw.line}, err) {
+			if !yield(Record{e, raw.line, place}, err) {
 				return
 			}
 		}
 	}
+}
+
+// finished returns a file's length without a last line that its writer may be in the middle of, and that line's length.
+// A row of CSV may be cut anywhere and still make an event, but an object of JSON shows its own end.
+func finished(file io.ReadSeeker) (length int64, unfinished int, err error) {
+	if length, err = file.Seek(0, io.SeekEnd); err != nil {
+		return 0, 0, err
+	}
+	tail := make([]byte, min(length, maxRecordBytes))
+	if _, err = file.Seek(length-int64(len(tail)), io.SeekStart); err == nil {
+		_, err = io.ReadFull(file, tail)
+	}
+	line := tail[bytes.LastIndexByte(tail, '\n')+1:]
+	text := bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark)))
+	if len(text) > 0 && len(line) < maxRecordBytes && (text[0] != '{' || !json.Valid(text)) {
+		unfinished = len(line)
+	}
+	_, rewind := file.Seek(0, io.SeekStart)
+	return length - int64(unfinished), unfinished, cmp.Or(err, rewind)
 }
 
 // rawRecord is a record whose end has been found.
@@ -73,7 +98,6 @@ type rawRecord struct {
 // splitter tells the format by the first character, and returns a function
 // that gives one record after another and then io.EOF.
 func splitter(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
-	const byteOrderMark = "\ufeff"
 	in := bufio.NewReader(r)
 	if start, _ := in.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
 		in.Discard(len(byteOrderMark))

@@ -33,8 +33,8 @@ TRIP_COMPLETED, 7,1798761601000,,37.775938728915946,-122.41795063018799,1250`
 
 func TestBothFormatsGiveTheSameRecords(t *testing.T) {
 	want := []Record{
-		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2},
-		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4},
+		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2, 0},
+		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4, 1},
 	}
 	for _, input := range []string{asJSON, asCSV} {
 		if got, err := readAll(input); err != nil || !slices.Equal(got, want) {
@@ -64,6 +64,14 @@ func TestBadRecordIsNamedByLine(t *testing.T) {
 	} {
 		if _, err := readAll(input); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.80q: got %v, want %s", input, err, want)
+		}
+	}
+}
+
+func TestOnlyALastLineThatMayBeUnfinishedIsLeft(t *testing.T) {
+	for input, want := range map[string]int{"": 0, "a,b\n1,2\n": 0, "a,b\n1,2": 3, "a,b\r\n1,2\r": 4, "a\n12": 2, "a,": 2, "{}\n ": 0, "{}\n{}": 0, "\ufeff{}": 0, "{}\n{\"a\": 1": 7} {
+		if length, left, err := finished(strings.NewReader(input)); err != nil || left != want || int(length)+left != len(input) {
+			t.Errorf("%q: got %d and %d, %v", input, length, left, err)
 		}
 	}
 }
