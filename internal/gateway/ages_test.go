@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,6 +20,25 @@ func TestANodeThatDoubtsItsClockRefusesNoSoundEventForGood(t *testing.T) {
 		_, body := w.nodes[0][1].curl(t, "/v1/events", `{"batches":[{"source":"a","first_seq":0,"events":[`+timed+`]}]}`)
 		if !strings.Contains(string(body), `"`+reason+`"`) {
 			t.Errorf("an event %d ms from now gets %s, not %s", at-testNow, body, reason)
+		}
+	}
+}
+
+// A client leaves out every event beyond the limit that it is given.
+func TestTheLimitInARefusalHoldsByEveryTimeThatItMayBe(t *testing.T) {
+	later, earlier := testNow+millis(5*time.Minute), testNow-millis(8*time.Hour)
+	w := newWorld(t, func(c *Config) { c.Rivals = func() []event.Millis { return []event.Millis{later, earlier} } })
+	limit := regexp.MustCompile(`more than \S+ \w+ now \(\d+\)`)
+	for at, want := range map[event.Millis]string{
+		later + millis(time.Hour):     fmt.Sprintf("more than 1m0s after now (%d)", later),
+		earlier - millis(2*time.Hour): fmt.Sprintf("more than 1h0m0s before now (%d)", earlier),
+		earlier + millis(time.Hour):   "",
+		later - millis(2*time.Hour):   "",
+	} {
+		timed := strings.Replace(goodEvent, "1798761600123", strconv.Itoa(int(at)), 1)
+		_, body := w.nodes[0][1].curl(t, "/v1/events", `{"batches":[{"source":"a","first_seq":0,"events":[`+timed+`]}]}`)
+		if limit.FindString(string(body)) != want {
+			t.Errorf("an event %d ms from now gets %s, and not the limit %q", at-testNow, body, want)
 		}
 	}
 }

@@ -116,26 +116,41 @@ func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refus
 	return dst, nil
 }
 
-// checkAges refuses an event for good only if it is mistimed by every time that it may be.
 func (g *Gateway) checkAges(events []event.Event, now event.Millis) *refusal.Error {
 	for i := range events {
-		switch t := events[i].Time; {
-		case g.timely(t, now):
-		case g.Rivals != nil && slices.ContainsFunc(g.Rivals(), func(rival event.Millis) bool { return g.timely(t, rival) }):
-			return refusal.New(refusal.Unavailable, "events[%d].time_ms: %d is far from now (%d), but this node's clock is in doubt: resend later, or to the other region", i, t, now)
-		case t < now:
-			return mistimed(refusal.TooOld, i, t, g.Cluster.MaxAge, "before", now)
-		default:
-			return mistimed(refusal.TooNew, i, t, g.Cluster.MaxAhead, "after", now)
+		if t := events[i].Time; !g.timely(t, now) {
+			return g.refuseAge(i, t, now)
 		}
 	}
 	return nil
+}
+
+// refuseAge refuses an event for good only if it is mistimed by every time that it may be.
+// Clients leave out all events beyond the limit that it names, so that too must hold by every one.
+func (g *Gateway) refuseAge(i int, t, now event.Millis) *refusal.Error {
+	times := []event.Millis{now}
+	if g.Rivals != nil {
+		times = append(times, g.Rivals()...)
+	}
+	const between = "events[%d].time_ms: %d is far from now (%d), and from each other time that it may be while this node's clock is in doubt: leave the event out"
+	switch earliest, latest := slices.Min(times), slices.Max(times); {
+	case slices.ContainsFunc(times, func(rival event.Millis) bool { return g.timely(t, rival) }):
+		return refusal.New(refusal.Unavailable, "events[%d].time_ms: %d is far from now (%d), but this node's clock is in doubt: resend later, or to the other region", i, t, now)
+	case t < earliest:
+		return mistimed(refusal.TooOld, i, t, g.Cluster.MaxAge, "before", earliest)
+	case t > latest:
+		return mistimed(refusal.TooNew, i, t, g.Cluster.MaxAhead, "after", latest)
+	case t < now:
+		return refusal.New(refusal.TooOld, between, i, t, now)
+	}
+	return refusal.New(refusal.TooNew, between, i, t, now)
 }
 
 func (g *Gateway) timely(t, now event.Millis) bool {
 	return t >= now-millis(g.Cluster.MaxAge) && t <= now+millis(g.Cluster.MaxAhead)
 }
 
+// mistimed has a wording that the clients read.
 func mistimed(reason refusal.Reason, i int, t event.Millis, limit time.Duration, side string, now event.Millis) *refusal.Error {
 	return refusal.New(reason, "events[%d].time_ms: %d is more than %v %s now (%d): leave the event out, or check the sender's clock and units",
 		i, t, limit, side, now)

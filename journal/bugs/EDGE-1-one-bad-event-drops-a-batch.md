@@ -9,6 +9,7 @@ In Python an event that `json.dumps` can't write stayed in the batch for good.
 
 **Fix.** The refused events are taken out, and the stretches between them are sent again under the same seqs (client/sift.go, and `_attempt` in Python).
 A refusal for age gives the limit, so it takes out every event beyond that at once. What is left is also halved: the limit moves on, and a backlog that was only trimmed to it would never get ahead of it.
+A node whose clock is in doubt names only a limit that holds by every time that it may be (`TestTheLimitInARefusalHoldsByEveryTimeThatItMayBe`).
 In Python the halving also finds an event that the refusal doesn't name.
 
 A Go `Receipt` is now for one `Produce`, and lists its own refused events. `Flush` can't tell who calls it, so any rule that reports a failure once can give nil to the event's own sender.
