@@ -889,6 +889,7 @@ components:
                     description: The first that matches a cell prices it.
                 commit_ms:
                     type: string
+                    description: If it may smooth cells that were not smoothed, this and the answer to its put come 1.5 s after it was stored.
                 set_by:
                     type: string
                 set_in:

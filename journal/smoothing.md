@@ -59,7 +59,7 @@ We also tried to hold back only the steps of ranges that had a waiting cell (b0e
 
 Turning it off had the same race the other way: a neighbour that heard first withdrew its target from under a cell that was still smoothed. A target that no longer concerns anybody is now withdrawn only after 64 s.
 
-The price: while any range has no holder, a new smoothing policy waits for it, and moving prices say so by their watermarks.
+The price was that while any range had no holder, a new smoothing policy waited for it, and every moving price said so by its watermark. [PRICE-7](bugs/PRICE-7-smoothing-makes-prices-partial.md) has how that was ended.
 
 ## When a target lapses
 

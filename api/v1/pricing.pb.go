@@ -546,10 +546,11 @@ type Policy struct {
 	// Zero until a policy has been put. A later one has a higher version, and no two share one.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The first that matches a cell prices it.
-	Rules    []*Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
-	CommitMs int64   `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	SetBy    string  `protobuf:"bytes,4,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
-	SetIn    string  `protobuf:"bytes,5,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
+	Rules []*Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	// If it may smooth cells that were not smoothed, this and the answer to its put come 1.5 s after it was stored.
+	CommitMs int64  `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	SetBy    string `protobuf:"bytes,4,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
+	SetIn    string `protobuf:"bytes,5,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
 	// The version that was in force in that region, and any that had lost to it unseen.
 	Replaces      []uint64 `protobuf:"varint,6,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
 	RequestId     uint64   `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

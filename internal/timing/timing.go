@@ -42,6 +42,9 @@ const (
 
 	// Backlog is more than a failover explains. What is that old is caught up on in the background.
 	Backlog = event.Millis(Failover / time.Millisecond)
+	// HeadStart is how long before its commit time a policy that smooths more cells is stored. Their neighbours
+	// take about Late to announce their targets, and a failover more, and no price may turn Partial meanwhile.
+	HeadStart = Late + Backlog - Partial
 	// Replaying is more than an overload explains, as intake has stopped long before. It comes of a stall or a cut.
 	Replaying = 5 * Partial
 

@@ -63,7 +63,8 @@ def check_publications(record, tally, name, cells, steering):
         expected = dict(values)
         if (rule.target or rule.smoothing) and -1 not in values.values() and (own := own_target(rule, p.demand, p.supply, values)):
             expected["own_target"] = own / 10
-        if rule.smoothing:
+        dropped = not p.cap and p.previous > p.value == rule.max  # that doesn't wait for the neighbours, whose targets have no part in it
+        if rule.smoothing and (not dropped or "neighbours_target" in inputs):
             got = expected["neighbours_target"] = inputs.get("neighbours_target", -1)
             least, most = mean_span(record, name, cells, steering, p.owner, p.published, mark, start, stop)
             tally.check("neighbours", least - 1e-6 <= 10 * got <= most + 1e-6, p.t1, name, "the mean is from", least, "to", most, p)

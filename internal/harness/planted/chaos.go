@@ -11,7 +11,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a new holder starts every price at 1.0", "pricing/publisher/publisher.go",
 		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price_reset"}, "kill"},
 	{Bug{"a new holder jumps to the target", "pricing/publisher/step.go",
-		"next.Demand, next.Supply, next.Policy =", "if r.applied == 0 && q.Published != 0 { next.Value = target }; next.Demand, next.Supply, next.Policy =", "price_step"}, "kill"},
+		"a.explain(next, windows, neighbours))", "a.explain(next, windows, neighbours)); if r.applied == 0 && q.Published != 0 { s.Published[len(s.Published)-1].Value = target }", "price_step"}, "kill"},
 	{Bug{"a zone arrives without its prices", "pricing/publisher/step.go",
 		"p.restate(s, r, owned)", "_ = owned", "price_reset"}, "zone_move"},
 	{Bug{"a takeover starts from nothing", "pricing/publisher/priced.go",

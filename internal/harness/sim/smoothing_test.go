@@ -16,13 +16,17 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var smoothingSeeds = flag.Uint64("smoothing-seeds", 4, "how many storms TestSmoothedPricesComeRightAfterAStorm plays")
+var removalSeeds = flag.Uint64("removal-seeds", 2, "how many removals TestSmoothingMakesNoPricePartialInARemoval plays")
 var steadySeeds = flag.Uint64("steady-seeds", 2, "how many storms TestASteadySurgeIsSmoothedRightlyThroughALongStorm plays")
 
 func (g *region) putRules(request uint64, done func(), rules ...*apiv1.Rule) {
@@ -237,10 +241,13 @@ func TestASilentCellIsNotCalledRightUnderAPolicyThatWillMoveIt(t *testing.T) {
 		silent, surging := r.border()
 		r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
 		r.pass(10 * time.Second)
+		for _, n := range east.nodes { // so that the head start is used up
+			n.Stall(actor.Prices, timing.Fresh)
+		}
 		east.putRules(1, func() {}, &apiv1.Rule{Areas: []string{silent.String()}, Smoothing: new(0.5)})
 		for got := east.awaitPrice(silent); got.Published == 0; got = east.awaitPrice(silent) {
-			if commit := event.Millis(got.Policy / 2); got.Policy != 0 && got.Watermark >= commit {
-				r.fail(fmt.Errorf("%+v has not moved, though the policy is from %v", got, commit))
+			if stored := event.Millis(got.Policy / 2); got.Policy != 0 && got.Watermark >= stored+timing.HeadStart {
+				r.fail(fmt.Errorf("%+v has not moved, though the policy is from %v", got, stored+timing.HeadStart))
 				return
 			}
 			r.pass(ms)
@@ -471,5 +478,154 @@ func TestASteadySurgeIsSmoothedRightlyThroughALongStorm(t *testing.T) {
 				t.Error(result.Err)
 			}
 		})
+	}
+}
+
+var smoothingElsewhere = &apiv1.Rule{Areas: []string{"8328d5fffffffff"}, Smoothing: new(0.5)} // Seattle; the cells are in New York
+
+// No node fails here. One is late with its prices for less than a lease, and holds nothing that the cell needs.
+func TestSmoothingElsewhereAgesNoPrice(t *testing.T) {
+	steered(t, calmRegions(3, 8), func(r *run, east *region, cells []event.Cell) {
+		holder := east.holderOf(cells[0])
+		other := east.nodes[slices.IndexFunc(east.nodes, func(n *server) bool { return n != holder })]
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(time.Second)
+		other.Stall(actor.Prices, 1700*ms)
+		east.putRules(1, func() {}, smoothingElsewhere)
+		if oldest := east.oldestPrice(cells[0], 4*time.Second); oldest >= timing.Overloaded {
+			r.fail(fmt.Errorf("a price that no rule smooths was %d ms old", oldest))
+		}
+	})
+}
+
+// expectFreshClimb has a cell surge, and holds both its reads and its publications to a second.
+func (g *region) expectFreshClimb(cell event.Cell, to rule.Tenths) {
+	r, began := g.run, g.run.Now()
+	r.crowd(g, cell, event.RideRequest)
+	if oldest := g.oldestPrice(cell, 12*time.Second); oldest >= timing.Overloaded {
+		r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
+	}
+	g.expectPrice(cell, to)
+	for _, made := range g.publications(cell, began) {
+		if made.Published-made.Watermark >= timing.Overloaded {
+			r.fail(fmt.Errorf("a publication was %d ms old", made.Published-made.Watermark))
+		}
+	}
+}
+
+func TestARangeThatIsDownHoldsBackOnlyItsSmoothedNeighbours(t *testing.T) {
+	for name, c := range map[string]struct {
+		rule      *apiv1.Rule
+		restarted bool // so that the holder doesn't know the policy before
+		want      rule.Tenths
+	}{
+		"unsmoothed":                  {smoothingElsewhere, false, 50},
+		"unsmoothed, at a new holder": {smoothingElsewhere, true, 50},
+		"smoothed":                    {&apiv1.Rule{Smoothing: new(0.5)}, false, 30},
+		"smoothed, at a new holder":   {&apiv1.Rule{Smoothing: new(0.5)}, true, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+				_, cell, mend := east.withARangeDown(cells)
+				defer mend()
+				east.acknowledge(policyOrder(1, c.rule))
+				if holder := east.holderOf(cell); c.restarted {
+					holder.Kill()
+					holder.start()
+				}
+				r.pass(20 * time.Second)
+				east.expectFreshClimb(cell, c.want)
+			})
+		})
+	}
+}
+
+// Nobody has the windows of one of its neighbours, so nobody can obey the policy, and the watermark must say so.
+func TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo(t *testing.T) {
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDown(cells)
+		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.5)}))
+		commit := east.holderOf(cell).policyCommit()
+		if r.Now() < commit {
+			r.fail(fmt.Errorf("the policy was acknowledged %d ms before its commit time", commit-r.Now()))
+		}
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(15 * time.Second)
+		for _, got := range append(east.publications(cell, commit), east.awaitPrice(cell)) {
+			if got.Policy != 0 || got.Watermark >= commit {
+				r.fail(fmt.Errorf("%+v vouches for the policy of %d", got, commit))
+			}
+		}
+		east.expectPrice(cell, 50)
+		mend()
+		r.pass(30 * time.Second)
+		east.expectPrice(cell, 30)
+	})
+}
+
+// policyCommit returns the commit_ms of the latest policy that a node has heard of.
+func (n *server) policyCommit() event.Millis {
+	book, _ := n.Prices.Rules.Current()
+	return book.Past[0].Commit
+}
+
+// The node dies as the policy is put, and its ranges announce only once their leases have run out.
+func TestSmoothingBeginsThroughAFailoverWithNoPartialPrice(t *testing.T) {
+	steered(t, calmRegions(5, 16), func(r *run, east *region, cells []event.Cell) {
+		victim := east.nodes[slices.IndexFunc(east.nodes, func(n *server) bool { return !slices.Contains(east.plan.LogNodes(0), n.Name) })]
+		held := func(c event.Cell) bool { return east.holderOf(c) == victim }
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return !held(c) && slices.ContainsFunc(around(c, 1), held) })]
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(15 * time.Second)
+		victim.Kill()
+		defer victim.start()
+		east.putRules(1, func() {}, &apiv1.Rule{Smoothing: new(0.5)})
+		if oldest := east.oldestPrice(cell, 10*time.Second); oldest >= timing.Partial {
+			r.fail(fmt.Errorf("a price was %d ms old", oldest))
+		}
+		east.expectPrice(cell, 30)
+	})
+}
+
+// No fault but a removal, on slow disks, while smoothing comes and goes.
+func TestSmoothingMakesNoPricePartialInARemoval(t *testing.T) {
+	for seed := range *removalSeeds {
+		cryptotest.SetGlobalRandom(t, seed)
+		var oldest event.Millis
+		result := play(seed, transcript(), func(s *shape) {
+			s.nodes, s.logReplicas, s.longCut, s.repeats, s.wildClocks, s.weather, s.skew = 4, 0, 0, false, false, world.Weather{}, 0
+			s.cluster.Shards, s.cluster.Ranges, s.cluster.Lease, s.cluster.MaxAge = 4, 32, 2*time.Second, time.Hour
+			s.tuning, s.local, s.far, s.disk = shard.DefaultTuning(), 10*ms, 40*ms, 60*ms
+			s.sendEvery, s.checkpointEvery, s.replaceAfter = 600*ms, 5*time.Second, time.Minute
+		}, func(r *run) {
+			r.await(r.unhealthy)
+			east := r.regions[event.East]
+			centre, _ := r.border()
+			cells := slices.DeleteFunc(around(centre, 3), func(c event.Cell) bool { return r.shape.cluster.Home(c.Zone()) != event.East })
+			for _, c := range cells {
+				r.crowdOf(30, east, c, event.RideRequest, r.Now())
+				r.pass(ms)
+			}
+			r.pass(15 * time.Second)
+			east.remove(east.nodes[0])
+			policies, over := uint64(0), false
+			r.every(1500*ms, func() {
+				if policies++; !over {
+					east.order(policyOrder(policies, &apiv1.Rule{Smoothing: new(0.5 * float64(policies%2))}), func(error) {})
+				}
+			})
+			for range 750 {
+				r.pass(20 * ms)
+				for _, c := range cells {
+					if got, given := east.priceNow(c); given {
+						oldest = max(oldest, r.Now()-got.Watermark)
+					}
+				}
+			}
+			over = true
+		})
+		if t.Logf("seed %d: the oldest price was %d ms old", seed, oldest); result.Err != nil || oldest >= timing.Partial {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -18,7 +19,7 @@ import (
 type registrar struct {
 	draft        *register.Register // the tip's, and what the next entry adds
 	twinRegister uint64             // its digest, as last heard
-	petitions    []petition
+	petitions    []*petition
 }
 
 // petition is a request that waits for an entry. So does one that only reads,
@@ -27,32 +28,42 @@ type petition struct {
 	from  actor.Addr
 	order *shardpb.Order
 	came  event.Millis
+
+	reply *registerpb.Reply // once it has been carried out
+	due   time.Duration     // the Uptime from which it may be answered
 }
 
 func (l *leader) petition(from actor.Addr, order *shardpb.Order) {
 	const most = 1024
 	if objection := l.objection(order); objection != "" {
 		l.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: objection})
-	} else if len(l.petitions) < most && register.Check(order.GetRegister(), l.Cluster) == nil &&
-		!slices.ContainsFunc(l.petitions, func(p petition) bool { return p.order.Id == order.Id }) {
-		l.petitions = append(l.petitions, petition{from, order, l.now()})
+	} else if len(l.petitions) < most && !slices.ContainsFunc(l.petitions, func(p *petition) bool { return p.order.Id == order.Id }) &&
+		register.Check(order.GetRegister(), l.Cluster) == nil {
+		l.petitions = append(l.petitions, &petition{from: from, order: order, came: l.now()})
 	}
 }
 
-// amend carries the petitions out in an entry, and answers once that is committed.
+// amend carries the petitions out in an entry, and answers once that is committed. A policy
+// with a head start is answered only at its commit time, since the 2 s in which it must bind run from the answer.
 func (l *leader) amend(p *proposal) {
 	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed)}
-	l.petitions = slices.DeleteFunc(l.petitions, func(w petition) bool {
+	l.petitions = slices.DeleteFunc(l.petitions, func(w *petition) bool {
 		request := w.order.GetRegister()
-		// What the twin had acknowledged when this came is about to arrive, unless the link is cut.
-		if l.draft.Unheard(request) && l.linked() && l.received < w.came && at.Commit-w.came < timing.Backlog {
+		if w.reply == nil {
+			// What the twin had acknowledged when this came is about to arrive, unless the link is cut.
+			if l.draft.Unheard(request) && l.linked() && l.received < w.came && at.Commit-w.came < timing.Backlog {
+				return false
+			}
+			l.draft, w.reply = l.draft.Amend(request, at)
+			ahead := min(event.Millis(w.reply.Policy.GetCommitMs())-at.Commit, timing.HeadStart)
+			w.due = l.env.Uptime() + time.Duration(max(ahead, 0))*time.Millisecond
+		}
+		if l.env.Uptime() < w.due {
 			return false
 		}
-		var reply *registerpb.Reply
-		l.draft, reply = l.draft.Amend(request, at)
 		p.after = append(p.after, func() {
-			reply.Update = l.ledger.register.UpdateFor(request.Have, l.ledger.closed, l.ledger.twinClosed)
-			l.env.Send(w.from, &shardpb.Outcome{Id: w.order.Id, Done: true, Reply: reply})
+			w.reply.Update = l.ledger.register.UpdateFor(request.Have, l.ledger.closed, l.ledger.twinClosed)
+			l.env.Send(w.from, &shardpb.Outcome{Id: w.order.Id, Done: true, Reply: w.reply})
 		})
 		return true
 	})

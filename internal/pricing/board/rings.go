@@ -120,6 +120,9 @@ func (t *Rings) CompleteFor(r event.Range) uint64 {
 	return t.policies[r]
 }
 
+// CompleteByRange returns every CompleteFor, or nothing if none has been noted. Complete changes it in place.
+func (t *Rings) CompleteByRange() []uint64 { return t.policies }
+
 // CompleteForAll returns the lowest CompleteFor.
 func (t *Rings) CompleteForAll() uint64 { return t.least }
 

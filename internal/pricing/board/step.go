@@ -22,6 +22,10 @@ type Step struct {
 	// Watermark is that of the inputs for which, with this step, every price that the node owned was right.
 	Watermark event.Millis
 	Published []Dated
+	// PolicyWatermark, unless it is zero, is a later one for the quotes that name Policy.
+	// Watermark is then held back by cells that still go by an earlier policy.
+	PolicyWatermark event.Millis
+	Policy          uint64
 
 	// Claim has the terms under which Region publishes from this step on. Restated has the quotes
 	// of the zones whose terms it raises, or if Afresh of all Region's zones, less those in Published.
@@ -45,12 +49,16 @@ func (s *Step) Claims() bool { return s.Afresh || len(s.Claim) > 0 }
 
 // Publication returns one of the step's quotes as it was given out.
 func (s *Step) Publication(q *Dated) Publication {
-	return Publication{q.Quote, lease.EpochOf(q.ZoneTerm, s.Term), s.Watermark, q.Receipt}
+	watermark := s.Watermark
+	if q.Policy == s.Policy {
+		watermark = max(watermark, s.PolicyWatermark)
+	}
+	return Publication{q.Quote, lease.EpochOf(q.ZoneTerm, s.Term), watermark, q.Receipt}
 }
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
 func (s *Step) Body() []byte {
-	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh,
+	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
 		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried)}
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
@@ -75,7 +83,8 @@ func (s *Step) Parse(in *leasepb.Step) error {
 		return errMalformed
 	}
 	*s = Step{Region: event.Region(in.Region), Node: pb.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
-		Watermark: event.Millis(pb.WatermarkMs), Afresh: pb.Afresh, Published: s.Published[:0]}
+		Watermark: event.Millis(pb.WatermarkMs), Afresh: pb.Afresh, Published: s.Published[:0],
+		Policy: pb.PolicyVersion, PolicyWatermark: event.Millis(pb.PolicyWatermarkMs)}
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)
 	}

@@ -262,13 +262,12 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 		if err := step.Parse(raw); err != nil {
 			return err
 		}
-		r.Region, r.Node, r.Commit, r.Watermark = step.Region, step.Node, step.Commit, step.Watermark
+		r.Region, r.Node, r.Commit = step.Region, step.Node, step.Commit
 		eachClaimed(&step, only, fn)
 		for i, list := range [...][]board.Dated{step.Restated, step.Published} {
 			for j := range list {
 				if q := &list[j]; only == anyCell || q.Cell == only {
-					r.Quote = q.Quote
-					r.Epoch, r.Receipt, r.Restated = lease.EpochOf(q.ZoneTerm, step.Term), q.Receipt, i == 0
+					r.Publication, r.Restated = step.Publication(q), i == 0
 					fn(&r)
 				}
 			}

@@ -1,22 +1,30 @@
 package publisher
 
 import (
+	"math"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // books is what cells are priced by.
 //
 // A policy that turns smoothing on finds a cell's ring empty, since its neighbours announce their targets only from then on.
-// Until every range has said that it has done so, the cell keeps the rule that it had, as on a node that has yet to hear of the policy.
+// Until their ranges have said that they have done so, the cell keeps the rule that it had, as on a node that has yet to hear
+// of the policy. Such a policy is stored timing.HeadStart before its commit time, so only a longer wait holds a watermark back.
 type books struct {
-	edition           // the latest. Its Book is nil if there is none to price by
-	earlier []edition // those that a smoothing policy has replaced, the oldest first. It is never changed in place
+	edition            // the latest. Its Book is nil if there is none to price by
+	heard   rule.Heard // of the latest
+	earlier []edition  // those that a smoothing policy has replaced, the oldest first. It is never changed in place
 	// unready is set for a range whose rings are complete only for a policy from before all of these, as on a node that
 	// has just started. A smoothed cell may then have no rule to fall back on, and is not priced.
 	unready bool
+	// complete has, by range, the policy that one range's rings are complete for. It is nil if no cell can be waiting.
+	complete []uint64
 }
 
 type edition struct {
@@ -35,52 +43,90 @@ func (b books) followedBy(book *rule.Book, through event.Millis) books {
 	return b
 }
 
-// neededBy returns those that a range must go by, given the policy that its rings are complete for.
+// neededBy returns those that a range must go by, given the policy that its rings are complete for. They last as long as its lock.
 func (b books) neededBy(r *priced) books {
 	complete := r.Rings.CompleteForAll()
 	for len(b.earlier) > 0 && b.earlier[0].Version < complete {
 		b.earlier = b.earlier[1:]
 	}
 	oldest := b.oldest()
-	b.unready = b.Book != nil && oldest.Smooths && oldest.Version > complete
+	if b.unready = b.Book != nil && oldest.Smooths && oldest.Version > complete; b.mayWait() {
+		b.complete = r.Rings.CompleteByRange()
+	}
 	return b
 }
 
-func (b *books) oldest() *edition {
+func (b *books) mayWait() bool { return len(b.earlier) > 0 || b.unready }
+
+func (b *books) oldest() edition {
 	if len(b.earlier) > 0 {
-		return &b.earlier[0]
+		return b.replaced(0)
 	}
-	return &b.edition
+	return b.edition
 }
 
-// of returns the edition that a cell's rule is from, or nil if there is none, and its terms. The caps are always the latest.
-func (b *books) of(cell event.Cell) (*edition, rule.Terms) {
+// replaced returns an earlier edition, which was in force right up to the commit time of the next.
+func (b *books) replaced(i int) edition {
+	e := b.earlier[i]
+	return edition{e.Book, max(e.through, min(b.through, b.Past.Through(e.Version)))}
+}
+
+// of returns the edition that a cell's rule is from, whose Book is nil if there is none, and its terms. The caps are always the latest.
+func (b *books) of(cell event.Cell) (edition, rule.Terms) {
 	terms := b.For(cell)
-	if terms.Smoothing == 0 {
-		return &b.edition, terms
+	if terms.Smoothing == 0 || !b.mayWait() {
+		return b.edition, terms
 	}
-	for i := range slices.Backward(b.earlier) {
-		if before := b.earlier[i].For(cell); before.Smoothing == 0 {
-			return &b.earlier[i], b.Capped(cell, before.Rule)
+	complete := b.completeAround(cell)
+	if complete >= b.Version {
+		return b.edition, terms
+	}
+	for i, e := range slices.Backward(b.earlier) {
+		if before := e.For(cell); before.Smoothing == 0 {
+			return b.replaced(i), b.Capped(cell, before.Rule)
+		} else if e.Version == complete {
+			return b.edition, terms
 		}
 	}
 	if b.unready {
-		return nil, terms
+		return edition{}, terms
 	}
-	return &b.edition, terms
+	return b.edition, terms
+}
+
+// completeAround returns the policy under which all of a cell's neighbours have been announced.
+func (b *books) completeAround(cell event.Cell) uint64 {
+	if len(b.complete) == 0 {
+		return 0
+	}
+	least := uint64(math.MaxUint64)
+	for neighbour := range grid.Neighbours(cell) {
+		least = min(least, b.complete[neighbour.Range(len(b.complete))])
+	}
+	return least
 }
 
 // waits reports whether a cell can't go by its latest terms yet.
 func (b *books) waits(cell event.Cell, latest rule.Terms) bool {
-	if latest.Smoothing == 0 || len(b.earlier) == 0 && !b.unready {
+	if latest.Smoothing == 0 || !b.mayWait() {
 		return false
 	}
 	from, _ := b.of(cell)
-	return from != &b.edition
+	return from.Book != b.Book
 }
 
 // latestBooks may be called from any goroutine.
 func (p *Publisher) latestBooks() books {
-	noted := p.books.Load() // first, or it might be newer than what follows
+	noted, heard := *p.books.Load(), p.Rules.Heard() // first, or they might be newer than what follows
+	noted.heard = heard
 	return noted.followedBy(p.Rules.Current())
+}
+
+// mayLackACap reports whether the region may have acknowledged a cap timing.Fresh ago that the books don't have.
+// A lease says nothing of that: it comes from another log, by another actor.
+//
+// Silence shows it without a clock, but word that came a moment ago may be old, as after a freeze. So it is also dated, by
+// this node's clock and by the lease's log. Both must find it old, since one clock ahead may cost no more than freshness.
+func (p *Publisher) mayLackACap(b *books, tenure lease.Tenure) bool {
+	return max(p.env.Uptime()-b.heard.At, span(min(p.env.Now(), tenure.Present)-b.heard.Closed)) > timing.Fresh-timing.Skew
 }

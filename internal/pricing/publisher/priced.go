@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,8 @@ type holding struct {
 	term              uint64
 	proposed, applied uint64 // the seq of the last step
 
-	checked  bool // it has completed a step, or a look that found nothing to change
+	checked  look // the last that found nothing to change, or whose step was committed
+	drafted  look // the first that was made into the step in flight
 	declared bool // it has proposed a feed.Complete since the rings last aged
 
 	// settled has, by slot, an own target for which the cell needs no step, or unsettled.
@@ -45,6 +47,28 @@ type holding struct {
 	premises premises
 	// stirred has the cells that the next step must look at, whatever the windows report. They need have no slot.
 	stirred []event.Cell
+}
+
+// look is what a holder compared a range's prices with. A cell that waits holds checkedAt back for the whole range, but a look only for itself.
+type look struct {
+	books
+	windows event.Millis // their watermark
+}
+
+func lookAt(b *books, windows event.Millis) look {
+	l := look{*b, windows}
+	l.complete = slices.Clone(l.complete)
+	return l
+}
+
+// lastChecked returns the latest watermark at which a cell's price is known to have been right, and whether it has been priced in that term.
+func (r *priced) lastChecked(cell event.Cell, term uint64) (_ event.Millis, inTerm bool) {
+	if r.term == term && r.checked.Book != nil {
+		if from, _ := r.checked.of(cell); from.Book != nil {
+			return max(r.checkedAt, min(r.checked.windows, from.through)), true
+		}
+	}
+	return r.checkedAt, false
 }
 
 const unsettled rule.Tenths = 0
@@ -86,7 +110,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 			}
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {
-			r.applied, r.checked = step.Seq, !r.premises.unready
+			r.applied, r.checked = step.Seq, r.drafted
 		}
 	}
 	parsed.Restated, parsed.Carried = nil, nil

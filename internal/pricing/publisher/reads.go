@@ -14,10 +14,11 @@ import (
 // Every exported method in this file may be called from any goroutine.
 
 var (
-	errNoLease   = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
-	errNotServed = refusal.New(refusal.Elsewhere, "this node isn't serving the range")
-	errNotOwner  = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
-	errAbstains  = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
+	errNoLease    = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
+	errNotServed  = refusal.New(refusal.Elsewhere, "this node isn't serving the range")
+	errNotOwner   = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
+	errCapUnheard = refusal.New(refusal.Elsewhere, "this node hasn't heard lately which caps are in force")
+	errAbstains   = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
@@ -43,7 +44,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	}
 
 	edition, terms := books.of(cell)
-	if edition == nil {
+	if edition.Book == nil {
 		return board.Publication{}, errNoLease
 	}
 	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), edition.through)}
@@ -56,12 +57,18 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), edition.Version
 		out.Receipt = terms.Receipt(&in, own, neighbours)
 	}
-	switch {
+	ceiling := terms.Ceiling
+	if edition.Book != books.Book {
+		ceiling = min(ceiling, books.For(cell).Ceiling)
+	}
+	switch checkedAt, inTerm := r.lastChecked(cell, tenure.Term); {
+	case out.Value > rule.Par && p.mayLackACap(&books, tenure):
+		return board.Publication{}, errCapUnheard
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
-	case out.Value == terms.Goal(out.Value, target):
-	case out.Value <= terms.Ceiling && (r.checked && r.term == tenure.Term || span(out.Watermark-r.checkedAt) < 2*lateBy):
-		out.Watermark = min(out.Watermark, r.checkedAt)
+	case out.Value == min(terms.Goal(out.Value, target), ceiling):
+	case out.Value <= ceiling && (inTerm || span(out.Watermark-checkedAt) < 2*lateBy):
+		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease
 	}

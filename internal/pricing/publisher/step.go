@@ -23,6 +23,8 @@ import (
 func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, d *draft) {
 	if books.Book == nil || tenure.Term == 0 || locked.Abstains() || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
+	} else if p.mayLackACap(books, tenure) { // streams would give the step out
+		return
 	}
 	if p.clockAhead(tenure) {
 		return
@@ -56,14 +58,19 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
 	if len(s.Published)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
-		r.checked, r.checkedAt = !books.unready, s.Watermark
+		r.checked, r.checkedAt = lookAt(books, locked.Watermark()), s.Watermark
 		return
+	}
+	if latest := min(locked.Watermark(), books.through); latest > s.Watermark && !s.Claims() && p.view.Allows(3) {
+		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {
 		*d = draft{&leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp)}, tenure.Leader}
 	}
 	if r.inFlight() {
 		d.leader = ""
+	} else {
+		r.drafted = lookAt(books, locked.Watermark())
 	}
 	if forgotten != nil {
 		d.Claimed = lease.MergeZones(d.Claimed, lease.EncodeZones(forgotten))
@@ -144,12 +151,9 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 			}
 			if a.owned && books.waits(a.Cell, a.terms) {
 				off = true
-				if earlier, terms := books.of(a.Cell); earlier != nil {
-					in := inputs(terms.Rule, windows, a.Change)
-					approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, 0, now)
-				}
+				approachUnsmoothed(s, r, windows, a, books, now)
 			} else if a.owned {
-				off = approach(s, r, windows, a, ring.Neighbours(a.Cell), now) || off
+				off = approach(s, r, windows, a, ring.Neighbours(a.Cell), a.terms.Ceiling, now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
 				r.repeat(windows, a.Change)
@@ -162,22 +166,39 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 }
 
 // approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.
-func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, now event.Millis) (off bool) {
+func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, ceiling rule.Tenths, now event.Millis) (off bool) {
 	q := r.Quote(a.Cell)
 	target, heldBy := a.terms.Target(a.own, neighbours)
-	goal := a.terms.Goal(q.Value, target)
+	goal := min(a.terms.Goal(q.Value, target), ceiling)
 	if goal == q.Value {
 		return false
 	}
 	if next, moved := q.Toward(goal, a.terms, now); moved {
-		next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), a.policy
 		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
 			next.Cap = a.terms.Cap
 		}
-		in := inputs(a.terms.Rule, windows, a.Change)
-		s.Published = append(s.Published, board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: a.terms.Receipt(&in, a.own, neighbours)})
+		s.Published = append(s.Published, a.explain(next, windows, neighbours))
 	}
 	return true
+}
+
+// approachUnsmoothed moves a price that waits for its neighbours by its earlier rule, if it has one.
+// The latest rule's max needs no neighbours, and binds at once.
+func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim, books *books, now event.Millis) {
+	if q := r.Quote(a.Cell); q.Value > a.terms.Ceiling && a.terms.Cap == 0 {
+		next, _ := q.Toward(a.terms.Ceiling, a.terms, now)
+		s.Published = append(s.Published, a.explain(next, windows, rule.Unheard))
+	} else if earlier, terms := books.of(a.Cell); earlier.Book != nil {
+		in := inputs(terms.Rule, windows, a.Change)
+		approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, rule.Unheard, a.terms.Ceiling, now)
+	}
+}
+
+// explain adds to a quote what it was made from.
+func (a *aim) explain(next board.Quote, windows *window.Range, neighbours rule.Mean) board.Dated {
+	next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), a.policy
+	in := inputs(a.terms.Rule, windows, a.Change)
+	return board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: a.terms.Receipt(&in, a.own, neighbours)}
 }
 
 // aim is a cell whose own target is new.

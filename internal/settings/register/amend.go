@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // The caps in force may take this much room. Those that have ended get as much
@@ -134,10 +135,26 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	// Going by the time makes the later of two concurrent policies win, and uses no
 	// number again after a region has lost entries. The last bit is the region.
 	version := 2*max(uint64(at.Commit), current.Version/2+1) + uint64(at.Region)
-	p := &apiv1.Policy{Version: version, Rules: in.Rules, CommitMs: int64(at.Commit), SetBy: by, SetIn: at.Region.String(),
+	p := &apiv1.Policy{Version: version, Rules: in.Rules, CommitMs: int64(commitOf(in.Rules, current, at.Commit)), SetBy: by, SetIn: at.Region.String(),
 		Replaces: []uint64{current.Version}, RequestId: in.RequestId}
 	for _, lost := range r.Overruled() {
 		p.Replaces = append(p.Replaces, lost.Version)
 	}
 	return p, nil
+}
+
+// commitOf returns the commit time of a policy that is stored now. From then on a watermark vouches for it, and a cell that it
+// first smooths can't obey until its neighbours have heard of it too. So a policy that may do that is given a head start.
+func commitOf(rules []*apiv1.Rule, current *apiv1.Policy, now event.Millis) event.Millis {
+	smooths := func(r *apiv1.Rule) bool { return r.GetSmoothing() != 0 }
+	alike := func(a, b *apiv1.Rule) bool {
+		return smooths(a) == smooths(b) && a.GetProduct() == b.GetProduct() && slices.Equal(a.GetAreas(), b.GetAreas())
+	}
+	switch {
+	case !slices.ContainsFunc(rules, smooths):
+		return now
+	case slices.EqualFunc(rules, current.Rules, alike): // it shares what is left of that one's
+		return min(max(now, event.Millis(current.CommitMs)), now+timing.HeadStart)
+	}
+	return now + timing.HeadStart
 }

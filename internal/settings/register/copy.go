@@ -2,6 +2,7 @@ package register
 
 import (
 	"math"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -72,7 +73,7 @@ func NewReader(cluster *settings.Cluster, source *rule.Source) *Reader {
 func (r *Reader) Have() *pb.Have { return r.copy.Have() }
 
 // Update fails if the register holds what this node can't price by. The Source then has no Book.
-func (r *Reader) Update(u *pb.Update) (err error) {
+func (r *Reader) Update(u *pb.Update, uptime time.Duration) (err error) {
 	if !r.copy.Update(u) {
 		return nil
 	}
@@ -85,6 +86,6 @@ func (r *Reader) Update(u *pb.Update) (err error) {
 			}
 		}
 	}
-	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)))
+	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)), rule.Heard{Closed: r.copy.Closed, At: uptime})
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const cell = "892a100d2c3ffff"
@@ -152,18 +153,50 @@ func TestAReaderEndsACapByTheLogsTimeAndNeverGoesBack(t *testing.T) {
 	source := new(rule.Source)
 	reader, at := NewReader(new(settings.Default()), source), event.Cell(0x892a100d2c3ffff)
 	late := (*Register)(nil).UpdateFor(reader.Have(), 99, 99)
-	reader.Update(r.UpdateFor(reader.Have(), 100, 40))
+	reader.Update(r.UpdateFor(reader.Have(), 100, 40), 0)
 	capped, through := source.Current()
 	if terms := capped.For(at); terms.Ceiling != 15 || terms.Cap != 7 || through != 40 {
 		t.Fatalf("got %+v through %d", terms, through)
 	}
-	reader.Update(late)
-	reader.Update(r.UpdateFor(reader.Have(), 299, 299))
+	reader.Update(late, 0)
+	reader.Update(r.UpdateFor(reader.Have(), 299, 299), 0)
 	if book, through := source.Current(); book != capped || through != 299 {
 		t.Fatalf("the book changed, or is through %d", through)
 	}
-	reader.Update(r.UpdateFor(reader.Have(), 300, 300))
+	reader.Update(r.UpdateFor(reader.Have(), 300, 300), 0)
 	if book, _ := source.Current(); book.For(at).Cap != 0 {
 		t.Fatal("the cap outlasted its time")
+	}
+}
+
+func TestOnlyAPolicyThatMaySmoothMoreCellsGetsAHeadStart(t *testing.T) {
+	const head = timing.HeadStart
+	here, everywhere := &apiv1.Rule{Areas: []string{cell}, Smoothing: new(0.5)}, &apiv1.Rule{Smoothing: new(0.5)}
+	var r *Register
+	var versions []uint64
+	for i, c := range []struct {
+		stored, commit event.Millis
+		rules          []*apiv1.Rule
+	}{
+		{10_000, 10_000, []*apiv1.Rule{{Max: new(3.0)}}},
+		{20_000, 20_000 + head, []*apiv1.Rule{{Areas: here.Areas}, everywhere}},
+		{30_000, 30_000 + head, []*apiv1.Rule{everywhere}}, // the rule that shadowed it has gone
+		{30_100, 30_000 + head, []*apiv1.Rule{{Max: new(3.0), Smoothing: new(0.2)}}},
+		{40_000, 40_000, []*apiv1.Rule{everywhere}},
+		{50_000, 50_000 + head, []*apiv1.Rule{here}},
+		{50_100, 50_100, nil},
+	} {
+		r, _ = r.Amend(putPolicy(uint64(i+1), nil, c.rules...), Stamp{Commit: c.stored})
+		if versions = append(versions, r.Policy().Version); event.Millis(r.Policy().CommitMs) != c.commit {
+			t.Errorf("policy %d has the commit time %d, not %d", i, r.Policy().CommitMs, c.commit)
+		}
+	}
+	for version, want := range map[uint64]event.Millis{0: 9_999, versions[0]: 19_999 + head, versions[4]: 50_099} {
+		if got := r.past().Through(version); got != want {
+			t.Errorf("policy %d was in force through %d, not %d", version, got, want)
+		}
+	}
+	if got := r.past()[:2].Through(versions[0]); got != 0 {
+		t.Errorf("a policy whose successor is forgotten was in force through %d", got)
 	}
 }

@@ -161,7 +161,27 @@ func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ e
 // book indexes the policy and the caps that are in force at a commit time.
 func (r *Register) book(at event.Millis, cluster *settings.Cluster) (*rule.Book, error) {
 	inForce := r.Caps(at)
-	return Book(r.Policy(), inForce, cluster)
+	book, err := Book(r.Policy(), inForce, cluster)
+	if err == nil {
+		book.Past = r.past()
+	}
+	return book, err
+}
+
+// past goes back to the beginning, unless there are many policies or mergePolicies may have dropped some.
+func (r *Register) past() (past rule.Past) {
+	const most = 64
+	bytes := 0
+	for i, p := range r.Policies() {
+		past = append(past, rule.Succession{Version: p.Version, Commit: event.Millis(p.CommitMs)})
+		if i > 0 {
+			bytes += proto.Size(p)
+		}
+		if i == most || bytes > maxPastPolicyBytes {
+			return past
+		}
+	}
+	return append(past, rule.Succession{})
 }
 
 // Book indexes a policy and some caps, or names the first mistake in them.

@@ -12,6 +12,27 @@ type Policy struct {
 	Clauses []Clause
 }
 
+// Past says when the latest policies took over. Each Succession's predecessor is the next, with no policy left out between.
+type Past []Succession
+
+// Succession is one policy's. That of the version zero stands for the time before any.
+type Succession struct {
+	Version uint64
+	Commit  event.Millis
+}
+
+// Through returns the last commit time before any policy above a version, or zero if the Past doesn't go back that far.
+func (p Past) Through(version uint64) event.Millis {
+	first := event.Millis(math.MaxInt64)
+	for _, s := range p {
+		if s.Version <= version {
+			return first - 1
+		}
+		first = min(first, s.Commit)
+	}
+	return 0
+}
+
 // Scope is what a rule or a cap covers.
 type Scope struct {
 	Areas   []event.Cell   // none means everywhere
@@ -37,6 +58,7 @@ type Book struct {
 	Version uint64 // of the policy
 	Reads   Set    // by any rule's Formula
 	Smooths bool   // some rule has Smoothing
+	Past    Past
 
 	rules []Rule   // the policy's, and then the default
 	caps  []uint64 // their IDs, after a zero for none

@@ -94,6 +94,9 @@ func (r *Rule) Receipt(in *Inputs, own Tenths, neighbours Mean) Receipt {
 	if own == Failed {
 		has &^= 1 << ownTarget
 	}
+	if neighbours == Unheard {
+		has &^= 1 << neighboursTarget
+	}
 	if has == 0 {
 		return ""
 	}

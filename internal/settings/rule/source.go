@@ -2,6 +2,7 @@ package rule
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -12,6 +13,13 @@ type Source struct{ current atomic.Pointer[known] }
 type known struct {
 	book    *Book
 	through event.Millis
+	heard   Heard
+}
+
+// Heard is how far a node has heard of its own region's caps and policies. That goes on in a cut.
+type Heard struct {
+	Closed event.Millis  // a commit time
+	At     time.Duration // the Uptime when it last rose
 }
 
 // Current returns a Book that has every cap and policy which either region
@@ -24,5 +32,15 @@ func (s *Source) Current() (book *Book, through event.Millis) {
 	return nil, 0
 }
 
-// Set replaces what Current returns.
-func (s *Source) Set(book *Book, through event.Millis) { s.current.Store(&known{book, through}) }
+// Heard holds for any Book that Current returns afterwards.
+func (s *Source) Heard() Heard {
+	if k := s.current.Load(); k != nil {
+		return k.heard
+	}
+	return Heard{}
+}
+
+// Set replaces what Current and Heard return.
+func (s *Source) Set(book *Book, through event.Millis, heard Heard) {
+	s.current.Store(&known{book, through, heard})
+}

@@ -77,6 +77,9 @@ type Mean uint32
 
 const meanParts = 30
 
+// Unheard is the Mean of neighbours that have yet to announce their targets.
+const Unheard Mean = 0
+
 // MeanOf divides a sum of n targets.
 func MeanOf(sum Tenths, n int) Mean { return Mean(sum) * Mean(meanParts/n) }
 

@@ -33,7 +33,8 @@ func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
 	if t.formula != "" || t.smoothing != 0 {
 		want.OwnTarget = float64(own) / 10
 	}
-	if t.smoothing != 0 {
+	// A drop to the rule's max doesn't wait for the neighbours, whose targets have no part in it.
+	if dropped := got.Cap == "" && tenths(got.Multiplier) == t.max && got.Previous > got.Multiplier; t.smoothing != 0 && (!dropped || in.NeighboursTarget != 0) {
 		want.NeighboursTarget = max(in.NeighboursTarget, 1)
 	}
 	return t.blend(own, sumOf(in.NeighboursTarget)), in == want

@@ -63,14 +63,18 @@ func (h *change) note(call *record.Call) {
 
 func (h *change) sentBefore(at record.Time) bool { return h.sent != 0 && h.sent < at }
 
-// binds reports whether a multiplier had to obey an acknowledged change.
-func (c *Checker) binds(h *change, call *record.Call, got record.Multiplier) bool {
+// limits reports whether a multiplier had to be within an acknowledged change's max. No fault excuses that.
+func limits(h *change, call *record.Call, got record.Multiplier) bool {
 	if h.ack == nil || got.WatermarkMS >= h.commitMS {
 		return h.ack != nil
 	}
-	from := call.Start.Add(-capDelay)
+	return !isStream(call) && got.OwnerRegion == record.Regions[h.ack.Region] && h.ack.End < call.Start.Add(-capDelay)
+}
+
+// binds reports whether it also had to be at that change's target. In a fault it may be as late with that as its watermark says.
+func (c *Checker) binds(h *change, call *record.Call, got record.Multiplier) bool {
 	serving := func(c record.Conditions) bool { return c.Mode != record.Faulty }
-	return !isStream(call) && got.OwnerRegion == record.Regions[h.ack.Region] && h.ack.End < from && c.timeline.throughout(from, call.End, serving)
+	return limits(h, call, got) && (got.WatermarkMS >= h.commitMS || c.timeline.throughout(call.Start.Add(-capDelay), call.End, serving))
 }
 
 type capState struct {
@@ -199,8 +203,8 @@ func (s *steering) allowed(by record.Time, binding func(*change) bool) (allowed 
 }
 
 // termsAllowed returns those that a multiplier may go by.
-func (c *Checker) termsAllowed(call *record.Call, got record.Multiplier) (allowed []terms) {
-	for _, p := range c.steering.allowed(call.End, func(h *change) bool { return c.binds(h, call, got) }) {
+func (c *Checker) termsAllowed(call *record.Call, got record.Multiplier, binds func(*change, *record.Call, record.Multiplier) bool) (allowed []terms) {
+	for _, p := range c.steering.allowed(call.End, func(h *change) bool { return binds(h, call, got) }) {
 		allowed = append(allowed, p.termsOf(got.Cell))
 	}
 	return allowed
@@ -215,7 +219,7 @@ func (c *Checker) ceilings(call *record.Call, got record.Multiplier) (lowest int
 			lowest = min(lowest, tenths(k.Max))
 		}
 		lasts := k.UntilMS == 0 || call.End.Add(c.setup.ClockSlack).MS() < k.UntilMS && c.timeline.throughout(k.set.sent, call.End, clocksRight)
-		if lasts && !k.lift.sentBefore(call.End) && c.binds(&k.set, call, got) && (binding == nil || k.Max < binding.Max) {
+		if lasts && !k.lift.sentBefore(call.End) && limits(&k.set, call, got) && (binding == nil || k.Max < binding.Max) {
 			binding = k
 		}
 	}
@@ -232,7 +236,7 @@ func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
 			c.blame(call, CapBroken, "%+v, though %s acknowledged %+v at %v with the commit time %d", got, k.set.ack.Node, k.Cap, k.set.ack.End, k.set.commitMS)
 		}
 	}
-	if allowed := c.termsAllowed(call, got); !slices.ContainsFunc(allowed, func(t terms) bool { return tenths(got.Multiplier) <= t.max }) {
+	if allowed := c.termsAllowed(call, got, limits); !slices.ContainsFunc(allowed, func(t terms) bool { return tenths(got.Multiplier) <= t.max }) {
 		c.blame(call, PolicyBroken, "%+v, though the policies that it may go by have %+v", got, allowed)
 	}
 }
@@ -259,7 +263,7 @@ func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 func (c *Checker) targets(call *record.Call, got record.Multiplier, v vantage, from record.Time) (least, most int64) {
 	ceiling, _ := c.ceilings(call, got)
 	least = ceiling
-	f, allowed := c.inputs(got, v, from, call.End), c.termsAllowed(call, got)
+	f, allowed := c.inputs(got, v, from, call.End), c.termsAllowed(call, got, c.binds)
 	var around bounds[int64]
 	if slices.ContainsFunc(allowed, func(t terms) bool { return t.smoothing != 0 }) {
 		around = c.neighbours(got, v, from, call.End)

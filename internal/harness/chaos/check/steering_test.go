@@ -70,7 +70,18 @@ func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 	}{
 		{"untouched", kept, func(*steeredStory) {}},
 		{"a watermark passes a cap", CapBroken, func(s *steeredStory) { s.under(record.Conditions{Mode: record.Faulty}); s.uncapped(13_005) }},
-		{"a watermark stays short of a cap in a fault", kept, func(s *steeredStory) { s.under(record.Conditions{Mode: record.Faulty}); s.uncapped(13_004) }},
+		{"a region ignores its own cap in a fault", CapBroken, func(s *steeredStory) { s.under(record.Conditions{Mode: record.Faulty}); s.uncapped(13_004) }},
+		{"a watermark stays short of the twin's cap in a fault", kept, func(s *steeredStory) {
+			s.under(record.Conditions{Mode: record.Faulty})
+			s.set.Region = west
+			s.uncapped(13_004)
+		}},
+		{"a region ignores its own max in a fault", PolicyBroken, func(s *steeredStory) {
+			s.under(record.Conditions{Mode: record.Faulty})
+			s.put.Region = east
+			topped := priceOf(s.topped)
+			topped.Multiplier, topped.PolicyVersion, topped.WatermarkMS, topped.Partial = 2.1, 0, t0+15_000, true
+		}},
 		{"a region ignores its own cap in a cut", CapBroken, func(s *steeredStory) { s.uncapped(13_004) }},
 		{"a cap that was never answered holds", kept, func(s *steeredStory) { refuse(s.set, 503, "unavailable") }},
 		{"a drop names no cap", PriceStep, func(s *steeredStory) { priceOf(s.capped).Cap = "" }},

@@ -36,9 +36,13 @@ type Step struct {
 	// The claim also holds for the region's zones whose terms it doesn't raise.
 	Afresh bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	// Like restated, for zones that the claim covers and the node doesn't price.
-	Carried       []*Quotes `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Carried []*Quotes `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`
+	// From cluster version 3, while cells that wait to be smoothed hold watermark_ms back:
+	// the latest policy, and the watermark of the quotes that name it.
+	PolicyVersion     uint64 `protobuf:"varint,8,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	PolicyWatermarkMs int64  `protobuf:"varint,9,opt,name=policy_watermark_ms,json=policyWatermarkMs,proto3" json:"policy_watermark_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -118,6 +122,20 @@ func (x *Step) GetCarried() []*Quotes {
 		return x.Carried
 	}
 	return nil
+}
+
+func (x *Step) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *Step) GetPolicyWatermarkMs() int64 {
+	if x != nil {
+		return x.PolicyWatermarkMs
+	}
+	return 0
 }
 
 // Quotes that have these fields in common.
@@ -420,7 +438,7 @@ var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xa2\x02\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xf9\x02\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
@@ -428,7 +446,9 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05claim\x123\n" +
 	"\brestated\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\brestated\x12\x16\n" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x121\n" +
-	"\acarried\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\acarried\"\xf1\x01\n" +
+	"\acarried\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\acarried\x12%\n" +
+	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12.\n" +
+	"\x13policy_watermark_ms\x18\t \x01(\x03R\x11policyWatermarkMs\"\xf1\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +

@@ -1,0 +1,207 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// steered plays a script in the east, under a plan that stays as it is, and gives it cells that the east prices.
+func steered(t *testing.T, bend func(*shape), script func(r *run, east *region, cells []event.Cell)) {
+	scenario(t, 1, bend, func(r *run, east, _ *region) {
+		r.prices = audit.NewPrices(1000) // it would take a drop to a cap for a step that is too large
+		cells, release := east.holdStill()
+		defer release()
+		script(r, east, cells)
+	})
+}
+
+// acknowledge returns at the moment that the region has acknowledged an order.
+func (g *region) acknowledge(order *shardpb.Order) {
+	acked := false
+	for i := 0; !acked; i++ {
+		if i%500 == 0 {
+			g.order(order, func(err error) { acked = acked || err == nil })
+		} else if i > 20_000 {
+			g.run.fail(errors.New("the order was never acknowledged"))
+		}
+		g.run.pass(ms)
+	}
+}
+
+func capOrder(highest float64) *shardpb.Order {
+	set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: highest}}
+	return &shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}
+}
+
+func (g *region) priceNow(cell event.Cell) (board.Publication, bool) {
+	for _, n := range g.nodes {
+		if n.Running() {
+			if got, err := n.Prices.Multiplier(cell); err == nil {
+				return got, true
+			}
+		}
+	}
+	return board.Publication{}, false
+}
+
+func (g *region) rangeOf(cell event.Cell) event.Range { return cell.Range(g.run.shape.cluster.Ranges) }
+
+func (g *region) holderOf(cell event.Cell) *server { return g.find(g.holders(g.rangeOf(cell))[0]) }
+
+// publications returns a cell's, as streams gave them, from a time on.
+func (g *region) publications(cell event.Cell, from event.Millis) (made []board.Publication) {
+	g.awaitPrice(cell) // the lease may be changing hands
+	v, _, err := g.holderOf(cell).Prices.PriceHistory(g.rangeOf(cell))
+	g.run.fail(err)
+	records, err := v.Between(cell, from, g.run.Now(), 1000)
+	g.run.fail(err)
+	for _, record := range records {
+		made = append(made, record.Publication)
+	}
+	return made
+}
+
+// expectCeiling fails the run if, from 2 s on, the region gives a price above a ceiling that it has just acknowledged.
+func (g *region) expectCeiling(cell event.Cell, ceiling rule.Tenths, watchFor time.Duration) {
+	r, due := g.run, g.run.Now()+timing.Partial
+	for end := r.Elapsed() + watchFor; r.Elapsed() < end; r.pass(10 * ms) {
+		for _, n := range g.nodes {
+			n.do(func() { // a frozen one answers as it wakes
+				if got, err := n.Prices.Multiplier(cell); err == nil && got.Value > ceiling && r.Now() > due {
+					r.fail(fmt.Errorf("%s gave %v, %d ms after %v was due", n.Name, got.Value, r.Now()-due, ceiling))
+				}
+			})
+		}
+	}
+}
+
+// The holder's standby is no better off, so it keeps its lease while the actor that reads the log is short of CPU.
+func TestAHolderThatIsBehindGivesNoPriceAboveACap(t *testing.T) {
+	for _, clockError := range []time.Duration{0, -time.Hour} {
+		steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+			r.crowd(east, cells[0], event.RideRequest)
+			holder, standby := east.find(east.plan.Ranges[0].Replicas[0]), east.find(east.plan.Ranges[0].Replicas[1])
+			holder.ClockError += clockError
+			defer func() { holder.ClockError -= clockError }()
+			r.pass(20 * time.Second)
+			holder.Stall(actor.State, 8*time.Second)
+			standby.Stall(actor.State, 8*time.Second)
+			east.acknowledge(capOrder(1))
+			east.expectCeiling(cells[0], rule.Par, 10*time.Second)
+			east.expectPrice(cells[0], rule.Par)
+		})
+	}
+}
+
+// Its price is climbing, and its lease outlasts the freeze.
+func TestAHolderThatWakesGivesNoPriceAboveACap(t *testing.T) {
+	for freeze := 3 * time.Second; freeze < 3*time.Second+250*ms; freeze += 60 * ms {
+		steered(t, func(s *shape) { calmRegions(3, 1)(s); s.cluster.Lease = 8 * time.Second }, func(r *run, east *region, cells []event.Cell) {
+			r.crowd(east, cells[0], event.RideRequest)
+			r.pass(2 * time.Second)
+			east.holderOf(cells[0]).Freeze(freeze + time.Second)
+			east.acknowledge(capOrder(1))
+			due := r.Now() + timing.Partial
+			east.expectCeiling(cells[0], rule.Par, 8*time.Second)
+			if made := east.publications(cells[0], due); len(made) != 1 || made[0].Value != rule.Par {
+				r.fail(fmt.Errorf("streams got %+v, and not the drop alone", made))
+			}
+			east.expectPrice(cells[0], rule.Par)
+		})
+	}
+}
+
+// Log shard 0 loses its majority just after the ack. The cells' leases are in shard 1, which goes on.
+func TestACapIsObeyedThoughItsLogThenStops(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards = 2 }, func(r *run, east *region, cells []event.Cell) {
+		victims := slices.DeleteFunc(slices.Clone(east.plan.LogNodes(0)), func(name string) bool { return slices.Contains(east.plan.LogNodes(1), name) })
+		cells = slices.DeleteFunc(cells, func(c event.Cell) bool {
+			return east.rangeOf(c).LeaseShard(2) == 0 || slices.Contains(victims, east.holderOf(c).Name)
+		})
+		if len(victims) < 2 || len(cells) < 2 {
+			r.fail(fmt.Errorf("this plan doesn't suit the test: %v", east.plan.Shards))
+			return
+		}
+		surging, quiet := cells[0], cells[1]
+		r.crowd(east, surging, event.RideRequest)
+		r.pass(15 * time.Second)
+		east.acknowledge(capOrder(1))
+		for _, name := range victims {
+			east.find(name).Kill()
+			defer east.find(name).start()
+		}
+		east.expectCeiling(surging, rule.Par, 20*time.Second)
+		if _, given := east.priceNow(quiet); !given {
+			r.fail(errors.New("a price of 1.0, which no cap can lower, was refused"))
+		}
+	})
+}
+
+func TestAHolderWhoseClockIsAheadStillGivesASurge(t *testing.T) {
+	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(15 * time.Second)
+		holder := east.holderOf(cells[0])
+		holder.ClockError += time.Hour
+		defer func() { holder.ClockError -= time.Hour }()
+		r.pass(20 * time.Second)
+		if got, given := east.priceNow(cells[0]); !given || got.Value != 50 {
+			r.fail(fmt.Errorf("got %+v", got))
+		}
+	})
+}
+
+// withARangeDown kills both replicas of some range, neither of which is in the log. It returns a cell that has a
+// neighbour in a range which is so left without a holder, and one that has none. The ranges of both are unharmed, and held outside the log.
+func (g *region) withARangeDown(cells []event.Cell) (beside, apart event.Cell, mend func()) {
+	inLog := func(name string) bool { return slices.Contains(g.plan.LogNodes(0), name) }
+	replicas := func(c event.Cell) []string { return g.plan.Ranges[g.rangeOf(c)].Replicas }
+	for _, placed := range g.plan.Ranges {
+		dead := func(name string) bool { return slices.Contains(placed.Replicas, name) }
+		down := func(c event.Cell) bool { return dead(replicas(c)[0]) && dead(replicas(c)[1]) }
+		unharmed := slices.DeleteFunc(slices.Clone(cells), func(c event.Cell) bool { return slices.ContainsFunc(replicas(c), dead) || inLog(replicas(c)[0]) })
+		i := slices.IndexFunc(unharmed, func(c event.Cell) bool { return slices.ContainsFunc(around(c, 1), down) })
+		j := slices.IndexFunc(unharmed, func(c event.Cell) bool { return !slices.ContainsFunc(around(c, 1), down) })
+		if i >= 0 && j >= 0 && !slices.ContainsFunc(placed.Replicas, inLog) {
+			a, b := g.find(placed.Replicas[0]), g.find(placed.Replicas[1])
+			a.Kill()
+			b.Kill()
+			g.run.pass(5 * time.Second)
+			return unharmed[i], unharmed[j], func() { a.start(); b.start() }
+		}
+	}
+	g.run.fail(fmt.Errorf("this plan doesn't suit the test: %v", g.plan.Ranges))
+	panic(errFailed)
+}
+
+func TestALoweredMaxDoesNotWaitForSmoothing(t *testing.T) {
+	for _, climbed := range []time.Duration{0, 15 * time.Second} {
+		steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+			cell, _, mend := east.withARangeDown(cells)
+			defer mend()
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(climbed)
+			east.acknowledge(policyOrder(1, &apiv1.Rule{Max: new(2.0), Smoothing: new(0.1)}))
+			east.expectCeiling(cell, 20, 20*time.Second)
+			got := east.awaitPrice(cell)
+			if _, claimed := got.Receipt.Values()["neighbours_target"]; got.Value != 20 || claimed || (got.Policy != 0) != (got.Previous > 20) {
+				r.fail(fmt.Errorf("got %+v from %v; only a drop names the new policy, and nothing its neighbours", got.Quote, got.Receipt.Values()))
+			}
+		})
+	}
+}
