@@ -1,13 +1,14 @@
-# PRICE-11: Of two caps with one ID, an acknowledged one vanishes
+# PRICE-11: Of two caps with one ID, an acknowledged one vanished
 
-**Open.** Found at 03d6772.
+**How it showed.** A caller picked its own IDs, and used one for different caps in the two regions during a cut. After the heal only the earlier held, even if it was the higher, and nothing said so.
 
-**How it shows.** A caller picks its own IDs, and uses one for different caps in the two regions during a cut. After the heal only the earlier holds, even if it is the higher, and nothing says so.
+**Cause.** The register keeps one version of each ID, and took any two for versions of one cap.
 
-**Cause.** `mergeCaps` in internal/settings/register keeps the earliest cap of one ID, whatever it says.
+**Fix.** A leader that merges the twin's records keeps the loser under an alias, a hash of the ID and the cap's terms, which both regions work out alike. Lifting an ID also lifts its aliases.
+A lifting in the cut ends only that region's own cap, since its author knew of no other.
 
-**Tried.** Nothing yet.
+To hold two caps under one ID would have changed the merge. A node of the last release would then never have come to its leader's digest, and so heard of no more caps. An alias is an ordinary record.
 
-**To try.** Keep both when they differ, and let a lifting end all of that ID.
+**Cost.** None. While shard 0's leaders in both regions still run the last release, the bug remains.
 
-**Shown by** `TestBothCapsOfOneIDHoldAfterACut` in internal/settings/register.
+**Test.** `TestBothCapsOfOneIDHoldAfterACut` in internal/settings/register.

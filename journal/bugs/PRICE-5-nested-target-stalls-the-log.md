@@ -1,13 +1,12 @@
-# PRICE-5: One policy of 7 KB stalls log shard 0 for minutes
+# PRICE-5: One policy of 7 KB stalled log shard 0 for minutes
 
-**Open.** Found at 03d6772.
+**How it showed.** A policy had 16 targets of lists that were nested 190 deep, within every limit. Reads in the other region were partial for 140 s.
 
-**How it shows.** A policy has 16 targets of lists that are nested 190 deep, within every limit. Reads in the other region were partial for 140 s.
+**Cause.** CEL's type check is far worse than linear in that nesting. The log's leader compiled the policy in its own actor, at every repeat of the order, and each node again at every change of a cap.
 
-**Cause.** CEL's type check is far worse than linear in that nesting, and runs before the limit on parts. The log's leader compiles the policy in its own actor, at every repeat of the order.
+**Fix.** A new target is parsed first, and refused if lists, maps or `type()` are nested over 3 deep. Only the node that takes the request compiles it, and the leader nothing. A node keeps its compiled targets when caps change.
+Of 30 hostile targets, the slowest that is still taken compiled in 21 ms, and the slowest to be refused took 125 ms.
 
-**Tried.** Nothing yet.
+**Cost.** Such targets are `invalid`. One that is already stored is still priced by, and takes its time once at each node's start.
 
-**To try.** Limit the parser's depth. Look for the order before compiling it, and keep the compiled policy when only caps change.
-
-**Shown by** `TestATargetIsQuickToCompileOrToRefuse` in internal/settings/formula.
+**Tests.** `TestATargetIsQuickToCompileOrToRefuse`, `TestTheLeaderCompilesNoTarget`, `TestACapHasNoTargetCompiledAgain` and `TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy` in internal/settings.

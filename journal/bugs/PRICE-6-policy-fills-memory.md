@@ -1,13 +1,11 @@
-# PRICE-6: Reading or writing the policy fills a node's memory
+# PRICE-6: Reading or writing the policy filled a node's memory
 
-**Open.** Found at 03d6772.
+**How it showed.** A policy of 1 MB could hold 340,000 empty rules, and each such added 120 MB to the nodes of both regions. And 300 slow readers of the earlier policies grew a node by 837 MB.
 
-**How it shows.** 300 slow readers of the earlier policies grew a node by 837 MB. And a policy of 1 MB can hold 340,000 empty rules: each such added 120 MB to the nodes of both regions.
+**Cause.** Nothing limited the number of rules, and the register kept its last 64 changes, parsed, whatever their size. The readers' answers were not charged, which is [SEC-8](SEC-8-unread-answers-fill-memory.md).
 
-**Cause.** Those reads take no permit, and their answers are not charged, as in SEC-8. Nothing limits the number of rules, and the register keeps the last 64 policies, parsed, whatever their size.
+**Fix.** A new policy may have 10,000 rules, and the changes that are kept may take 2 MiB besides the last. The 1 MiB of earlier policies stays, so policies of empty rules can still take about half a million parsed rules in each copy of the register, but no more.
 
-**Fixed so far.** The answers are charged: see [SEC-8](SEC-8-unread-answers-fill-memory.md).
+**Cost.** A policy with more rules is `invalid`; one that is already stored is still priced by. A copy that is over 2 MiB of changes behind is sent the whole register.
 
-**To try.** Limit the rules of a policy, and the bytes of those that are kept.
-
-**Shown by** `TestAPolicyOfVeryManyRulesIsRefused` in internal/settings/register.
+**Tests.** `TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy` and `TestStepsKeepFewLargePoliciesAlive` in internal/settings/register.

@@ -59,7 +59,7 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	if e.Clashes+e.Seed.GetClashes() > 0 {
 		f.clashed = max(f.closed, f.seeded)
 	}
-	f.register = f.register.Merge(e.Register)
+	f.register = f.register.Apply(e.Register)
 	for _, m := range e.Merged {
 		f.twinLast.note(event.Millis(m.Closed), len(m.Fresh)+len(m.Echoes), len(m.Steps))
 	}

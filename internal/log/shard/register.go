@@ -38,7 +38,7 @@ func (l *leader) petition(from actor.Addr, order *shardpb.Order) {
 	if objection := l.objection(order); objection != "" {
 		l.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: objection})
 	} else if len(l.petitions) < most && !slices.ContainsFunc(l.petitions, func(p *petition) bool { return p.order.Id == order.Id }) &&
-		register.Check(order.GetRegister(), l.Cluster) == nil {
+		register.Screen(order.GetRegister(), l.Cluster) == nil {
 		l.petitions = append(l.petitions, &petition{from: from, order: order, came: l.now()})
 	}
 }

@@ -23,6 +23,8 @@ import (
 const (
 	maxBytes = 1000
 	maxParts = 200 // numbers, names and operations. The default price takes 31.
+	// maxNesting is that of lists and the like. The time to check a type grows far faster than its depth.
+	maxNesting = 3
 )
 
 var variables = func() map[string]rule.Variable {
@@ -43,6 +45,15 @@ var environment = sync.OnceValues(func() (*cel.Env, error) {
 
 // Compile names the first mistake in a target, with its line and column. freeDrivers says whether the cluster counts them.
 func Compile(text string, freeDrivers bool) (*rule.Formula, error) {
+	return compile(text, freeDrivers, maxNesting)
+}
+
+// CompileStored also takes one that is slow to compile, since an earlier release may have stored it.
+func CompileStored(text string, freeDrivers bool) (*rule.Formula, error) {
+	return compile(text, freeDrivers, maxParts)
+}
+
+func compile(text string, freeDrivers bool, deepest int) (*rule.Formula, error) {
 	if len(text) > maxBytes {
 		return nil, fmt.Errorf("it costs too much: it may have %d bytes at most", maxBytes)
 	}
@@ -50,10 +61,15 @@ func Compile(text string, freeDrivers bool) (*rule.Formula, error) {
 	if err != nil {
 		return nil, err
 	}
-	checked, issues := env.Compile(text)
+	parsed, issues := env.Parse(text)
 	if issues.Err() != nil {
-		first := issues.Errors()[0]
-		return nil, mistake(first.Location, strings.TrimSuffix(first.Message, " (in container '')"))
+		return nil, firstOf(issues)
+	} else if nesting(ast.NavigateAST(parsed.NativeRep())) > deepest {
+		return nil, fmt.Errorf("it costs too much: lists may be nested %d deep at most", deepest)
+	}
+	checked, issues := env.Check(parsed)
+	if issues.Err() != nil {
+		return nil, firstOf(issues)
 	}
 	if !checked.OutputType().IsExactType(cel.DoubleType) {
 		return nil, fmt.Errorf("it gives %v, and must give a double, such as 2.0", checked.OutputType())
@@ -81,6 +97,22 @@ func Compile(text string, freeDrivers bool) (*rule.Formula, error) {
 }
 
 var errNotFinite = errors.New("the result is not a finite number")
+
+func firstOf(issues *cel.Issues) error {
+	first := issues.Errors()[0]
+	return mistake(first.Location, strings.TrimSuffix(first.Message, " (in container '')"))
+}
+
+// nesting bounds how deep an expression's types can be, by counting what wraps one type in another.
+func nesting(e ast.NavigableExpr) (depth int) {
+	for _, part := range e.Children() {
+		depth = max(depth, nesting(part))
+	}
+	if e.Kind() == ast.ListKind || e.Kind() == ast.MapKind || e.Kind() == ast.CallKind && e.AsCall().FunctionName() == "type" {
+		depth++
+	}
+	return depth
+}
 
 // inspect holds an expression to the bounds on its cost, and finds what it reads.
 func inspect(tree *ast.AST, freeDrivers bool) (reads rule.Set, _ error) {

@@ -79,6 +79,20 @@ func TestMistakesAreRefusedWithTheirPlace(t *testing.T) {
 	}
 }
 
+// Allocations stand in for time, which a busy machine would stretch.
+func TestATargetIsQuickToCompileOrToRefuse(t *testing.T) {
+	const depth = 100
+	for open, end := range map[string]string{"[": "]", "{1:": "}", "type(": ")"} {
+		text := "double(size(" + strings.Repeat(open, depth) + "1" + strings.Repeat(end, depth) + "))"
+		if n := testing.AllocsPerRun(1, func() { Compile(text, false) }); n > 100_000 {
+			t.Errorf("a target of %d bytes took %.0f allocations", len(text), n)
+		}
+	}
+	if _, err := Compile("[[1.0, 2.0], [3.0, 4.0]][int(riders_60) % 2][0]", false); err != nil {
+		t.Errorf("a table is refused: %v", err)
+	}
+}
+
 func BenchmarkEvaluate(b *testing.B) {
 	terms := termsOf(b, defaultPrice)
 	for b.Loop() {

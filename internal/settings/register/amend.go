@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (r *Register) Amend(request *pb.Request, at Stamp) (*Register, *pb.Reply) {
 		r = r.forgetEnded(at)
 		reply.Cap, refused = r.setCap(call.SetCap, request.By, at)
 	case *pb.Request_LiftCap:
-		reply.Cap, refused = r.liftCap(call.LiftCap.Id, request.By, at)
+		r, reply.Cap, refused = r.liftCap(call.LiftCap.Id, request.By, at)
 	case *pb.Request_PutPolicy:
 		reply.Policy, refused = r.putPolicy(call.PutPolicy, request.By, at)
 	}
@@ -43,9 +44,9 @@ func (r *Register) Amend(request *pb.Request, at Stamp) (*Register, *pb.Reply) {
 	case refused != nil:
 		return r, &pb.Reply{Reason: string(refused.Reason), Message: refused.Message}
 	case reply.Cap != nil:
-		r = r.Merge(&pb.Records{Caps: []*apiv1.Cap{reply.Cap}})
+		r = r.Apply(&pb.Records{Caps: []*apiv1.Cap{reply.Cap}})
 	case reply.Policy != nil:
-		r = r.Merge(&pb.Records{Policies: []*apiv1.Policy{reply.Policy}})
+		r = r.Apply(&pb.Records{Policies: []*apiv1.Policy{reply.Policy}})
 	}
 	return r, &reply
 }
@@ -57,14 +58,17 @@ func (r *Register) Unheard(request *pb.Request) bool {
 }
 
 func (r *Register) setCap(in *apiv1.SetCapRequest, by string, at Stamp) (*apiv1.Cap, *refusal.Error) {
+	c := &apiv1.Cap{Id: in.Id, Max: in.Max, Areas: in.Areas, Product: in.Product, UntilMs: in.UntilMs, Reason: in.Reason,
+		CommitMs: int64(at.Commit), SetBy: by, SetIn: at.Region.String()}
 	if old := r.capByID(in.Id); old != nil {
-		if old.Max != in.Max || old.UntilMs != in.UntilMs || old.Reason != in.Reason || old.Product != in.Product || !slices.Equal(old.Areas, in.Areas) {
+		if !sameTerms(old, c) {
+			old = r.capByID(alias(in.Id, c))
+		}
+		if old == nil {
 			return nil, refusal.New(refusal.Conflict, "id: another cap is called %s; leave the id out, or draw a new one", in.Id)
 		}
 		return old, nil
 	}
-	c := &apiv1.Cap{Id: in.Id, Max: in.Max, Areas: in.Areas, Product: in.Product, UntilMs: in.UntilMs, Reason: in.Reason,
-		CommitMs: int64(at.Commit), SetBy: by, SetIn: at.Region.String()}
 	switch inForce, past := r.capBytes(at.Commit); {
 	case ended(c, at.Commit):
 		return nil, refusal.New(refusal.Invalid, "until_ms: %s has passed; give a Unix time in milliseconds, or leave it out",
@@ -106,19 +110,22 @@ func (r *Register) forgetEnded(at Stamp) *Register {
 			h.Kept[c.Id] = c.CommitMs
 		}
 	}
-	return r.Merge(&pb.Records{Horizon: h})
+	return r.Apply(&pb.Records{Horizon: h})
 }
 
-func (r *Register) liftCap(id, by string, at Stamp) (*apiv1.Cap, *refusal.Error) {
-	c := r.capByID(id)
-	if c == nil {
-		return nil, refusal.New(refusal.Invalid, "id: %s knows no cap %s; one that was set across a cut can be lifted only where it was set", at.Region, id)
+// liftCap lifts every cap that was given an ID, and returns the one that was lifted last.
+func (r *Register) liftCap(id, by string, at Stamp) (*Register, *apiv1.Cap, *refusal.Error) {
+	caps := r.capsCalled(id)
+	if len(caps) == 0 {
+		return r, nil, refusal.New(refusal.Invalid, "id: %s knows no cap %s; one that was set across a cut can be lifted only where it was set", at.Region, id)
 	}
-	if c.LiftedMs == 0 {
-		c = proto.CloneOf(c)
-		c.LiftedMs, c.LiftedBy, c.LiftedIn = int64(at.Commit), by, at.Region.String()
+	for i, c := range caps {
+		if c.LiftedMs == 0 {
+			caps[i] = proto.CloneOf(c)
+			caps[i].LiftedMs, caps[i].LiftedBy, caps[i].LiftedIn = int64(at.Commit), by, at.Region.String()
+		}
 	}
-	return c, nil
+	return r.Apply(&pb.Records{Caps: caps}), slices.MaxFunc(caps, func(a, b *apiv1.Cap) int { return cmp.Compare(a.LiftedMs, b.LiftedMs) }), nil
 }
 
 func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*apiv1.Policy, *refusal.Error) {

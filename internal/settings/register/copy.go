@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/formula"
 	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
@@ -44,7 +45,7 @@ func (c *Copy) Update(u *pb.Update) bool {
 		if u.Whole {
 			next = nil
 		}
-		if next = next.Merge(u.Records); next.Digest() != u.Digest {
+		if next = next.Apply(u.Records); next.Digest() != u.Digest {
 			return false
 		}
 	}
@@ -60,6 +61,7 @@ type Reader struct {
 	copy    Copy
 
 	book    *rule.Book
+	targets targets      // of book
 	digest  uint64       // of the Register that book was made from
 	expires event.Millis // when the first of its caps runs out
 }
@@ -78,7 +80,7 @@ func (r *Reader) Update(u *pb.Update, uptime time.Duration) (err error) {
 		return nil
 	}
 	if at := r.copy.Closed; r.digest != u.Digest || at >= r.expires {
-		r.book, err = r.copy.book(at, r.cluster)
+		r.book, err = r.index(at)
 		r.digest, r.expires = u.Digest, math.MaxInt64
 		for _, c := range r.copy.Caps(at) {
 			if c.UntilMs != 0 {
@@ -88,4 +90,17 @@ func (r *Reader) Update(u *pb.Update, uptime time.Duration) (err error) {
 	}
 	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)), rule.Heard{Closed: r.copy.Closed, At: uptime})
 	return err
+}
+
+// index compiles only the targets that are new, so that a cap never waits for that.
+func (r *Reader) index(at event.Millis) (*rule.Book, error) {
+	known := r.targets
+	r.targets = targets{}
+	return r.copy.bookBy(at, r.cluster, func(text string, freeDrivers bool) (f *rule.Formula, err error) {
+		if f = known[text]; f == nil {
+			f, err = formula.CompileStored(text, freeDrivers)
+		}
+		r.targets[text] = f
+		return f, err
+	})
 }

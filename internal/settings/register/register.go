@@ -29,7 +29,8 @@ const (
 	// Policies that are no longer in force are kept up to this size, the latest first.
 	maxPastPolicyBytes = 1 << 20
 	// A copy that is more merges behind than this is sent everything.
-	maxSteps = 64
+	// So is one that is further behind than this, since steps keep alive what the Register has dropped.
+	maxSteps, maxStepBytes = 64, 2 << 20
 )
 
 // Register is never changed, nor are the messages in it. The nil Register is empty.
@@ -44,6 +45,7 @@ type Register struct {
 type step struct {
 	from  uint64 // the digest before
 	added *pb.Records
+	bytes int // of added
 }
 
 var empty Register
@@ -51,7 +53,7 @@ var empty Register
 func (r *Register) orEmpty() *Register { return cmp.Or(r, &empty) }
 
 // Of returns the Register that has those records.
-func Of(records *pb.Records) *Register { return (*Register)(nil).Merge(records) }
+func Of(records *pb.Records) *Register { return (*Register)(nil).Apply(records) }
 
 // Digest is the same for equal Registers, however they came about. It is zero for an empty one.
 func (r *Register) Digest() uint64 { return r.orEmpty().digest }
@@ -64,8 +66,17 @@ func (r *Register) Records() *pb.Records {
 	return &pb.Records{Caps: r.caps, Policies: r.policies, Horizon: r.horizon}
 }
 
-// Merge returns r itself if the records add nothing.
+// Merge takes in the twin's records. It returns r itself if they add nothing.
 func (r *Register) Merge(in *pb.Records) *Register {
+	next := r.Apply(in)
+	if namesakes := r.namesakes(in.GetCaps(), next); namesakes != nil {
+		return next.Apply(&pb.Records{Caps: namesakes})
+	}
+	return next
+}
+
+// Apply takes in the log's own records, and adds none: whoever follows a log must come to its leader's digest, whatever release each runs.
+func (r *Register) Apply(in *pb.Records) *Register {
 	if in == nil {
 		return r
 	}
@@ -76,8 +87,20 @@ func (r *Register) Merge(in *pb.Records) *Register {
 	if next.digest = next.sum(); next.digest == old.digest {
 		return r
 	}
-	next.steps = append(slices.Clone(old.steps[max(len(old.steps)+1-maxSteps, 0):]), step{old.digest, next.less(old)})
+	added := next.less(old)
+	next.steps = append(slices.Clone(latest(old.steps)), step{old.digest, added, proto.Size(added)})
 	return next
+}
+
+// latest returns the steps that are kept beside one more.
+func latest(steps []step) []step {
+	bytes := 0
+	for i, s := range slices.Backward(steps) {
+		if bytes += s.bytes; bytes > maxStepBytes || len(steps)-i == maxSteps {
+			return steps[i+1:]
+		}
+	}
+	return steps
 }
 
 // mergeCaps keeps one version of each cap: a lifted one, and of equals the earliest.

@@ -18,8 +18,10 @@ import (
 
 const (
 	maxReasonBytes = 1000
-	// maxTargets bounds the time for which compiling a policy holds up the log's leader, and each node's feed.
+	// maxTargets bounds the time for which compiling a policy holds up each node's feed.
 	maxTargets = 16
+	// maxRules bounds a policy's memory, since a rule that takes two bytes of a request takes hundreds once it is parsed.
+	maxRules = 10_000
 )
 
 // CapID writes the ID of a cap, or "" for none.
@@ -39,7 +41,18 @@ func parseCapID(text string) (uint64, error) {
 }
 
 // Check refuses a request that is wrong whatever the register holds.
-func Check(request *pb.Request, cluster *settings.Cluster) (err error) {
+func Check(request *pb.Request, cluster *settings.Cluster) error {
+	return check(request, cluster, formula.Compile)
+}
+
+// Screen is Check for the log's leader, which has no time to compile a target. The node that took the request has done that.
+func Screen(request *pb.Request, cluster *settings.Cluster) error {
+	return check(request, cluster, func(string, bool) (*rule.Formula, error) { return new(rule.Formula), nil })
+}
+
+type compiler func(text string, freeDrivers bool) (*rule.Formula, error)
+
+func check(request *pb.Request, cluster *settings.Cluster, compile compiler) (err error) {
 	switch call := request.GetCall().(type) {
 	case *pb.Request_SetCap:
 		in := call.SetCap
@@ -49,7 +62,11 @@ func Check(request *pb.Request, cluster *settings.Cluster) (err error) {
 	case *pb.Request_LiftCap:
 		_, err = parseCapID(call.LiftCap.GetId())
 	case *pb.Request_PutPolicy:
-		_, err = parseRules(call.PutPolicy.GetRules(), cluster)
+		if rules := call.PutPolicy.GetRules(); len(rules) > maxRules {
+			err = fmt.Errorf("rules: a policy may have %d, each of which may have many areas", maxRules)
+		} else {
+			_, err = parseRules(rules, cluster, compile)
+		}
 	}
 	if err == nil { // a request from the leader's own node has never been marshalled, and its entry must be
 		_, err = proto.Marshal(request)
@@ -72,12 +89,12 @@ func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) 
 	return c, err
 }
 
-func parseRules(in []*apiv1.Rule, cluster *settings.Cluster) (clauses []rule.Clause, _ error) {
+func parseRules(in []*apiv1.Rule, cluster *settings.Cluster, compile compiler) (clauses []rule.Clause, _ error) {
 	compiled := targets{}
 	for i, r := range in {
 		c, err := parseRule(r, cluster)
 		if err == nil && r.Target != nil {
-			c.Formula, err = compiled.formula(*r.Target, cluster)
+			c.Formula, err = compiled.formula(*r.Target, cluster, compile)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("rules[%d].%w", i, err)
@@ -90,13 +107,13 @@ func parseRules(in []*apiv1.Rule, cluster *settings.Cluster) (clauses []rule.Cla
 // targets holds one policy's formulas, by their text.
 type targets map[string]*rule.Formula
 
-func (t targets) formula(text string, cluster *settings.Cluster) (_ *rule.Formula, err error) {
+func (t targets) formula(text string, cluster *settings.Cluster, compile compiler) (_ *rule.Formula, err error) {
 	if t[text] != nil {
 		return t[text], nil
 	} else if len(t) == maxTargets {
 		return nil, fmt.Errorf("target: it costs too much: a policy may have %d different ones, which any number of rules may share", maxTargets)
 	}
-	if t[text], err = formula.Compile(text, cluster.PingLife != 0); err != nil {
+	if t[text], err = compile(text, cluster.PingLife != 0); err != nil {
 		return nil, fmt.Errorf("target: %w", err)
 	}
 	return t[text], nil
@@ -158,10 +175,10 @@ func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ e
 	return areas, nil
 }
 
-// book indexes the policy and the caps that are in force at a commit time.
-func (r *Register) book(at event.Millis, cluster *settings.Cluster) (*rule.Book, error) {
+// bookBy indexes the policy and the caps that are in force at a commit time.
+func (r *Register) bookBy(at event.Millis, cluster *settings.Cluster, compile compiler) (*rule.Book, error) {
 	inForce := r.Caps(at)
-	book, err := Book(r.Policy(), inForce, cluster)
+	book, err := index(r.Policy(), inForce, cluster, compile)
 	if err == nil {
 		book.Past = r.past()
 	}
@@ -185,9 +202,17 @@ func (r *Register) past() (past rule.Past) {
 }
 
 // Book indexes a policy and some caps, or names the first mistake in them.
-func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster) (_ *rule.Book, err error) {
+func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster) (*rule.Book, error) {
+	if err := Check(&pb.Request{Call: &pb.Request_PutPolicy{PutPolicy: &apiv1.PutPolicyRequest{Rules: in.Rules}}}, cluster); err != nil {
+		return nil, err
+	}
+	return index(in, inForce, cluster, formula.CompileStored)
+}
+
+// index doesn't hold a policy to the limits of Check, since an earlier release may have stored it.
+func index(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster, compile compiler) (_ *rule.Book, err error) {
 	policy := rule.Policy{Version: in.Version}
-	if policy.Clauses, err = parseRules(in.Rules, cluster); err != nil {
+	if policy.Clauses, err = parseRules(in.Rules, cluster, compile); err != nil {
 		return nil, err
 	}
 	caps := make([]rule.Cap, len(inForce))
