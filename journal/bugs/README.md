@@ -21,7 +21,7 @@ In the simulator, `showBug` takes the place of `scenario`, and is given the word
 
 When you fix a bug:
 
-1. Take out its marks, so that its tests report to `t`, and move them from `known_bugs_test.go` to their neighbours.
+1. Take out its marks, so that its tests report to `t`, and move them from `known_*_test.go` to their neighbours.
 2. Take out its line in the README.
 3. Rewrite its file here, and note the fix in the changelog.
 
