@@ -45,7 +45,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"the twin's watermark passes its caps", "log/shard/ship.go",
 		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/1000%16 == 0 { l.draft = l.draft.Merge(msg.Register) }", "cap_broken"}, "cut"},
 	{Bug{"a cap waits for the link", "settings/register/copy.go",
-		"if !r.copy.Update(u) {", "if u.GetClosed()-u.GetTwinClosed() > 1000 || !r.copy.Update(u) {", "cap_broken"}, "long_cut"},
+		"r.digest != u.Digest ||", "r.digest != u.Digest && u.Closed-u.TwinClosed <= 1000 ||", "cap_broken"}, "long_cut"},
 	{Bug{"a lifted cap still holds", "settings/register/terms.go",
 		"inForce := r.Caps(at)", "inForce := r.Caps(0)", "price_stale"}, "cut"},
 	{Bug{"a deadband is ignored", "settings/rule/target.go",

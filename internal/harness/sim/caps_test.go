@@ -90,20 +90,35 @@ func (g *region) expectCeiling(cell event.Cell, ceiling rule.Tenths, watchFor ti
 	}
 }
 
-// The holder's standby is no better off, so it keeps its lease while the actor that reads the log is short of CPU.
+// drift takes 20 s to put the clock of a cell's holder wrong, since a jump would cost it its lease.
+func (n *server) drift(by time.Duration, cell event.Cell) (mend func()) {
+	const steps = 2000
+	for range steps {
+		n.ClockError += by / steps
+		n.region.run.pass(10 * ms)
+	}
+	if n.region.holderOf(cell) != n {
+		n.region.run.fail(errors.New("the lease has moved"))
+	}
+	return func() { n.ClockError -= by }
+}
+
+// The holder's standby is down, so it keeps its lease while the actor that reads the log is short of CPU.
 func TestAHolderThatIsBehindGivesNoPriceAboveACap(t *testing.T) {
-	for _, clockError := range []time.Duration{0, -time.Hour} {
-		steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
-			r.crowd(east, cells[0], event.RideRequest)
-			holder, standby := east.find(east.plan.Ranges[0].Replicas[0]), east.find(east.plan.Ranges[0].Replicas[1])
-			holder.ClockError += clockError
-			defer func() { holder.ClockError -= clockError }()
-			r.pass(20 * time.Second)
+	for _, clockError := range []time.Duration{0, -3 * time.Second} {
+		steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+			inLog := func(name string) bool { return slices.Contains(east.plan.LogNodes(0), name) }
+			replicas := func(c event.Cell) []string { return east.plan.Ranges[east.rangeOf(c)].Replicas }
+			cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return !slices.ContainsFunc(replicas(c), inLog) })]
+			r.crowd(east, cell, event.RideRequest)
+			holder, standby := east.find(replicas(cell)[0]), east.find(replicas(cell)[1])
+			standby.Kill()
+			defer standby.start()
+			defer holder.drift(clockError, cell)()
 			holder.Stall(actor.State, 8*time.Second)
-			standby.Stall(actor.State, 8*time.Second)
 			east.acknowledge(capOrder(1))
-			east.expectCeiling(cells[0], rule.Par, 10*time.Second)
-			east.expectPrice(cells[0], rule.Par)
+			east.expectCeiling(cell, rule.Par, 10*time.Second)
+			east.expectPrice(cell, rule.Par)
 		})
 	}
 }
@@ -155,11 +170,7 @@ func TestACapIsObeyedThoughItsLogThenStops(t *testing.T) {
 func TestAHolderWhoseClockIsAheadStillGivesASurge(t *testing.T) {
 	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
 		r.crowd(east, cells[0], event.RideRequest)
-		r.pass(15 * time.Second)
-		holder := east.holderOf(cells[0])
-		holder.ClockError += time.Hour
-		defer func() { holder.ClockError -= time.Hour }()
-		r.pass(20 * time.Second)
+		defer east.holderOf(cells[0]).drift(2*time.Second, cells[0])()
 		if got, given := east.priceNow(cells[0]); !given || got.Value != 50 {
 			r.fail(fmt.Errorf("got %+v", got))
 		}
