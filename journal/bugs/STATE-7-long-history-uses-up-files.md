@@ -1,13 +1,11 @@
-# STATE-7: A long `--history` runs every node out of open files
+# STATE-7: A long `--history` ran every node out of open files
 
-**Open.** Found at 03d6772.
+**How it showed.** A node kept a file open for each checkpoint of the history: up to 18,000 a day among three nodes. The shipped unit allows 65,536. Sends then got 503, in both regions at once.
 
-**How it shows.** A node keeps a file open for each checkpoint of the history: up to 18,000 a day among three nodes. The shipped unit allows 65,536. Sends then get 503, in both regions at once.
+**Cause.** A pack stayed open for its life, and packs are merged only when they are mostly waste.
 
-**Cause.** A pack stays open for its life, and packs are merged only when they are mostly waste.
+**Fix.** Only the latest 256 packs stay open. A read of an older one opens it for itself.
 
-**Tried.** Nothing yet.
+**Cost.** An open and a close for each such read. Among three nodes with the default history there are next to none.
 
-**To try.** Open packs on demand, with a small cache.
-
-**Shown by** `TestOpenFilesDoNotGrowWithTheHistory` in internal/state/checkpoint.
+**Test.** `TestOpenFilesDoNotGrowWithTheHistory` in `internal/state/checkpoint`.

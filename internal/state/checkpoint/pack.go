@@ -26,8 +26,9 @@ type pack struct {
 	suspect bool // some of it is damaged: move the rest out
 	unused  bool // the last sweep found nothing needed in it
 
-	mu   sync.RWMutex // held to read, so that the file isn't closed meanwhile
-	file vfs.File     // nil once closed
+	mu     sync.RWMutex             // held to read, so that the file isn't closed or deleted meanwhile
+	file   vfs.File                 // nil once released
+	reopen func() (vfs.File, error) // nil once closed
 }
 
 func openPack(fs vfs.FS, path string, number uint64) (*pack, error) {
@@ -39,7 +40,7 @@ func openPack(fs vfs.FS, path string, number uint64) (*pack, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &pack{number: number, size: size, extents: extents, file: file}, nil
+	return &pack{number: number, size: size, extents: extents, file: file, reopen: func() (vfs.File, error) { return fs.Open(path) }}, nil
 }
 
 func openSized(fs vfs.FS, path string) (vfs.File, int64, error) {
@@ -54,7 +55,16 @@ func openSized(fs vfs.FS, path string) (vfs.File, int64, error) {
 	return file, info.Size(), nil
 }
 
+// close ends all reading.
 func (p *pack) close() {
+	p.release()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.reopen = nil
+}
+
+// release closes the file, which each read then opens for itself.
+func (p *pack) release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.file != nil {
@@ -67,10 +77,18 @@ func (p *pack) close() {
 func (p *pack) ReadAt(into []byte, offset int64) (int, error) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if p.file == nil {
+	switch {
+	case p.file != nil:
+		return p.file.ReadAt(into, offset)
+	case p.reopen == nil:
 		return 0, errGone
 	}
-	return p.file.ReadAt(into, offset)
+	file, err := p.reopen()
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(into, offset)
 }
 
 const blocksPerRead = ioBytes / blockBytes

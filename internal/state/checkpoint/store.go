@@ -24,6 +24,9 @@ const (
 	packSuffix    = ".pack"
 	catalogSuffix = ".catalog"
 	asideSuffix   = ".tmp"
+
+	// Only the latest packs, which are the ones that are read often, stay open. A long history has tens of thousands.
+	packsKeptOpen = 256
 )
 
 // store is a node's checkpoints on disk: pieces, named by their content and
@@ -171,10 +174,13 @@ func (s *store) remove(number uint64, suffix string) { _ = s.fs.Remove(s.path(nu
 // add makes a pack's pieces readable, in place of any older copies.
 func (s *store) add(p *pack) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.packs = append(s.packs, p)
 	for _, e := range p.extents {
 		s.pieces[e.id] = place{pack: p, extent: e}
+	}
+	s.mu.Unlock()
+	if old := len(s.packs) - 1 - packsKeptOpen; old >= 0 { // only batches and sweeps change the list
+		s.packs[old].release()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -39,7 +38,6 @@ func (f countedFile) Close() error {
 
 // Each round adds a piece that the history needs. These rounds are 5 hours of one source; --history may be 7 days.
 func TestOpenFilesDoNotGrowWithTheHistory(t *testing.T) {
-	bug := known.Bug(t, "STATE-7")
 	const rounds, mostOpen = 1200, 1000
 	disk := &openCounter{FS: vfs.NewMem()}
 	s := mustOpen(disk)
@@ -62,6 +60,6 @@ func TestOpenFilesDoNotGrowWithTheHistory(t *testing.T) {
 		}
 	}
 	if disk.open > mostOpen {
-		bug.Errorf("after %d rounds the store holds %d files open", rounds, disk.open)
+		t.Errorf("after %d rounds the store holds %d files open", rounds, disk.open)
 	}
 }
