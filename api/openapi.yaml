@@ -950,6 +950,9 @@ components:
                     description: The size of the whole checkpoint, and of what the last one added.
                 checkpoint_written_bytes:
                     type: string
+                checkpoint_lost:
+                    type: boolean
+                    description: This replica has asked the other nodes, and none has a checkpoint that the logs go on from.
                 history_bytes:
                     type: string
                     description: 'If it serves: the size of its history of prices, and the time before which that has expired, or zero.'

@@ -1,13 +1,12 @@
-# STATE-10: A range with no checkpoint left is never refilled
+# STATE-10: A range with no checkpoint left was never refilled
 
-**Open.** Found at 03d6772.
+**How it showed.** All copies of a range's checkpoint were lost after its logs had been trimmed, as when `checkpoints/` is deleted to make room. No answer was wrong, but the range was not served, and the logs couldn't be trimmed.
 
-**How it shows.** All copies of a range's checkpoint are lost after its logs were trimmed, as when `checkpoints/` is deleted to make room. No answer is wrong, but the range is not served, and the logs can't be trimmed.
+**Cause.** A replica asks the twin for a checkpoint only during a rebuild. Status asked for one only while some log was rebuilding, and `region rebuild` refuses unless it does.
 
-**Cause.** A replica asks the twin for a checkpoint only during a rebuild. Status asks for one only while some log is rebuilding, and `region rebuild` refuses unless it does.
+**Fix.** A replica says `checkpoint_lost` once the logs have refused it for a whole interval, and every node that it asked has answered with nothing of use. When all of a range's replicas say so, and every log is open, status asks for a rebuild.
+It goes by the replicas' word because only they know that a keeper's checkpoint is outdated, and because a node that is still verifying its disk looks empty from outside.
 
-**Tried.** Nothing yet.
+**Cost.** One field in `RangeCopy`, which earlier releases pass over.
 
-**To try.** Ask for a rebuild when the logs have been trimmed, every member answers, and no copy of some range runs or has a checkpoint.
-
-**Shown by** `TestStatusAsksForARebuildWhenARangeHasNoCheckpointLeft` in internal/harness/sim.
+**Test.** `TestStatusAsksForARebuildWhenARangeHasNoCheckpointLeft` and `TestStatusAsksForARebuildWhenOnlyAnOutdatedCheckpointIsLeft` in `internal/harness/sim`.

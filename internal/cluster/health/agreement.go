@@ -57,14 +57,36 @@ func (a *assessment) checkRebuild() {
 		fmt.Sprintf("begin it again with `twinsurge region rebuild %s`", a.Region))
 }
 
+// checkLostRanges finds the ranges that only the twin can give back, as their checkpoints are gone and the logs are trimmed.
+func (a *assessment) checkLostRanges() {
+	if unready, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) || s.Pairing != "paired" }); unready != nil {
+		return
+	}
+	var lost []uint32
+	for _, r := range a.status.Ranges {
+		if !runs(r) && a.everyReplica(r, func(c *apiv1.RangeCopy) bool { return c.State == "fetching" && c.CheckpointLost }) {
+			lost = append(lost, r.Range)
+		}
+	}
+	if lost != nil {
+		a.status.NeedsRebuild = true
+		a.add(unavailable, counted("range", lost)+": no node has a checkpoint that the logs go on from",
+			fmt.Sprintf("bring back a disk that has one, or refill this region from %s with `twinsurge region rebuild %s`", a.Region.Twin(), a.Region))
+	}
+}
+
 func runs(r *apiv1.RangeStatus) bool {
 	return slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" || c.State == "catching_up" })
 }
 
 // lacksCheckpoint reports whether each of a range's replicas says that it has nothing to load.
 func (a *assessment) lacksCheckpoint(r *apiv1.RangeStatus) bool {
+	return a.everyReplica(r, func(c *apiv1.RangeCopy) bool { return c.State == "fetching" })
+}
+
+func (a *assessment) everyReplica(r *apiv1.RangeStatus, says func(*apiv1.RangeCopy) bool) bool {
 	for _, node := range a.Plan.Ranges[r.Range].Replicas {
-		if !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.Node == node && c.State == "fetching" }) {
+		if !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.Node == node && says(c) }) {
 			return false
 		}
 	}

@@ -48,6 +48,7 @@ func (a *assessment) findProblems() {
 		a.checkHistories()
 		a.checkLogs()
 		a.checkRebuild()
+		a.checkLostRanges()
 		a.checkPairing()
 		a.checkAgreement()
 		a.checkWitness()

@@ -179,3 +179,45 @@ func TestALogThatOutgrowsOneDiskIsTakenUpAgain(t *testing.T) {
 		heal()
 	})
 }
+
+// The logs and the twin are sound.
+func TestStatusAsksForARebuildWhenARangeHasNoCheckpointLeft(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		calmRegions(3, 1)(s)
+		s.sendEvery, s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = 150*ms, time.Second, 0, 512
+	}, func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			r.fail(n.FS().Remove("/checkpoints"))
+			n.Kill()
+		}
+		east.forfeit()
+		for _, n := range east.nodes {
+			n.start()
+		}
+		if r.pass(time.Minute); !east.startedOver && east.unhealthy() != nil {
+			r.fail(fmt.Errorf("status asks for no rebuild, and %w", east.unhealthy()))
+		}
+	})
+}
+
+// The third node's checkpoints are still there, but the log was trimmed past them while it was down.
+func TestStatusAsksForARebuildWhenOnlyAnOutdatedCheckpointIsLeft(t *testing.T) {
+	for victim := range 3 {
+		scenario(t, 1, smallDisks, func(r *run, east, _ *region) {
+			down := east.nodes[victim]
+			down.Kill()
+			r.pass(20 * time.Second)
+			for _, n := range east.nodes {
+				if n != down {
+					r.fail(n.FS().Remove("/checkpoints"))
+					n.Kill()
+				}
+			}
+			east.forfeit()
+			for _, n := range east.nodes {
+				n.start()
+			}
+		})
+	}
+}

@@ -303,27 +303,6 @@ func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
 	})
 }
 
-// The logs and the twin are sound.
-func TestStatusAsksForARebuildWhenARangeHasNoCheckpointLeft(t *testing.T) {
-	showBug(t, "STATE-10", "asks for no rebuild", func(s *shape) {
-		calmRegions(3, 1)(s)
-		s.sendEvery, s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = 150*ms, time.Second, 0, 512
-	}, func(r *run, east, _ *region) {
-		r.pass(15 * time.Second)
-		for _, n := range east.nodes {
-			r.fail(n.FS().Remove("/checkpoints"))
-			n.Kill()
-		}
-		east.forfeit()
-		for _, n := range east.nodes {
-			n.start()
-		}
-		if r.pass(time.Minute); !east.startedOver && east.unhealthy() != nil {
-			r.fail(fmt.Errorf("status asks for no rebuild, and %w", east.unhealthy()))
-		}
-	})
-}
-
 // Both disks are sound, but a replica that has restarted can't know that of its own.
 func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
 	showBug(t, "PROM-11", "no leader", calmRegions(3, 1), func(r *run, east, _ *region) {

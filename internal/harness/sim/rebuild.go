@@ -62,6 +62,11 @@ func (g *region) attendRebuild() {
 	if slices.ContainsFunc(status.GetProblems(), func(p *apiv1.Problem) bool { return strings.Contains(p.What, "the rebuild can't end") }) {
 		r.Reached["rebuild that could not end"] = 1
 	}
+	if slices.ContainsFunc(status.GetProblems(), func(p *apiv1.Problem) bool { return strings.Contains(p.What, "no node has a checkpoint") }) {
+		if r.Reached["range without a checkpoint"] = 1; !g.forfeited && !r.shape.wildClocks {
+			r.fail(fmt.Errorf("false alarm: the %v says that it has lost a range: %v", g.id, status.Ranges))
+		}
+	}
 	if g.forfeited && g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) {
 		g.forfeit() // overrides have left nothing of that log
 		g.established, g.startedOver = false, true

@@ -28,6 +28,7 @@ type holding struct {
 	live    Live
 	hurry   bool // somebody is waiting for its next checkpoint
 	stuck   stuck
+	bereft  bool // see Report
 
 	askAt       time.Duration // when next to ask peers, if there is reason to
 	inquiry     *inquiry

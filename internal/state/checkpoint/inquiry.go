@@ -243,7 +243,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 		others := slices.DeleteFunc(q.answered, func(peer actor.Addr) bool { return peer == best.from })
 		c.startTransfer(h, best.Manifest, slices.Insert(others, 0, best.from), q.offers)
 	case h.role == Replica:
-		c.makeDo(h)
+		c.makeDo(h, len(q.pending) == 0)
 	case !best.advancing:
 		h.repairTried = false
 		h.askBy(c.env.Uptime() + 3*c.patience)
@@ -277,7 +277,7 @@ func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 }
 
 // makeDo is for a replica to which nobody offered anything of use.
-func (c *Manager) makeDo(h *holding) {
+func (c *Manager) makeDo(h *holding, allAnswered bool) {
 	now := c.env.Uptime()
 	h.repairTried = false
 	h.askBy(now + c.patience/2)
@@ -289,6 +289,7 @@ func (c *Manager) makeDo(h *holding) {
 		h.stuck.zeroTried = true
 		c.load(h, c.empty(h.id))
 	case now-h.stuck.since > c.cfg.Interval:
+		h.bereft = allAnswered && h.stuck.rebuiltFrom == 0
 		// The refusals may have come from log replicas that have since been replaced.
 		h.stuck = stuck{since: now, rebuiltFrom: h.stuck.rebuiltFrom}
 	}

@@ -219,7 +219,7 @@ func (c *Manager) replan(view *plan.View) {
 		}
 		h := c.hold(event.Range(r))
 		if h.role != role {
-			h.role, h.askAt, h.inquiry = role, 0, nil
+			h.role, h.askAt, h.inquiry, h.bereft = role, 0, nil, false
 		}
 		if h.source.Node != "" && !slices.Contains(placed.Replicas, h.source.Node) {
 			h.source, h.askAt = actor.Addr{}, 0
@@ -306,7 +306,7 @@ func (c *Manager) unload(h *holding) {
 
 func (c *Manager) loaded(m Loaded) {
 	if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
-		h.live, h.hurry = m.Live, !h.sound()
+		h.live, h.hurry, h.bereft = m.Live, !h.sound(), false
 		if h.sound() {
 			h.stuck = stuck{}
 		}
@@ -321,6 +321,7 @@ func (c *Manager) lost(m Lost) {
 	c.assess()
 	h.attempt, h.live, h.askAt = 0, nil, 0
 	h.stuck.since, h.stuck.rebuiltFrom = c.env.Uptime(), m.RebuiltFrom
+	h.bereft = h.bereft && m.RebuiltFrom == 0
 	if h.sound() { // it was loaded from there, and nothing on the disk explains the failure
 		h.stuck.addDeadEnd(h.saved.At)
 	}
@@ -332,11 +333,11 @@ func (c *Manager) lost(m Lost) {
 func (c *Manager) report() {
 	var changed []Report
 	for _, h := range c.holdings {
-		report := Report{Range: h.id, Role: h.role}
+		report := Report{Range: h.id, Role: h.role, Bereft: h.bereft}
 		if c.verified && h.sound() {
 			report.Saved = h.saved
 		}
-		if report.Role == h.reported.Role && report.Saved == h.reported.Saved {
+		if report.Role == h.reported.Role && report.Saved == h.reported.Saved && report.Bereft == h.reported.Bereft {
 			continue
 		}
 		if h.sound() {

@@ -78,4 +78,6 @@ type Report struct {
 	SavedAt    event.Millis
 	Bytes      int64 // known before Saved is, while the checkpoint is being verified
 	AddedBytes int64 // what Saved has that the one before it hadn't
+	// Bereft says that this replica has asked the other nodes, and none has a checkpoint that the logs go on from.
+	Bereft bool
 }

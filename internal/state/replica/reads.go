@@ -164,7 +164,7 @@ func (h *Host) Status() (copies []*apiv1.RangeCopy) {
 
 func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 	out := &apiv1.RangeCopy{Range: uint32(report.Range), Node: h.node, CheckpointMs: int64(report.SavedAt),
-		CheckpointBytes: uint64(report.Bytes), CheckpointWrittenBytes: uint64(report.AddedBytes)}
+		CheckpointBytes: uint64(report.Bytes), CheckpointWrittenBytes: uint64(report.AddedBytes), CheckpointLost: report.Bereft}
 	var loaded, level bool
 	if r := h.slots[report.Range].Load(); r != nil {
 		r.mu.Lock()
