@@ -1,13 +1,12 @@
 # PRICE-14: The regions' price histories differ after `region abandon`
 
-**Open.** Found at 03d6772.
-
-**How it shows.** An override loses entries with prices but no events, which had not crossed the link, while the range's replicas survive. Their history keeps those publications, and the twin never gets them. Status asks for no rebuild. The difference ends when they expire.
+**How it showed.** An override loses entries with prices but no events, which had not crossed the link, while the range's replicas survive. Their history keeps those publications, and the twin never gets them. Status asks for no rebuild. The difference ends when they expire.
 
 **Cause.** A loss of prices is noticed only if the twin has them, and the digests don't cover the history.
 
-**Tried.** Nothing yet.
+**Fix.** At the first step after an override, each replica tells the log the commit time of its last one before. If the log has no such entry, it records a loss of prices. Status then asks for a rebuild, and [the history is read from the twin](PROM-5-history-skips-a-hole.md) meanwhile, so both regions give the same.
+That needs no change to the digests, which would have had to agree on expiry and on which steps fall before a mark.
 
-**To try.** Put each range's count of steps in the digest, so that status reports it. A rebuild would then drop those publications.
+**Cost.** A new message, from cluster version 3 on, which is repeated for 30 s. The publications in question are in no log, and the rebuild drops them, as `region abandon` allows. A replica that stops after its next checkpoint, and before any leader has heard it, tells nobody.
 
-**Shown by** `TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo` in internal/harness/sim.
+**Test.** `TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo` in internal/harness/sim.

@@ -148,7 +148,7 @@ func (a *assessment) checkPrices() {
 	for _, r := range []event.Region{a.Region, a.Region.Twin()} {
 		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return slices.Contains(s.LackingPrices, r.String()) }); shards != nil {
 			a.status.NeedsRebuild = a.status.NeedsRebuild || r == a.Region
-			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds; their counts agree", named, r, r.Twin()), adviseRebuild(r))
+			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds, or has some that its log lost; their counts agree", named, r, r.Twin()), adviseRebuild(r))
 		}
 	}
 }

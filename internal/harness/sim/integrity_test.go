@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
@@ -170,4 +171,51 @@ func TestARangeThatCountedLostEventsDoesNotShowThemTwice(t *testing.T) {
 	if refused == 0 {
 		t.Error("no range had read what its log lost")
 	}
+}
+
+// The word is true: two of the log's three nodes are gone for good, with some prices that the third never had.
+// The range's replicas are on other nodes, and have those prices. No event is lost.
+func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
+	scenario(t, 3, calmRegions(7, 32), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		west, logNodes := east.twin(), east.plan.LogNodes(0)
+		inLog := func(name string) bool { return slices.Contains(logNodes, name) }
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+			return !slices.ContainsFunc(east.plan.Ranges[c.Range(r.shape.cluster.Ranges)].Replicas, inLog)
+		})]
+		r.clients.closing = true
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(2 * time.Second)
+		heal, stale := cutRegions(east, 0), east.find(logNodes[2])
+		stale.Kill()
+		r.pass(10 * time.Second)
+		east.forfeit()
+		for _, name := range logNodes[:2] {
+			east.find(name).Kill()
+			east.find(name).gone = true
+		}
+		stale.start()
+		heal()
+		east.outages--
+		defer func() { east.outages++ }()
+		r.await(east.leaderless)
+		r.pass(60 * time.Second)
+		r.await(r.unhealthy)
+		listed := func(g *region) (values []rule.Tenths) {
+			for _, n := range g.present() {
+				if v, _, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges)); err == nil {
+					records, _ := v.Between(cell, 1, r.Now()-20_000, 1000)
+					for _, p := range records {
+						values = append(values, p.Value)
+					}
+					break
+				}
+			}
+			return values
+		}
+		if a, b := listed(east), listed(west); !slices.Equal(a, b) && !east.status().NeedsRebuild {
+			r.fail(fmt.Errorf("the histories differ, and status asks for no rebuild: the east has %v, and the west %v", a, b))
+		}
+	})
 }

@@ -39,6 +39,13 @@ func (l *leader) recordIntegrity(p *proposal) {
 	}
 }
 
+// checkKept notes the loss of a step that a range has in its history. The twin may never have had it, and so can't show that.
+func (l *leader) checkKept(commit event.Millis) {
+	if l.open() && int64(commit) < l.ledger.pairing.GetOverriddenAt() && l.history.lacks(commit) {
+		l.forgot = max(l.forgot, shardpb.Loss_LOSS_PRICES)
+	}
+}
+
 // twinIsThere reports whether the twin could be given the zones. A new leader goes by what the last one found.
 func (l *leader) twinIsThere(found bool) bool {
 	if l.heardAt == 0 {

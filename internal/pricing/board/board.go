@@ -90,6 +90,9 @@ func (b *Board) Claims() int { return b.claims }
 // Term returns the range's term in a region's last step.
 func (b *Board) Term(r event.Region) uint64 { return b.last[r].term }
 
+// Commit returns the commit time of a region's last step.
+func (b *Board) Commit(r event.Region) event.Millis { return b.last[r].commit }
+
 // Has reports whether a region's steps have been applied up to a commit time.
 func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <= b.last[r].commit }
 

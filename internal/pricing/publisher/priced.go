@@ -29,6 +29,7 @@ type priced struct {
 	lateAt time.Duration
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
 	checkedAt event.Millis
+	kept      kept
 	holding
 }
 
@@ -99,6 +100,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 		r.logger.Error("passing over a step in the log", "range", step.Range, "commit_ms", step.CommitMs, "error", err)
 		return
 	}
+	r.noteOverride(parsed)
 	r.Board.Apply(parsed)
 	r.history.Add(step, parsed)
 	if parsed.Region == r.region {

@@ -137,6 +137,7 @@ func (p *Publisher) tick() {
 	for id := range event.Range(p.Cluster.Ranges) {
 		p.with(id, func(r *priced, locked replica.Locked) {
 			tenure := p.follow(id, r, locked)
+			p.reportKept(id, &r.kept)
 			if !locked.Retired() {
 				candidacy[id] = lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
 			}

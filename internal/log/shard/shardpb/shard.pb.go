@@ -84,7 +84,8 @@ func (Phase) EnumDescriptor() ([]byte, []int) {
 type Loss int32
 
 const (
-	Loss_LOSS_NONE   Loss = 0
+	Loss_LOSS_NONE Loss = 0
+	// The twin has them, or one of this region's ranges does.
 	Loss_LOSS_PRICES Loss = 1
 	Loss_LOSS_EVENTS Loss = 2
 )

@@ -1041,6 +1041,51 @@ func (x *Committed) GetSteps() []*Step {
 	return nil
 }
 
+// Kept tells a shard's leader of a range's last step from before an override, which the log may have lost.
+type Kept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitMs      int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Kept) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
 var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
 
 const file_twinsurge_lease_lease_proto_rawDesc = "" +
@@ -1127,7 +1172,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\x12\x19\n" +
 	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"8\n" +
 	"\tCommitted\x12+\n" +
-	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps*8\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"#\n" +
+	"\x04Kept\x12\x1b\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs*8\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_EXEMPT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1147,7 +1194,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),         // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),   // 1: twinsurge.lease.Renewal
@@ -1162,6 +1209,7 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Step)(nil),      // 10: twinsurge.lease.Step
 	(*Proposal)(nil),  // 11: twinsurge.lease.Proposal
 	(*Committed)(nil), // 12: twinsurge.lease.Committed
+	(*Kept)(nil),      // 13: twinsurge.lease.Kept
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -1203,7 +1251,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
