@@ -6,7 +6,7 @@
 
 **Fix.** A position is now a watermark only as far as the log's `feed.Integrity` allows, which comes with every answer to a pull.
 
-- The first entry after an override records how far the log is intact, and that it is unconfirmed unless the twin has answered. So there is no moment between the override and the twin's word in which the hole is vouched for.
+- The first entry after an override records how far the log is intact, and that it is unconfirmed until the twin has answered. Only a leader that has committed since hearing the question counts, as a deposed one may be as far behind as the hole. So there is no moment between the override and the twin's word in which the hole is vouched for.
   The bound is what the twin was known to have merged, and not the last entry that survived, which after a second override may be of another history than the twin's.
 - A range holds its watermarks at that bound while the log is unconfirmed, or lacks events. The gateway then asks the twin, and gives the better reading.
   The twin's watermark is held too: the twin acknowledges a resend of a lost event as a duplicate, and ships nothing. The first version of the fix missed that, and three seeds in 400 found it.

@@ -11,9 +11,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// An override may leave a hole in a log, and only the twin can tell whether it did. So the first
-// entry after one says that the log is unconfirmed, unless the twin has already answered, and the
-// ranges give no watermark past the hole until an entry says that there is none.
+// An override may leave a hole in a log, and only the twin can tell whether it did. So the first entry after one
+// says that the log is unconfirmed, and the ranges give no watermark past the hole until an entry says that there is none.
 
 // integrityVersion is the cluster version from which a Pairing says where a hole may be.
 const integrityVersion = 3
@@ -26,7 +25,7 @@ func (l *leader) recordIntegrity(p *proposal) {
 	was, is := l.tip.pairing, cmp.Or(p.Pairing, l.tip.pairing)
 	overridden := is.OverriddenAt != was.OverriddenAt
 	// A receipt counts only once any loss that it shows is committed. A twin that was adopted has nothing to show.
-	unconfirmed := (overridden || is.Unconfirmed) && l.receiptAt == 0 && is.TwinIncarnation == was.TwinIncarnation
+	unconfirmed := (overridden || is.Unconfirmed) && !l.confirmed && is.TwinIncarnation == was.TwinIncarnation
 	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded) && l.twinIsThere(is.Abstains)
 	if !overridden && unconfirmed == is.Unconfirmed && abstains == is.Abstains {
 		return
