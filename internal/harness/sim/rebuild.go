@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/operator"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var (
@@ -90,7 +91,7 @@ func (g *region) attendClocks() {
 	if g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
 		return
 	}
-	if twin.aheadBy() > 0 || !twin.established || r.storm.takingOver {
+	if twin.closed()-r.Now() > timing.Ahead || !twin.established || r.storm.takingOver {
 		r.outOfTime, r.Reached["no sound twin for a region that ran ahead"] = true, 1
 	} else if twin.leader() != nil {
 		r.strike(fault{"wipe after wrong clocks", loseRegion}, g, time.Second)

@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -170,6 +171,9 @@ func (r *run) settle() {
 }
 
 func (r *run) converge() {
+	if r.shape.wildClocks {
+		r.pass(timing.Stuck) // until then a log may not know that it has run ahead
+	}
 	if r.settle(); r.outOfTime {
 		return
 	}
