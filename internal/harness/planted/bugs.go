@@ -33,7 +33,7 @@ var Bugs = []Bug{
 	{"a majority of pledges is enough", "log/quorum/election.go",
 		"g.excuse(c)", "c.electors = c.electors[:1]; g.excuse(c)", "lost:"},
 	{"trimming what the twin needs", "log/shard/space.go",
-		", s.ledger.twinSaw)\n\tfor len(s.marks)", ")\n\tfor len(s.marks)", "stuck:"},
+		", s.ledger.confirmed())\n\tfor len(s.marks)", ")\n\tfor len(s.marks)", "stuck:"},
 	{"a backlog that waits for room is called merged", "log/shard/merge.go",
 		"if !live && !l.backlog.allows() {", "if !live && !l.backlog.allows() { p.TwinClosed = l.queue[0].Closed", "lost:"},
 	{"identities forgotten during a cut", "log/shard/ledger.go",

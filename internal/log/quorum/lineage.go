@@ -31,6 +31,9 @@ func (g *Group) Overrides() (count, era uint64) {
 	return l.Overrides, l.Term / eraTerms
 }
 
+// Era changes at each unanimous election.
+func (g *Group) Era() uint64 { return g.log.State().Term / eraTerms }
+
 // mayHaveLostSoleCopy reports whether an override may have left one voter to commit
 // by itself, beyond the candidate's log. Its disk may have gone back since, and no
 // election could tell, so this one counts as a further override.

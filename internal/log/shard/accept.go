@@ -251,10 +251,12 @@ func (l *leader) clashedBy(p *proposal) event.Millis {
 // twinMayLack reports whether this region accepted a span before its latest override. An earlier override
 // may have gone on from a replica that lacked it, and then the twin has merged past it without it.
 // So the ack of a resend doesn't rest on that record: the events are shipped again, and the twin drops those that it has.
+// So they are while the twin's position is in doubt, since its watermark must cover the ack.
 func (l *leader) twinMayLack(r dedupe.Record) bool {
 	since := event.Millis(l.tip.pairing.GetOverriddenAt())
 	if l.newlyOverridden() {
 		since = l.tip.closed + 1
 	}
-	return r.Region == l.ledger.region && r.Stamp < since
+	after, until := l.doubt()
+	return r.Region == l.ledger.region && (r.Stamp < since || after < r.Stamp && r.Stamp < until)
 }

@@ -56,6 +56,9 @@ func (l *leader) recordFindings(p *proposal) {
 	if theirs.OverriddenAt > ours.TwinOverriddenAt {
 		change().TwinOverriddenAt = theirs.OverriddenAt
 	}
+	if theirs.RepeatsUntil > ours.TwinRepeatsUntil {
+		change().TwinRepeatsUntil = theirs.RepeatsUntil
+	}
 	// A further override may have lost our own record of it.
 	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot > ours.TwinForgot || theirs.TwinForgot > ours.Forgot) {
 		next := change()

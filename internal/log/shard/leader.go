@@ -259,6 +259,10 @@ func (l *leader) commit() {
 	l.decideSupport(p, now)
 	l.recordFindings(p)
 	l.recordIntegrity(p)
+	if err := l.settleDoubt(p); err != nil {
+		l.group.Stop(err)
+		return
+	}
 	l.fence.acceptSteps(p, l.draining())
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {

@@ -153,7 +153,9 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if e.Closed != 0 {
 		l.history.add(c.Index, &l.frontier, e)
 	}
-	l.dedupe.Forget(l.horizon())
+	if !l.awaitsRepeats() {
+		l.dedupe.Forget(l.horizon())
+	}
 	return notify, l.dedupe.Load(e.Seed.GetRecords())
 }
 

@@ -24,6 +24,7 @@ type inbox struct {
 	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
+	receivedEra uint64 // the twin's, when it shipped that
 	last        latest // of what is received
 
 	pace    event.Millis

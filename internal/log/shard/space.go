@@ -59,7 +59,7 @@ func (s *Shard) trim() {
 		}
 		s.marks = append(s.marks, mark{s.group.Mark(), s.ledger.snapshot()})
 	}
-	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.twinSaw)
+	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.confirmed())
 	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
 		s.marks = s.marks[1:]
 	}

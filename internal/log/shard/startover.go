@@ -33,7 +33,7 @@ type drain struct {
 func (l *leader) draining() bool { return l.env.Uptime() < l.drainUntil }
 
 func (l *leader) drained() bool {
-	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom &&
+	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom && !l.inDoubt(l.ledger.pairing) &&
 		l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
 		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
 }

@@ -543,9 +543,20 @@ type Pairing struct {
 	// The twin has yet to say whether it holds entries that the latest override lost.
 	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region leaves pricing to its twin, which has events that this log has lost, and is heard.
-	Abstains      bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Abstains bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	// The rest is from cluster version 3; see shard/doubt.go.
+	// The era of the latest unanimous election. Only at one of those can a log's history change.
+	Era uint64 `protobuf:"varint,30,opt,name=era,proto3" json:"era,omitempty"`
+	// Unless zero, the twin may have passed over entries after doubt_after. doubt_since is the first commit time of that doubt.
+	DoubtAfter int64 `protobuf:"varint,31,opt,name=doubt_after,json=doubtAfter,proto3" json:"doubt_after,omitempty"`
+	DoubtSince int64 `protobuf:"varint,32,opt,name=doubt_since,json=doubtSince,proto3" json:"doubt_since,omitempty"`
+	// The twin's position when the last doubt was settled.
+	SettledAt int64 `protobuf:"varint,33,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
+	// The last entry in which events were logged again for that; and the twin's, as last heard.
+	RepeatsUntil     int64 `protobuf:"varint,34,opt,name=repeats_until,json=repeatsUntil,proto3" json:"repeats_until,omitempty"`
+	TwinRepeatsUntil int64 `protobuf:"varint,35,opt,name=twin_repeats_until,json=twinRepeatsUntil,proto3" json:"twin_repeats_until,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -681,6 +692,48 @@ func (x *Pairing) GetAbstains() bool {
 		return x.Abstains
 	}
 	return false
+}
+
+func (x *Pairing) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Pairing) GetDoubtAfter() int64 {
+	if x != nil {
+		return x.DoubtAfter
+	}
+	return 0
+}
+
+func (x *Pairing) GetDoubtSince() int64 {
+	if x != nil {
+		return x.DoubtSince
+	}
+	return 0
+}
+
+func (x *Pairing) GetSettledAt() int64 {
+	if x != nil {
+		return x.SettledAt
+	}
+	return 0
+}
+
+func (x *Pairing) GetRepeatsUntil() int64 {
+	if x != nil {
+		return x.RepeatsUntil
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinRepeatsUntil() int64 {
+	if x != nil {
+		return x.TwinRepeatsUntil
+	}
+	return 0
 }
 
 // Greeting heads every message between twins. It tells of no entry that is not committed.
@@ -1855,7 +1908,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xdc\x04\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa2\x06\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1874,7 +1927,16 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0eintact_through\x18\x14 \x01(\x03R\rintactThrough\x12.\n" +
 	"\x13twin_intact_through\x18\x17 \x01(\x03R\x11twinIntactThrough\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12\x1a\n" +
-	"\babstains\x18\x16 \x01(\bR\babstains\"\xc2\x03\n" +
+	"\babstains\x18\x16 \x01(\bR\babstains\x12\x10\n" +
+	"\x03era\x18\x1e \x01(\x04R\x03era\x12\x1f\n" +
+	"\vdoubt_after\x18\x1f \x01(\x03R\n" +
+	"doubtAfter\x12\x1f\n" +
+	"\vdoubt_since\x18  \x01(\x03R\n" +
+	"doubtSince\x12\x1d\n" +
+	"\n" +
+	"settled_at\x18! \x01(\x03R\tsettledAt\x12#\n" +
+	"\rrepeats_until\x18\" \x01(\x03R\frepeatsUntil\x12,\n" +
+	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\"\xc2\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +

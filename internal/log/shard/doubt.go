@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+)
+
+// The twin asks for what is past its position. That is all that it lacks only if it got there along this
+// log, and at a unanimous election the log may have become another. So after one, nothing is shipped until
+// the twin has said where it stands. Unless that is at an entry from before the election, the events that
+// it had not confirmed, up to there, are logged again as Reshipped, and it drops those that it has.
+// The same happens if it is ever found at a commit time that is no entry of this log.
+//
+// Meanwhile the log is not trimmed past them, and doesn't count as drained. Neither region
+// forgets an identity until they have crossed, so they are judged as they would have been in time.
+
+// twinPosition returns the furthest that the twin is known to have come.
+func (l *leader) twinPosition() event.Millis { return max(l.twinHas, l.tip.twinSaw) }
+
+func (l *leader) inDoubt(p *shardpb.Pairing) bool {
+	if p.GetPhase() != shardpb.Phase_PHASE_OPEN || p.Era == 0 && !l.view.Allows(3) {
+		return false
+	}
+	at := l.twinPosition()
+	return p.Era != l.group.Era() || p.DoubtAfter != 0 || int64(at) > p.SettledAt && l.history.lacks(at)
+}
+
+// doubt returns the commit times between which the twin may have passed over entries from before the election.
+func (l *leader) doubt() (after, since event.Millis) {
+	switch p := l.tip.pairing; {
+	case p.DoubtAfter != 0:
+		return event.Millis(p.DoubtAfter), event.Millis(p.DoubtSince)
+	case l.inDoubt(p):
+		return max(l.tip.twinSaw, 1), l.tip.closed + 1
+	}
+	return 0, 0
+}
+
+// settleDoubt records a doubt in an entry, and once the twin has answered, works it off.
+func (l *leader) settleDoubt(p *proposal) (err error) {
+	ours := l.tip.pairing
+	if !l.inDoubt(ours) {
+		return nil
+	}
+	next := proto.CloneOf(cmp.Or(p.Pairing, ours))
+	after, since := l.doubt()
+	switch at := l.twinPosition(); {
+	case next.TwinIncarnation != ours.TwinIncarnation: // a twin that is rebuilt gets all that the ranges have counted
+		after = 0
+	case !l.twinHasSaid:
+	case at < since && !l.history.lacks(at) && l.forgot == 0 && next.RepeatsUntil < int64(since):
+		after = 0
+	default:
+		after, err = l.logAgain(p, after, max(at, since))
+		next.RepeatsUntil = p.Closed
+	}
+	if next.Era, next.DoubtAfter, next.DoubtSince = l.group.Era(), int64(after), int64(since); after == 0 {
+		next.SettledAt = int64(l.twinPosition())
+	}
+	if !proto.Equal(next, ours) {
+		p.Pairing = next
+	}
+	return err
+}
+
+// logAgain adds to p some of the events between after and the twin's position, as far as both regions
+// would remember them at the commit time asOf. It returns how far it got, or zero if that is all.
+func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, error) {
+	after = max(after, l.history.Extent().Trimmed)
+	oldest, until := asOf-millis(l.Cluster.MaxAge)-2*ageSlack, l.ledger.dedupe.Work()+l.StepWork
+	for bytes, lines := 0, 0; bytes < maxAcceptedPerEntry && lines < maxShipmentLines && l.ledger.dedupe.Work() < until; lines++ {
+		next, ok := l.history.Next(after)
+		if !ok {
+			break // the rest is not committed yet
+		} else if next.Closed > l.twinPosition() {
+			return 0, nil
+		}
+		e, err := l.history.entry(next.Closed)
+		if err != nil {
+			return after, err
+		}
+		_ = eachSpan(ownSpans(e), func(s *event.Span) error {
+			l.logSpanAgain(p, s, oldest)
+			return nil
+		})
+		after, bytes = next.Closed, bytes+weighAll(ownSpans(e))+proto.Size(e)
+	}
+	return after, nil
+}
+
+// logSpanAgain leaves out what the twin is known to have or will be sent anyway, and what is so old that it may have forgotten having it.
+func (l *leader) logSpanAgain(p *proposal, s *event.Span, oldest event.Millis) {
+	key := dedupe.KeyOf(s.Source, s.FirstSeq)
+	passedOver := func(r dedupe.Record) bool { return r.Region == l.ledger.region && r.Stamp <= l.twinPosition() }
+	events, _ := event.DecodeBlock(nil, s.Block)
+	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), passedOver), l.clashedBy(p))
+	for i, e := range events {
+		if e.Time < oldest {
+			verdicts[i] = dedupe.Duplicate
+		}
+	}
+	for from, to := range dedupe.Runs(verdicts) {
+		if verdicts[from] != dedupe.Duplicate {
+			part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
+			p.Reshipped = appendSpan(p.Reshipped, part)
+			l.ledger.add(key, part, l.ledger.region, event.Millis(p.Closed))
+		}
+	}
+}
+
+// awaitsRepeats reports whether events that either region logs again have yet to cross.
+func (f *frontier) awaitsRepeats() bool {
+	return f.pairing.GetDoubtAfter() != 0 || int64(f.twinClosed) < f.pairing.GetTwinRepeatsUntil()
+}
+
+// confirmed is the commit time up to which the twin is sure to have this log.
+func (f *frontier) confirmed() event.Millis {
+	if after := event.Millis(f.pairing.GetDoubtAfter()); after != 0 {
+		return min(after, f.twinSaw)
+	}
+	return f.twinSaw
+}

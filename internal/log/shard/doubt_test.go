@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// wantInWest checks the region from which the east would be rebuilt.
+func (w *twins) wantInWest(n int) {
+	w.t.Helper()
+	w.Run(10 * time.Second)
+	w.settle()
+	counts := w.recount(west, 0)
+	for actor := range uint64(n) {
+		if c := counts[actor]; c.east+c.west-c.both != 1 {
+			w.t.Fatalf("event %d was acknowledged and is in the east's log, but the west counts it as %+v", actor, c)
+		}
+	}
+}
+
+func shortMemory(w *twins) { w.cluster.MaxAge = 2 * time.Minute }
+
+// The replica that goes on has a clock 45 s slow, and can't ask the twin how far it has merged.
+// It takes a resend of what it had lost too, which must not count twice, however long the cut.
+func TestEventsTakenAfterAnOverrideInACutReachTheTwin(t *testing.T) {
+	for _, cut := range []time.Duration{time.Second, 5 * time.Minute} {
+		w := newTwins(t, 1, shortMemory)
+		a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+		w.kill(c)
+		w.send(east, []event.Span{span("s", 0, 5)})
+		w.Run(time.Minute)
+		w.cut = true
+		w.kill(a)
+		w.kill(b)
+		w.Skew = -45 * time.Second
+		w.goOnAlone(c)
+		w.send(east, []event.Span{span("s", 0, 10)})
+		w.Skew = 0
+		w.Run(cut)
+		w.cut = false
+		w.wantInWest(10)
+	}
+}
+
+// giveUpAndLose has the east give up events 0 to 9 with an override, and then lose the one disk that knew of it.
+func (w *twins) giveUpAndLose(meanwhile func()) {
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	w.kill(c)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.kill(a)
+	w.kill(b)
+	w.cut = false
+	w.goOnAlone(c)
+	meanwhile()
+	w.kill(c)
+	c.disk = vfs.NewMem()
+}
+
+func (w *twins) startAll(region event.Region) {
+	for _, n := range w.nodes[region] {
+		w.start(n)
+	}
+}
+
+// Simulator seed 63611.
+func TestAResendReachesTheTwinAfterAnOlderHistoryReturns(t *testing.T) {
+	w := newTwins(t, 1)
+	w.giveUpAndLose(w.settle)
+	w.startAll(east)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.wantInWest(10)
+}
+
+// The sender had its ack, and so has no reason to resend. It may have sent some of them to the twin as well.
+func TestWhatAnOlderHistoryHoldsReachesTheTwinWithoutAResend(t *testing.T) {
+	for _, outage := range []time.Duration{0, 5 * time.Minute} {
+		w := newTwins(t, 1, shortMemory)
+		w.giveUpAndLose(func() {
+			w.send(east, []event.Span{span("s", 0, 3)})
+			w.send(west, []event.Span{span("s", 2, 6)})
+			w.settle()
+		})
+		w.Run(outage)
+		w.startAll(east)
+		w.wantInWest(10)
+	}
+}
+
+// The twin is still at an entry of the older history when that returns, and then all that the other one sent arrives.
+func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
+	w := newTwins(t, 1)
+	var late []func()
+	holdBack := false
+	w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+		s, ships := msg.(*shardpb.Shipment)
+		if !ships || s.Probe || from.Region != east {
+			return w.cut && from.Region != to.Region
+		}
+		if from.Node == "c" && !holdBack {
+			late = append(late, func() { w.leader(west).Receive(from, msg) })
+			return true
+		}
+		return w.cut || holdBack
+	}
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(5 * time.Second)
+	w.cut = true
+	w.Run(time.Second)
+	w.kill(c)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.kill(a)
+	w.kill(b)
+	w.cut, late = false, nil
+	w.goOnAlone(c)
+	w.kill(c)
+	c.disk, holdBack = vfs.NewMem(), true
+	w.startAll(east)
+	w.Run(5 * time.Second)
+	before := w.leader(west).received
+	for _, deliver := range late {
+		deliver()
+	}
+	if w.leader(west).received < before+3000 {
+		t.Fatal("the late shipments did not move the twin")
+	}
+	w.Lose = nil
+	w.wantInWest(10)
+}
+
+func TestARegionThatRestartsLogsNothingAgain(t *testing.T) {
+	w := newTwins(t, 1)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.merged(west, time.Minute)
+	for _, n := range w.nodes[east] {
+		w.swap(n, n.disk)
+	}
+	if w.wantInWest(10); w.leader(east).ledger.pairing.RepeatsUntil != 0 {
+		t.Fatal("the twin's position was not believed")
+	}
+}
