@@ -120,6 +120,12 @@ func (f *Fair[B]) Modest(c Client) bool {
 	return used < f.most*3/4
 }
 
+// Outbid reports whether c, with all that it waits for, would have had clearly less than another client with its own.
+func (f *Fair[B]) Outbid(c Client, by *Share[B], size func(B) int) bool {
+	s := f.shares[c]
+	return by != nil && s != nil && s.used+int64(size(s.Backlog)) < (by.used+int64(size(by.Backlog)))*3/4
+}
+
 // byUse implements heap.Interface.
 type byUse[B any] []*Share[B]
 

@@ -24,6 +24,7 @@ const floodMemory = 5 * time.Second
 type waiting struct {
 	clients  admission.Fair[requests]
 	bytes    int
+	longest  *share // the longest backlog, as of the last request to come; nil if that is gone
 	flooders map[admission.Client]time.Duration // with the uptime of their last refusal
 }
 
@@ -40,8 +41,12 @@ func (w *waiting) empty() bool { return w.clients.Next() == nil }
 func (w *waiting) shared() bool { return w.clients.CountBeside(theTwin) > 1 }
 
 func (w *waiting) push(request *Append) {
-	own, size := &w.clients.Wait(request.Client).Backlog, request.size()
+	s, size := w.clients.Wait(request.Client), request.size()
+	own := &s.Backlog
 	own.list, own.bytes, w.bytes = append(own.list, request), own.bytes+size, w.bytes+size
+	if w.longest == nil || own.bytes > w.longest.Backlog.bytes {
+		w.longest = s
+	}
 }
 
 // putBack makes a request its client's oldest again.
@@ -63,7 +68,9 @@ func (w *waiting) removed(from *share, request *Append) {
 	size := request.size()
 	from.Backlog.bytes, w.bytes = from.Backlog.bytes-size, w.bytes-size
 	if len(from.Backlog.list) == 0 {
-		w.clients.Done(from)
+		if w.clients.Done(from); w.longest == from {
+			w.longest = nil
+		}
 	}
 }
 
@@ -77,7 +84,12 @@ func (i *intake) modest(c admission.Client) bool {
 	if _, floods := w.flooders[c]; floods {
 		return false
 	}
-	return w.clients.Modest(c) || len(w.flooders) > 0 && w.clients.Part(c)*i.throttle.load() < i.throttle.peak/float64(len(w.flooders)+1)
+	return w.clients.Modest(c) || w.outbid(c) || len(w.flooders) > 0 && w.clients.Part(c)*i.throttle.load() < i.throttle.peak/float64(len(w.flooders)+1)
+}
+
+// outbid is for the start of a flood, when the flooder has had about as much as a steady sender, and only its queue tells them apart.
+func (w *waiting) outbid(c admission.Client) bool {
+	return w.clients.Outbid(c, w.longest, func(r requests) int { return r.bytes })
 }
 
 // allows reports whether the throttle would let a client's events in now.
