@@ -24,7 +24,7 @@ const floodMemory = 5 * time.Second
 type waiting struct {
 	clients  admission.Fair[requests]
 	bytes    int
-	longest  *share // the longest backlog, as of the last request to come; nil if that is gone
+	longest  *share                             // the longest backlog, as of the last request to come; nil if that is gone
 	flooders map[admission.Client]time.Duration // with the uptime of their last refusal
 }
 
