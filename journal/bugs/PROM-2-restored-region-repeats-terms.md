@@ -1,13 +1,12 @@
-# PROM-2: A restored region repeats its terms, so one later disk corrupts it
+# PROM-2: a restored region repeated its terms, so one later disk corrupted it
 
-**Open.** Found at 03d6772.
+**How it showed.** Both regions were restored as the guide says. Later one node started on its disk from between the backup and the restore. It was taken as a voter, and reads counted more than was ever sent.
 
-**How it shows.** Both regions are restored as the guide says. Later one node starts on its disk from between the backup and the restore. It is taken as a voter. Reads count more than was ever sent, and are not partial. In one run it came to lead a log, and status blamed the sound region.
+**Cause.** The restart after the backup and the restore held the same unanimous election, and so got the same term. Two histories had the same terms and indexes.
 
-**Cause.** The restart after the backup and the restore hold the same unanimous election, and so get the same term. Two histories then have the same terms and indexes, and their logs and checkpoints seem to match.
+**Fix.** Every unanimous election takes its era from the time of day, as an override's did. A replica that finds a leader of a later era with other entries where it has applied its own sets its log aside, and starts again from nothing.
 
-**Tried.** One more restart after the restore gives the log another term, and the test then no longer shows the bug. But it runs for 37 s in place of 0.04, so a new term alone may leave the replicas busy with each other. That was not looked into.
+**Cost.** The two histories are told apart only if the clocks at the two elections differ, and have not been far ahead at an earlier one. If a region is put on a backup by mistake, and its real disks are brought back one at a time, each sets its log aside: bring them back together.
+That node's checkpoints are not checked against the log. They are dropped once the log is trimmed past them, about a minute after the restore; before that, only the comparison of the regions would find one.
 
-**To try.** Give each unanimous election a term that can't recur, and refuse a checkpoint whose position is not in the log's own history.
-
-**Shown by** `TestADiskFromBeforeARestoreIsNotTakenForTheLog` in internal/log/shard. On real processes, the scenario `stray_disk_after_restore` of test/promises.
+**Test.** `TestADiskFromBeforeARestoreIsNotTakenForTheLog` in internal/log/shard.

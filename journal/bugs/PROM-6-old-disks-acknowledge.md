@@ -6,8 +6,9 @@
 
 **Cause.** Orders for caps and the policy don't look at the log's pairing. A rebuild of a refused log needs empty disks, and ships nothing first.
 
-**Tried.** Nothing yet.
+**Fixed in part.** A log that its twin has refused now takes no caps, liftings or policies: `TestARegionThatItsTwinRefusesAcknowledgesNoCap`.
+Until it hears the twin it can't know, and to refuse everything then would stop every region that restarts in a cut.
 
-**To try.** A log that its twin has refused should take no caps, liftings or policies. The rebuild should ship what such logs took since they started.
+**To try.** The rebuild should ship what such logs took since they started. The twin would have to take `Reshipped` spans from an incarnation that it has replaced.
 
-**Shown by** `TestARegionThatItsTwinRefusesAcknowledgesNoCap` in internal/harness/sim. On real processes, the scenario `old_disks_after_rebuild` of test/promises.
+**Shown by** `TestACapThatDisksFromBeforeARebuildAcknowledgedIsKept` in internal/harness/sim. On real processes, the scenario `old_disks_after_rebuild` of test/promises.

@@ -1,13 +1,13 @@
-# PROM-7: A region on an old snapshot gives out its old epochs again
+# PROM-7: a region on an old snapshot gave out its old epochs again
 
-**Open.** Found at 03d6772.
+**How it showed.** All of a region's nodes started on a backup, with the twin alive and the link up. Reads went back, and one `(epoch, version)` had two values, until the region was rebuilt.
 
-**How it shows.** All of a region's nodes start on a backup, with the twin alive and the link up. Reads go back, and one `(epoch, version)` has two values, until the region is rebuilt.
+**Cause.** The region published once it had heard from its twin, though that same exchange showed that it had lost entries.
 
-**Cause.** The region publishes once it has heard from its twin, though that same exchange shows that it has lost entries. Its terms recur, as in PROM-2.
+**Fix.** It publishes only once the twin has said where it stands. If that is no entry of this log, and no override explains it, the leases' terms rise as after an override.
+If the twin holds events or prices that the log has lost, the region stays muted until it is rebuilt, as status asks.
 
-**Tried.** Since [OVER-1](OVER-1-known-loss-served-whole.md), a region that the twin shows to have lost events gives no price while it hears the twin. That leaves one that has lost only prices, or is cut off again.
+**Cost.** That region's zones have no prices until the rebuild, a move of the zones, or `region resume`. Two more fields in `Pairing`, from cluster version 3.
+A witness can let the region publish before the twin is heard, and then the old epochs show until it is.
 
-**To try.** Stay muted, or take a term above the twin's, when the twin holds entries that this log lacks.
-
-**Shown by** `TestARegionOnAnOldSnapshotGivesNoOldEpoch` in internal/harness/sim. On real processes, the scenario `backup_beside_twin` of test/promises.
+**Test.** `TestARegionOnAnOldSnapshotGivesNoOldEpoch` in internal/harness/sim.

@@ -157,35 +157,9 @@ func (g *region) copyDisks() (putBack func()) {
 	}
 }
 
-// The twin is alive, and has every publication that the region has forgotten.
-func TestARegionOnAnOldSnapshotGivesNoOldEpoch(t *testing.T) {
-	untrimmed := func(s *shape) { calmRegions(3, 1)(s); s.tuning.TrimSlack = time.Hour }
-	showBug(t, "PROM-7", "its old epoch|went back|two owners|two values", untrimmed, func(r *run, east, _ *region) {
-		cells, release := east.holdStill()
-		defer release()
-		r.clients.closing = true // a region that has lost events gives no price at all
-		r.crowd(east, cells[0], event.RideRequest)
-		r.pass(time.Second) // the price is still climbing
-		putBack := east.copyDisks()
-		r.pass(15 * time.Second)
-		last := east.awaitPrice(cells[0])
-		putBack()
-		east.spared = true
-		defer func() { east.spared = false }()
-		for range 1500 {
-			r.pass(10 * ms)
-			for _, n := range east.nodes {
-				if got, err := n.Prices.Multiplier(cells[0]); err == nil && (got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version) {
-					r.fail(fmt.Errorf("%s is back at its old epoch: (%#x, %d) after (%#x, %d)", n.Name, got.Epoch, got.Version, last.Epoch, last.Version))
-				}
-			}
-		}
-	})
-}
-
-// Only empty disks and a rebuild can follow, and they would drop the cap.
-func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
-	showBug(t, "PROM-6", "acknowledged a cap", calmRegions(3, 1), func(r *run, _, west *region) {
+// In a cut they can't know that they are refused.
+func TestACapThatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
+	showBug(t, "PROM-6", "acknowledged a cap", calmRegions(3, 1), func(r *run, east, west *region) {
 		putBack := west.copyDisks()
 		r.await(r.unhealthy)
 		loseRegion(west, 0)()
@@ -196,15 +170,17 @@ func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
 			return nil
 		})
 		r.prices.Unordered, west.spared = true, true
+		heal := cutRegions(east, 0)
 		putBack()
 		r.pass(15 * time.Second)
 		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
-		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) {
-			if err == nil {
-				r.fail(fmt.Errorf("the west acknowledged a cap, and its log is %s", west.status().Shards[0].Pairing))
-			}
-		})
+		acknowledged := false
+		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) { acknowledged = err == nil })
 		r.pass(2 * orderTimeout)
+		heal()
+		if r.pass(15 * time.Second); acknowledged && east.status().Shards[0].CapsInForce == 0 {
+			r.fail(errors.New("the west acknowledged a cap that the east, from which it must be rebuilt, will never have"))
+		}
 		west.spared = false
 	})
 }

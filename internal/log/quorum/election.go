@@ -28,7 +28,7 @@ const (
 	leaderlessAfter = timing.Failover / 2
 	surveyEvery     = 150 * time.Millisecond // to twice this
 
-	// A unanimous election opens an era: the next multiple of this many terms.
+	// A unanimous election opens an era: a later multiple of this many terms.
 	// The electors may have forgotten terms that an entry somewhere still bears.
 	eraTerms = 1 << 24
 	// No replica gets to this term; one that was told of it could not count on.
@@ -230,9 +230,11 @@ func (g *Group) tally() {
 		return
 	}
 	c.unbacked = g.mayHaveLostSoleCopy(c)
-	if c.term = (term/eraTerms + 1) * eraTerms; c.forks() {
-		c.term = forkEra(term/eraTerms, append(c.clocks, g.env.Now())) * eraTerms
+	least := term/eraTerms + 1
+	if c.forks() {
+		least = term/eraTerms + overrideEras
 	}
+	c.term = newEra(least, append(c.clocks, g.env.Now())) * eraTerms
 	g.pledge(c.term, nobody)
 	g.nextSurvey += timing.Failover
 	g.tallyAfterSync(c)

@@ -16,13 +16,13 @@ import (
 // overrideEras clears any era that the missing replicas saw and the electors didn't.
 const overrideEras = 256
 
-// forkEra returns the era in which to start a lineage. Nothing that the electors
-// remember need tell them of an earlier one, so only the time of day can put it
-// first: in hundredths of a second, by the middle one of their clocks.
-func forkEra(last uint64, clocks []event.Millis) uint64 {
+// newEra returns the era of a unanimous election. Nothing that the electors remember need
+// tell them of an earlier one, as after a restore from a backup. So only the time of day can
+// keep it apart and put it first: in hundredths of a second, by the middle one of their clocks.
+func newEra(least uint64, clocks []event.Millis) uint64 {
 	const lastEra = 1 << 39
 	slices.Sort(clocks)
-	return max(last+overrideEras, uint64(min(max(clocks[(len(clocks)-1)/2]/10, 0), lastEra)))
+	return max(least, uint64(min(max(clocks[(len(clocks)-1)/2]/10, 0), lastEra)))
 }
 
 // Overrides returns how many this log knows of, and the era in which its lineage began.

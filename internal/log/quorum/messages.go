@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -36,6 +37,10 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	m := new(raftpb.Message)
 	if wire.Unmarshal(data, m) != nil || m.GetTo() != g.id || !g.plausible(m) {
+		return
+	}
+	if g.contradictedBy(m) {
+		g.giveWay(wal.State{Term: m.GetTerm(), Lineage: g.log.State().Lineage})
 		return
 	}
 	now := g.env.Uptime()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
@@ -112,7 +114,20 @@ func (g *Group) inForce(theirs rival) bool {
 	return theirs.leads != 0 || holders > g.size()/2
 }
 
-// giveWay starts this replica again from nothing, in another lineage.
+// contradictedBy reports whether a leader of a later era has other entries where this replica has applied its own.
+// Every disk had then gone back when it was elected, as in a restore. Raft would take the two logs for the same.
+func (g *Group) contradictedBy(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || m.GetTerm()/eraTerms <= g.log.Last().Term/eraTerms || m.GetTerm() < g.log.State().Term {
+		return false
+	}
+	differs := func(index, term uint64) bool {
+		ours, held := g.log.Header(index)
+		return index <= g.applied && (held && term != ours.Term || !held && term > g.log.Base().Term)
+	}
+	return differs(m.GetIndex(), m.GetLogTerm()) || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })
+}
+
+// giveWay starts this replica again from nothing, in another history.
 func (g *Group) giveWay(state wal.State) {
 	if g.log.Last() != (wal.ID{}) {
 		keep := g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED && !g.diskLow

@@ -57,6 +57,9 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 	case at < since && !l.history.lacks(at) && l.forgot == 0 && next.RepeatsUntil < int64(since):
 		after = 0
 	default:
+		if max(next.RepeatsUntil, next.OverriddenAt) < int64(since) {
+			next.Relapses, next.RelapseEra = next.Relapses+1, l.group.Era()
+		}
 		after, err = l.logAgain(p, after, max(at, since))
 		next.RepeatsUntil = p.Closed
 	}
@@ -112,6 +115,19 @@ func (l *leader) logSpanAgain(p *proposal, s *event.Span, oldest event.Millis) {
 			l.ledger.add(key, part, l.ledger.region, event.Millis(p.Closed))
 		}
 	}
+}
+
+// wentBack reports whether the twin holds events or prices that this log has lost, though no operator gave them up. Its prices would go on from old ones.
+func (l *leader) wentBack() bool {
+	return max(l.forgot, l.tip.pairing.Forgot) != shardpb.Loss_LOSS_NONE && l.tip.pairing.OverriddenAt == 0 && !l.newlyOverridden()
+}
+
+// breaks returns how often the log is known to have lost entries, as of p, and the era of the last time.
+// Those may have given out leases, so a relapse raises the terms as an override does.
+func (l *leader) breaks(p *proposal) (count, era uint64) {
+	count, era = l.group.Overrides()
+	pairing := cmp.Or(p.Pairing, l.tip.pairing)
+	return count + pairing.GetRelapses(), max(era, pairing.GetRelapseEra())
 }
 
 // awaitsRepeats reports whether events that either region logs again have yet to cross.

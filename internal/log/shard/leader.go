@@ -269,7 +269,7 @@ func (l *leader) commit() {
 		l.change().Expiries = expired
 	}
 	if p.Ownership, l.ownership = l.ownership, nil; p.Ownership != nil {
-		p.Ownership.Overrides, p.Ownership.OverrideEra = l.group.Overrides()
+		p.Ownership.Overrides, p.Ownership.OverrideEra = l.breaks(p)
 		l.fence.apply(p, now)
 	}
 	l.propose(p)

@@ -46,6 +46,10 @@ func (l *leader) objection(msg *shardpb.Order) string {
 		return "this region is not paired with the other yet; see 'twinsurge status'"
 	}
 	switch msg.What.(type) {
+	case *shardpb.Order_Register:
+		if l.discord == disowned {
+			return "the other region knows a later life of this one; ask there, and see 'twinsurge status'"
+		}
 	case *shardpb.Order_HandOver:
 		if !l.linked() && l.env.Uptime()-l.heardAt > 3*timing.LinkSilence && l.heardAt > 0 {
 			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"

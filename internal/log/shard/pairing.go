@@ -89,7 +89,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	l.twinRegister = g.RegisterDigest
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {
-		l.answered = l.answered || g.Echo == l.nonce
+		l.answered = l.answered || g.Echo == l.nonce && l.twinHasSaid // or a relapse might not be known yet
 		l.support.TwinAnswered(g.Answer)
 	}
 	if !same && g.Zones != nil {
@@ -108,7 +108,7 @@ func (l *leader) learnZones(p *proposal) {
 	if l.learned != nil {
 		l.change().Learned, l.learned = l.learned, nil
 	}
-	p.Pricing, p.echo = p.Pricing || l.answered, l.theirNonce
+	p.Pricing, p.echo = p.Pricing || l.answered && !l.wentBack(), l.theirNonce
 }
 
 func (l *leader) opening() string {

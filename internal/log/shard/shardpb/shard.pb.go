@@ -555,8 +555,11 @@ type Pairing struct {
 	// The last entry in which events were logged again for that; and the twin's, as last heard.
 	RepeatsUntil     int64 `protobuf:"varint,34,opt,name=repeats_until,json=repeatsUntil,proto3" json:"repeats_until,omitempty"`
 	TwinRepeatsUntil int64 `protobuf:"varint,35,opt,name=twin_repeats_until,json=twinRepeatsUntil,proto3" json:"twin_repeats_until,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How often the twin has shown that this log went back with no override, and the era of the last time.
+	Relapses      uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
+	RelapseEra    uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -732,6 +735,20 @@ func (x *Pairing) GetRepeatsUntil() int64 {
 func (x *Pairing) GetTwinRepeatsUntil() int64 {
 	if x != nil {
 		return x.TwinRepeatsUntil
+	}
+	return 0
+}
+
+func (x *Pairing) GetRelapses() uint64 {
+	if x != nil {
+		return x.Relapses
+	}
+	return 0
+}
+
+func (x *Pairing) GetRelapseEra() uint64 {
+	if x != nil {
+		return x.RelapseEra
 	}
 	return 0
 }
@@ -1908,7 +1925,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa2\x06\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xdf\x06\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1936,7 +1953,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"settled_at\x18! \x01(\x03R\tsettledAt\x12#\n" +
 	"\rrepeats_until\x18\" \x01(\x03R\frepeatsUntil\x12,\n" +
-	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\"\xc2\x03\n" +
+	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12\x1a\n" +
+	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
+	"\vrelapse_era\x18% \x01(\x04R\n" +
+	"relapseEra\"\xc2\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
