@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func kill(g *region, _ time.Duration) func() {
@@ -201,6 +202,40 @@ func wipeDisk(g *region, _ time.Duration) func() {
 	}
 	n.restore(diskCopy{})
 	return n.hold()
+}
+
+// bootWithoutVolumes starts a whole region on empty disks, where it founds new logs, and then gives the nodes their own back.
+// Copies of the wrong ones may turn up later, as any old disk may. Its twin must have data, or the two would be a new cluster.
+func bootWithoutVolumes(g *region, d time.Duration) func() {
+	r, nodes := g.run, g.present()
+	if !g.established || !g.twin().established || g.twin().forfeited || g.forfeited || g.bad != nil || r.storm.takingOver {
+		return nil
+	}
+	r.storm.takingOver, g.unattended = true, true
+	g.outages++
+	var own []diskCopy
+	for _, n := range nodes {
+		n.Kill()
+		own = append(own, diskCopy{n.Disk.Copy(), n.view})
+		n.restore(diskCopy{view: n.view})
+		n.start()
+	}
+	r.pass(d)
+	// Two replicas that are still empty would back a third's log, as after the loss of two disks at once.
+	founded := !slices.ContainsFunc(nodes, func(n *server) bool {
+		return !n.Running() || slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Role == "joining" })
+	})
+	for _, i := range r.Rand.Perm(len(nodes)) {
+		nodes[i].restore(own[i])
+		if nodes[i].start(); founded {
+			r.Reached["a real disk among wrong ones"]++
+			r.pass(r.Between(0, 2*time.Second))
+		}
+	}
+	r.pass(timing.Failover) // for status to forget them
+	r.storm.takingOver, g.unattended = false, false
+	g.outages--
+	return done
 }
 
 // hardCase takes C down while A and B go on. Then those die, and only C and an

@@ -25,6 +25,9 @@ const (
 // attend does what status asks of an operator, and no more.
 func (r *run) attend() {
 	for _, g := range r.regions {
+		if g.unattended {
+			continue
+		}
 		var lost bool
 		var missing []string
 		for _, s := range g.shards() {

@@ -36,6 +36,7 @@ type region struct {
 	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold
 	forfeited   bool                            // an operator has given up some of its acknowledged data
 	spared      bool                            // the operator doesn't rebuild it for that yet
+	unattended  bool                            // nor does anything else that status asks
 	startedOver bool                            // at some time
 	unsureUntil time.Duration                   // an order to start over may still arrive
 	diskBudget

@@ -41,6 +41,7 @@ var faults = []fault{
 	{"old disk behind a dead majority", hardCase},
 	{"empty disk", wipeDisk},
 	{"flipped bit", flipBit},
+	{"boot without volumes", bootWithoutVolumes},
 
 	{"add a node", addNode},
 	{"remove a node", removeNode},
