@@ -5,8 +5,9 @@
 **Cause.** The restart after the backup and the restore held the same unanimous election, and so got the same term. Two histories had the same terms and indexes.
 
 **Fix.** Every unanimous election takes its era from the time of day, as an override's did. A replica that finds a leader of a later era with other entries where it has applied its own sets its log aside, and starts again from nothing.
+A log that is not known to have lost entries refuses a checkpoint whose position it has gone by without an entry there.
 
 **Cost.** The two histories are told apart only if the clocks at the two elections differ, and have not been far ahead at an earlier one. If a region is put on a backup by mistake, and its real disks are brought back one at a time, each sets its log aside: bring them back together.
-That node's checkpoints are not checked against the log. They are dropped once the log is trimmed past them, about a minute after the restore; before that, only the comparison of the regions would find one.
+After an override, and until the rebuild, such a checkpoint is loaded, and vouches for nothing.
 
-**Test.** `TestADiskFromBeforeARestoreIsNotTakenForTheLog` in internal/log/shard.
+**Test.** `TestADiskFromBeforeARestoreIsNotTakenForTheLog` in internal/log/shard, and `TestACheckpointFromBeforeARestoreIsNotLoaded` in the simulator.

@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // The twin is alive, and has every publication that the region has forgotten.
@@ -63,5 +64,32 @@ func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
 		})
 		r.pass(2 * orderTimeout)
 		west.spared = false
+	})
+}
+
+// The disk's checkpoints are from after the backup, and the restored log has not been trimmed past them.
+func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		calmRegions(3, 1)(s)
+		s.tuning.TrimSlack, s.checkpointEvery, s.sendEvery = time.Minute, time.Second, 24*time.Hour
+	}, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		defer cutRegions(east, 0)() // so that the twin knows nothing of what is given up
+		r.prices.Unordered = true
+		putBack := east.copyDisks()
+		r.crowd(east, cells[0], event.TripCompleted)
+		r.pass(5 * time.Second)
+		stray := east.find(east.plan.Ranges[0].Replicas[0])
+		later := diskCopy{stray.Disk.Copy(), stray.view}
+		putBack()
+		r.pass(10 * time.Second)
+		stray.restore(later)
+		stray.start()
+		r.pass(15 * time.Second)
+		var got replica.Reading
+		if err := stray.State.Read(cells[0], r.Now().Second(), &got); err != nil || got.Shards.Totals().ByKind[event.TripCompleted] > 0 {
+			r.fail(fmt.Errorf("no log holds those events, and %s gives %v, %v", stray.Name, got.Shards.Totals(), err))
+		}
 	})
 }

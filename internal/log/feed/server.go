@@ -49,9 +49,12 @@ type Extent struct {
 	// Incarnation, up to that Closed, are positions in this log too.
 	Borrowed   Position
 	Rebuilding bool
-	Leader     string             // if known
-	Register   *register.Register // as of Head
-	Integrity  Integrity          // likewise
+	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
+	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
+	Whole     bool
+	Leader    string             // if known
+	Register  *register.Register // as of Head
+	Integrity Integrity          // likewise
 }
 
 func (e *Extent) continues(p Position) bool {
@@ -228,7 +231,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 		for _, r := range cursor.Ranges {
 			switch {
 			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
-			case !extent.continues(at):
+			case !extent.continues(at) || astray && extent.Whole:
 				answer.stranded = append(answer.stranded, r)
 			case at.Incarnation != s.incarnation:
 				readers = append(readers, reader{Position{Closed: at.Closed}, Part{Range: event.Range(r)}})

@@ -83,6 +83,7 @@ func (h *History) moveHead(at *frontier) {
 	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
+	h.extent.Whole = p.GetEra() != 0 && p.OverriddenAt == 0 && p.RepeatsUntil == 0
 	if p.GetShadowFrom() != 0 {
 		h.extent.Borrowed = feed.Position{Incarnation: p.TwinIncarnation, Closed: event.Millis(p.ShadowTo)}
 	}
