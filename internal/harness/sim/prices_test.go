@@ -122,7 +122,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
 		var last board.Publication
 		handovers, surged := 0, 0
-		for tick := range 20_000 {
+		for tick := range 22_000 { // the first swap moves nothing if the standby won the first lease
 			if r.pass(5 * ms); r.Chance(0.01) { // they are about to leave the longest window
 				r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
 			}
