@@ -1,5 +1,7 @@
 # LOG-4: an older history returned behind the twin's position
 
+**Open.** Fixed but for events that are past the age limit: see below.
+
 **How it showed.** Simulator seed 63611, and on real processes. Two nodes with events that had not crossed were abandoned. The survivor's disk was then replaced by an empty one, and the two went on as they had been.
 Their events were in the log, and a resend of them was acknowledged. The twin never got them, so the rebuild dropped them.
 
@@ -16,7 +18,7 @@ Those are events that the override had given up, unless the survivor's clock was
 
 **Cost.** Six fields in `Pairing`, from cluster version 3; below that the bug remains. After a region restarts, shipping begins one commit later, and a resend of what the twin has yet to confirm is logged once more until the twin is heard.
 
-**Tests.** `internal/log/shard/doubt_test.go`.
+**Tests.** `internal/log/shard/doubt_test.go`. `TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge` shows what is left.
 
 The first sketch failed `TestAFloodIsRefusedAndAnotherSenderIsNot` only by drawing other random delays: at 03d6772 that test failed for 7 of 16 seeds. As a flood began, a steady sender waited two beats, and two beats is the test's limit.
 A flooder is now told by its queue too, and the wait is about 60 ms.

@@ -13,4 +13,7 @@ Otherwise the two ignore each other, and status names both sides. A log that nev
 Every message between replicas has two more fields. An older program passes over them and sends none, so during an upgrade an abandoned replica waits until its leader is upgraded.
 A replica that has moved away keeps any `*.astray` files until they are deleted by hand.
 
-**Tests.** `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.
+**Beyond it.** Two cases look like something else to every node. If just two of three start empty, they back the third's log, as after the loss of two disks at once; what only they held is set aside when their volumes return.
+If a region starts empty while its twin is empty too, the two are a new cluster, and serve as one.
+
+**Tests.** The simulator's fault "boot without volumes", and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.

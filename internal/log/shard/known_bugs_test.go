@@ -40,3 +40,15 @@ func TestAClientIsChargedForItsEventsInTheCheckpoints(t *testing.T) {
 		bug.Errorf("one client has filled %d of the %d bytes that there is room for", taken, room)
 	}
 }
+
+// The survivor goes on for longer than the age limit, so the twin can't tell whether it has had these events by a resend.
+func TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge(t *testing.T) {
+	bug := known.Bug(t, "LOG-4")
+	w := newTwins(t, 1, shortMemory)
+	w.giveUpAndLose(func() { w.Run(5 * time.Minute) })
+	w.startAll(east)
+	w.wantInWest(0)
+	if len(w.recount(west, 0)) == 0 {
+		bug.Errorf("the east counts events that the west is never sent, and a rebuild would drop them")
+	}
+}
