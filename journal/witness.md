@@ -47,8 +47,8 @@ No safety check could see that. The order to rebuild now exempts the survivor, a
 
 ## Left as it is
 
-- An operator's takeover that the witness never hears of can be undone in the returning region's eyes by the witness's old news. The witness can't tell that from two regions that died together,
-  in which case it must let one resume. Closing that would mean that no region ever resumes alone on its word. The guide says to restart it, and so does `region takeover` when the survivor can't reach it.
+- An operator's takeover that the witness never hears of can be undone in the returning region's eyes, if the survivor fell silent while bound. The witness can't tell that from two regions that died together,
+  in which case it must let one resume. Closing that would mean that no region ever resumes alone on its word. The guide says to restart it, and so does `region takeover` when the survivor can't reach it. [The other cases are closed](bugs/AUD-3-takeover-unheard-by-witness.md).
 - Zones go to their homes, not to where they were. Restoring the table would have a second takeover, within the hold-down of the first, give one region everything for good.
 - A scenario wanted every cell priced at every instant of a cut, and failed at 11 s in one seed. The same gap of 100 ms was there with no witness and no fault: a lease moving to its planned holder after the start. The scenarios now begin after that.
 - The exemption usually comes before a fence could, and so hides some races from the simulator. Those have tests of their own in `internal/ownership/witness`.

@@ -41,6 +41,7 @@ var sound = []check{
 	{"witness", "MOVES=3 STANCES=0 LEADERS=0 RESTARTS=0"},
 	{"witness", "MOVES=1 STANCES=0 LEADERS=1 RESTARTS=1 SPARE=1"},
 	{"witness", "MOVES=1 STANCES=2 LEADERS=0 RESTARTS=1"},
+	{"witness", "MOVES=1 STANCES=1 LEADERS=0 RESTARTS=0 DEATHS=1"},
 }
 
 var soundAtDepth = []check{
@@ -118,6 +119,8 @@ var broken = []check{
 	{"witness", "BLIND_FENCE MOVES=1 STANCES=1 LEADERS=0 RESTARTS=1"},
 	{"witness", "UNCONFIRMED MOVES=1 STANCES=1 LEADERS=0 RESTARTS=1"},
 	{"witness", "OLD_STANCE MOVES=1 STANCES=1 LEADERS=0 RESTARTS=1"},
+	{"witness", "OLD_NEWS MOVES=1 STANCES=1 LEADERS=0 RESTARTS=0 DEATHS=1"},
+	{"witness", "SEEMS_DEAD MOVES=1 STANCES=1 LEADERS=0 RESTARTS=0 DEATHS=1"},
 }
 
 func TestDesignsHold(t *testing.T) {

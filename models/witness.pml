@@ -25,6 +25,9 @@
  *   BLIND_FENCE    or fences one without having heard that one
  *   UNCONFIRMED    a region counts itself exempt as soon as it asks to be
  *   OLD_STANCE     an old message ends an exemption
+ *   OLD_NEWS       the witness supports a region that was dead on a record from before its return
+ *   SEEMS_DEAD     an operator has a region take over that the others last heard to be bound.
+ *                  The code has no safeguard against this one: see journal/bugs/AUD-3-takeover-unheard-by-witness.md
  */
 
 #ifndef MOVES
@@ -39,12 +42,16 @@
 #ifndef RESTARTS
 #define RESTARTS 1	/* of the witness */
 #endif
+#ifndef DEATHS
+#define DEATHS 0	/* of the west, during which an operator may have the east take over */
+#endif
 #ifndef SPARE
 #define SPARE 0		/* 1 lets two of the witness's answers be on their way to the west */
 #endif
 
 #define EAST 1		/* a region is the parity of its terms */
 #define WEST 0
+#define FIRST (DEATHS + 1)	/* the zone's first term, which is the west's if that is to die once */
 #define max(a, b) (a > b -> a : b)
 #define min(a, b) (a < b -> a : b)
 
@@ -64,7 +71,8 @@
 #define LATEST 2
 
 typedef Region {
-	byte term = 1, stance, twinStance;
+	byte term = FIRST, stance, twinStance;
+	bit dead, muted;	/* it is muted from its death until it gets support */
 	bit exempt;	/* a supporter has confirmed an odd stance */
 	byte lease;	/* a timer: the last range lease under a term of its own */
 	byte leaseTerm;
@@ -78,8 +86,9 @@ Region region[2];
 
 /* What the witness knows of a region. */
 typedef Record {
-	byte term = 1, stance;
-	bit promised = 1, settled = 1
+	byte term = FIRST, stance;
+	bit promised = 1, settled = 1;
+	bit outdated	/* it is from before the twin's last return */
 }
 Record record[2];
 
@@ -91,7 +100,7 @@ typedef Answer {
 }
 Answer fromTwin[2], fromWitness[2 + SPARE];
 
-byte moves, stances, leaders, restarts;
+byte moves, stances, leaders, restarts, deaths;
 byte lastTerm;
 hidden byte i, j;
 
@@ -125,7 +134,7 @@ inline outdate(r, to) {
 /* A region grants the longest lease that it may, as soon as it may. */
 inline grant(r) {
 	if
-	:: (region[r].exempt || region[r].support) && region[r].term % 2 == r ->
+	:: !region[r].muted && (region[r].exempt || region[r].support) && region[r].term % 2 == r ->
 		assert(region[r].term >= lastTerm);
 #ifdef LONG_LEASE
 		region[r].lease = 2;
@@ -144,7 +153,7 @@ inline use(a) {
 #ifdef FROM_ANSWER
 	a.timer = HELD;
 #endif
-	here.support = max(here.support, a.timer);
+	here.muted = 0; here.support = max(here.support, a.timer);
 	here.exempt = here.exempt || !bound(here.stance) && a.stance == here.stance
 }
 
@@ -169,6 +178,17 @@ inline use(a) {
 #define known other.settled
 #endif
 
+#ifdef OLD_NEWS
+#define vouches true
+#else
+#define vouches (!here.muted || !other.outdated || !other.promised && bound(max(other.stance, here.twinStance)))
+#endif
+#ifdef SEEMS_DEAD
+#define seemsAlive true
+#else
+#define seemsAlive !bound(max(record[EAST].stance, region[WEST].twinStance))
+#endif
+
 #define asker record[side]
 #define other record[1 - side]
 
@@ -183,15 +203,15 @@ inline witnessHears(told, echoed) {
 
 inline askWitness(a, fence) {
 	witnessHears(here.stance, here.echo);
-	asker.term = here.term;
+	asker.term = here.term; asker.outdated = 0;
 	drop(a); a.sent = 1;
 	if
-	:: other.settled ->
+	:: other.settled && vouches ->
 		a.supports = 1; a.timer = HELD; a.stance = asker.stance;
 		a.term = other.term - (other.term % 2 == side)	/* a handover must travel behind its last price */
 	:: else
 	fi;
-	a.fences = fence && known && silent && bound(other.stance);
+	a.fences = fence && known && vouches && silent && bound(other.stance);
 	if
 	:: a.fences ->
 #ifndef NO_WITHHOLD
@@ -225,9 +245,9 @@ inline hearWitness(a) {
 
 #define reply fromTwin[side]
 
-active [2] proctype leader() {
+active [2] proctype leader() provided (!here.dead) {
 	do
-	:: d_step { twinHears(here.stance); reply.sent = 1; reply.timer = HELD; reply.term = twin.term; reply.stance = twin.twinStance }
+	:: d_step { !twin.dead -> twinHears(here.stance); reply.sent = 1; reply.timer = HELD; reply.term = twin.term; reply.stance = twin.twinStance }
 #ifdef DEPOSED
 	:: d_step { twin.deposed -> reply.sent = 1; reply.timer = HELD; reply.term = twin.deposed; reply.stance = 0 }
 #endif
@@ -239,7 +259,7 @@ active [2] proctype leader() {
 	:: d_step { side == WEST -> askWitness(fromWitness[2], false) }
 	:: d_step { side == WEST && fromWitness[2].sent -> hearWitness(fromWitness[2]) }
 #endif
-	:: d_step { here.stance -> twinHears(here.stance - 1) }	/* an old ask, or a deposed leader's */
+	:: d_step { here.stance && !twin.dead -> twinHears(here.stance - 1) }	/* an old ask, or a deposed leader's */
 	:: d_step { here.stance -> witnessHears(here.stance - 1, NONE) }
 	:: d_step { stances < STANCES && side == EAST ->
 		stances++; here.stance++;
@@ -270,7 +290,7 @@ active proctype witness() {
 	:: d_step { restarts < RESTARTS ->
 		restarts++;
 		for (j : 0 .. 1) {
-			record[j].term = 1; record[j].stance = 0; record[j].promised = 0;
+			record[j].term = FIRST; record[j].stance = 0; record[j].promised = 0;
 #ifdef BLIND_SUPPORT
 			record[j].settled = 1;
 #else
@@ -281,6 +301,25 @@ active proctype witness() {
 		skip }
 	od
 }
+
+#if DEATHS
+#define west region[WEST]
+#define east region[EAST]
+
+/* The operator's word is true: the west stays dead until the order has been carried out. */
+active proctype operator() {
+	do
+	:: d_step { deaths < DEATHS && !west.dead ->
+		deaths++; west.dead = 1; west.muted = 1;
+		west.lease = 0; west.leaseTerm = 0; west.support = 0; west.echo = NONE;
+		drop(fromTwin[WEST]); drop(fromWitness[WEST]) }
+	:: d_step { west.dead && seemsAlive && moves < MOVES ->
+		moves++; east.term = east.term + 1 + (east.term % 2 == EAST);
+		east.stance = east.stance + bound(east.stance); east.exempt = 1; grant(EAST) }
+	:: d_step { west.dead -> west.dead = 0; west.promised = 1; record[EAST].outdated = 1 }
+	od
+}
+#endif
 
 #define countDown(timer) timer = (timer -> timer - 1 : 0)
 

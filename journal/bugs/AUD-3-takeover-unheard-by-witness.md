@@ -1,13 +1,23 @@
 # AUD-3: An epoch goes back after a takeover that the witness didn't hear of
 
-**Open.** Found at 03d6772.
+**Fixed, but for one case that can't be.** Found at 03d6772.
 
-**How it shows.** The west can't reach the witness, the east dies, and the operator truthfully orders a takeover. The east returns behind a cut, and prices again under its old epoch.
+**How it showed.** The west can't reach the witness, the east dies, and the operator truthfully orders a takeover. The east returns behind a cut, and prices again under its old epoch.
 
-**Cause.** The witness supports the east on the west's old record. The simulated operator restarts the witness after every takeover, so no seed meets it.
+**Cause.** The witness supported the east on the west's old record. An operator's takeover needs no fence, so nothing made that record unsettled.
 
-**Tried.** Nothing yet.
+**Fix.** An ask says whether its region has been wholly down, and what it last heard of its twin's stance. Such a region gets support only once the twin has echoed an answer
+that was made after the restart, or if the twin has been silent for a period and is bound by all that either site heard. `OLD_NEWS` in models/witness.pml takes that out.
 
-**To try.** Support a restarted region only if its twin was heard after it fell silent, or fell silent with it. [witness.md](../witness.md) has what that costs.
+To ask only that the twin was heard after the region fell silent is not enough: it may lose the witness later, and be given the order after that.
 
-**Shown by** `TestATruthfulTakeoverKeepsEpochsInOrder` in internal/harness/sim.
+**Cost.** A region that restarts while its twin is silent and exempt waits for `region resume`, as it would with no witness. A twin is exempt from 1.5 s into a cut or the other's death.
+In a cut, resuming takes one more exchange with the witness. Two more fields in an ask, which an earlier witness ignores.
+
+**What is left.** The west loses the witness within half a period of the east's death, or is down itself and returns without it, and is then told to take over.
+The east and the witness get exactly the messages that they would if both regions had died. In that run the east must price every zone within 10 s, by promise 9, and in this one it must not.
+Nor can the west hold back: to it, this run is the death of its twin and the witness, for which the order exists.
+So one promise must give. To drop the second half of `record.vouches` would close this case, and have every region that returns alone wait for an operator.
+`SEEMS_DEAD` in the model is this case. `region takeover` still asks for a restart of the witness, and the simulated operator now does that only if the witness has the survivor as bound.
+
+**Tests.** `TestATruthfulTakeoverKeepsEpochsInOrder` and `TestATakeoverLateInACutKeepsEpochsInOrder` in internal/harness/sim. `TestATakeoverByARegionThatSeemsDeadKeepsEpochsInOrder` shows what is left.

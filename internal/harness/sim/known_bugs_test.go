@@ -106,33 +106,13 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 	}
 }
 
-// The east is dead, and the operator says so truthfully while the west can't reach the witness.
-// The east then returns behind a cut, and the witness, which heard of no takeover, lets it price again.
-func TestATruthfulTakeoverKeepsEpochsInOrder(t *testing.T) {
+// The west loses the witness just as the east dies. To the east and the witness, that is the death of both regions.
+func TestATakeoverByARegionThatSeemsDeadKeepsEpochsInOrder(t *testing.T) {
 	showBug(t, "AUD-3", "went back", withWitness, func(r *run, east, west *region) {
 		r.pass(15 * time.Second)
 		r.awaitWitness()
-		site := r.thirdSite.Machine
-		heal := r.Network.Sever(func(from, to *world.Machine) bool {
-			return (from.Region == west.id) != (to.Region == west.id) && (from == site || to == site)
-		})
-		r.pass(5 * time.Second)
-		for _, n := range east.nodes {
-			n.Kill()
-		}
-		done := false
-		west.insist(takeOverOrder, func() { done = true })
-		for !done {
-			r.pass(time.Second)
-		}
-		west.expectTakeover()
-		r.pass(10 * time.Second)
-		healLink := cutRegions(east, 0)
-		for _, n := range east.nodes {
-			n.start()
-		}
-		r.pass(15 * time.Second)
-		healLink()
+		heal := west.loseWitness()
+		west.takeOverAndMissTheReturn()
 		heal()
 	})
 }

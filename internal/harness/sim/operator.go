@@ -273,7 +273,9 @@ func takeOver(g *region, d time.Duration) func() {
 		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {
 			r.storm.takingOver = false
 			g.outages--
-			r.thirdSite.restart() // as the runbook says, since it may not have heard of the takeover
+			if r.thirdSite.holdsBound(g.id.Twin()) { // as the runbook says: it may take the survivor for dead
+				r.thirdSite.restart()
+			}
 			release()
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
@@ -42,6 +43,15 @@ func (s *thirdSite) restart() {
 		s.env, s.witness = env, witness.New(env.Rand())
 		return s
 	})
+}
+
+// holdsBound reports whether the witness last heard any of a region's logs to be bound.
+func (s *thirdSite) holdsBound(region event.Region) bool {
+	if s == nil {
+		return false
+	}
+	logs, exempt := s.witness.Heard(region, 0)
+	return exempt < logs
 }
 
 func (s *thirdSite) Receive(from actor.Addr, msg any) {

@@ -262,3 +262,51 @@ func TestTheSurvivorGoesOnPricingThroughARebuild(t *testing.T) {
 		}
 	})
 }
+
+func (g *region) loseWitness() (heal func()) {
+	site := g.run.thirdSite.Machine
+	return g.run.Network.Sever(func(from, to *world.Machine) bool {
+		return (from.Region == g.id) != (to.Region == g.id) && (from == site || to == site)
+	})
+}
+
+// takeOverAndMissTheReturn kills g's twin, has the operator say so, and starts the twin again behind a cut.
+func (g *region) takeOverAndMissTheReturn() {
+	r, done := g.run, false
+	for _, n := range g.twin().nodes {
+		n.Kill()
+	}
+	for g.insist(takeOverOrder, func() { done = true }); !done; {
+		r.pass(time.Second)
+	}
+	g.expectTakeover()
+	r.pass(10 * time.Second)
+	heal := cutRegions(g, 0)
+	for _, n := range g.twin().nodes {
+		n.start()
+	}
+	r.pass(15 * time.Second)
+	heal()
+}
+
+// Only the east heard the west ask to be exempt.
+func TestATruthfulTakeoverKeepsEpochsInOrder(t *testing.T) {
+	witnessScenario(t, func(r *run, _, west *region) {
+		heal := west.loseWitness()
+		r.pass(5 * time.Second)
+		west.takeOverAndMissTheReturn()
+		heal()
+	})
+}
+
+// Only the witness did.
+func TestATakeoverLateInACutKeepsEpochsInOrder(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		healLink := cutRegions(east, 0)
+		r.pass(5 * time.Second)
+		heal := west.loseWitness()
+		west.takeOverAndMissTheReturn()
+		heal()
+		healLink()
+	})
+}

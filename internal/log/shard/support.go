@@ -36,6 +36,7 @@ func (l *leader) askWitness() {
 		return
 	}
 	if ask := l.support.AskWitness(l.ledger.ownership, l.env.Uptime()); ask != nil {
+		ask.Restarted = !l.unmuted
 		l.env.Send(actor.TheWitness, ask)
 	}
 }

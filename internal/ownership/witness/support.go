@@ -110,7 +110,7 @@ func (s *Support) AskWitness(committed *lease.Table, now time.Duration) *witness
 	}
 	s.askedAt = now
 	return &witnesspb.Ask{Ticket: s.ticket(now), Stance: committed.Stance(), Pair: s.Pair, Region: uint32(s.Region), PeriodMs: s.Period.Milliseconds(),
-		Zones: committed.Zones(), ActedOn: s.committed.answered, WantsFence: s.wouldTakeOver(committed, now)}
+		Zones: committed.Zones(), ActedOn: s.committed.answered, WantsFence: s.wouldTakeOver(committed, now), TwinStance: committed.TwinStance()}
 }
 
 // WitnessAnswered reports whether the answer gives support. If so, its zones must go in the next entry.

@@ -58,11 +58,21 @@ type record struct {
 	// actedOn is the last answer that the log has committed an entry upon, and
 	// lastFence the last that let it take over. Zero is none.
 	actedOn, lastFence int64
+	// leader issued the last ask, and ledFrom is the first answer that it was given.
+	leader  uint64
+	ledFrom int64
 }
 
 // settled reports whether the record shows every takeover that the region has made or may yet make. An echo comes only
 // after a commit, so it is also proof that the record is newer than this witness, and not a deposed leader's word.
 func (r *record) settled() bool { return r.actedOn >= max(r.lastFence, 1) }
+
+// vouches reports whether the record will do for a twin that was dead, and was first answered again at restart.
+// An operator's takeover needs no fence, so only a later echo shows that there was none. A region that
+// fell silent while bound, by all that either site heard, is taken for dead, or its twin could never resume alone.
+func (r *record) vouches(restart int64, told *leasepb.Stance, silent bool) bool {
+	return r.actedOn > restart || silent && bound(later(r.stance, told))
+}
 
 // New returns a witness that has heard nobody.
 func New(random *rand.Rand) *Witness { return &Witness{random: random, pairs: map[pairKey]*pair{}} }
@@ -81,13 +91,16 @@ func (w *Witness) Answer(ask *witnesspb.Ask, now time.Duration) *witnesspb.Answe
 	if ask.ActedOn.GetIssuer() == p.issuer {
 		asker.actedOn = max(asker.actedOn, ask.ActedOn.Number)
 	}
-	p.answers++
+	if p.answers++; asker.leader != ask.Ticket.GetIssuer() {
+		asker.leader, asker.ledFrom = ask.Ticket.GetIssuer(), p.answers
+	}
 	answer := &witnesspb.Answer{Ask: ask.Ticket, Ticket: &witnesspb.Ticket{Issuer: p.issuer, Number: p.answers}}
-	if !twin.settled() {
+	silent := now-twin.heardAt > time.Duration(ask.PeriodMs)*time.Millisecond
+	if !twin.settled() || ask.Restarted && !twin.vouches(asker.ledFrom, ask.TwinStance, silent) {
 		return answer
 	}
 	answer.Supports, answer.StanceSinceMs, answer.Zones = true, asker.stance.GetSinceMs(), twin.zones
-	if ask.WantsFence && bound(twin.stance) && now-twin.heardAt > time.Duration(ask.PeriodMs)*time.Millisecond {
+	if ask.WantsFence && bound(twin.stance) && silent {
 		answer.Fenced, asker.lastFence = true, p.answers
 	}
 	return answer

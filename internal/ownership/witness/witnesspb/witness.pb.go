@@ -161,7 +161,11 @@ type Ask struct {
 	// The last of the witness's answers that an entry has acted on.
 	ActedOn *Ticket `protobuf:"bytes,8,opt,name=acted_on,json=actedOn,proto3" json:"acted_on,omitempty"`
 	// The asker would take over, if it were let.
-	WantsFence    bool `protobuf:"varint,9,opt,name=wants_fence,json=wantsFence,proto3" json:"wants_fence,omitempty"`
+	WantsFence bool `protobuf:"varint,9,opt,name=wants_fence,json=wantsFence,proto3" json:"wants_fence,omitempty"`
+	// The asker's region has been wholly down, and has had no support since. An earlier witness ignores this and the next.
+	Restarted bool `protobuf:"varint,10,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// As the asker last heard it.
+	TwinStance    *leasepb.Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +261,20 @@ func (x *Ask) GetWantsFence() bool {
 		return x.WantsFence
 	}
 	return false
+}
+
+func (x *Ask) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
+func (x *Ask) GetTwinStance() *leasepb.Stance {
+	if x != nil {
+		return x.TwinStance
+	}
+	return nil
 }
 
 type Answer struct {
@@ -360,7 +378,7 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x04Pair\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x10east_incarnation\x18\x02 \x01(\x06R\x0feastIncarnation\x12)\n" +
-	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xf1\x02\n" +
+	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xc9\x03\n" +
 	"\x03Ask\x121\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x06ticket\x12/\n" +
 	"\x06stance\x18\x02 \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x12\x1f\n" +
@@ -372,7 +390,11 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x05zones\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x124\n" +
 	"\bacted_on\x18\b \x01(\v2\x19.twinsurge.witness.TicketR\aactedOn\x12\x1f\n" +
 	"\vwants_fence\x18\t \x01(\bR\n" +
-	"wantsFence\"\xf2\x01\n" +
+	"wantsFence\x12\x1c\n" +
+	"\trestarted\x18\n" +
+	" \x01(\bR\trestarted\x128\n" +
+	"\vtwin_stance\x18\v \x01(\v2\x17.twinsurge.lease.StanceR\n" +
+	"twinStance\"\xf2\x01\n" +
 	"\x06Answer\x12+\n" +
 	"\x03ask\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x03ask\x12\x1a\n" +
 	"\bsupports\x18\x02 \x01(\bR\bsupports\x12&\n" +
@@ -408,14 +430,15 @@ var file_twinsurge_witness_witness_proto_depIdxs = []int32{
 	1, // 2: twinsurge.witness.Ask.pair:type_name -> twinsurge.witness.Pair
 	5, // 3: twinsurge.witness.Ask.zones:type_name -> twinsurge.lease.Zones
 	0, // 4: twinsurge.witness.Ask.acted_on:type_name -> twinsurge.witness.Ticket
-	0, // 5: twinsurge.witness.Answer.ask:type_name -> twinsurge.witness.Ticket
-	0, // 6: twinsurge.witness.Answer.ticket:type_name -> twinsurge.witness.Ticket
-	5, // 7: twinsurge.witness.Answer.zones:type_name -> twinsurge.lease.Zones
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 5: twinsurge.witness.Ask.twin_stance:type_name -> twinsurge.lease.Stance
+	0, // 6: twinsurge.witness.Answer.ask:type_name -> twinsurge.witness.Ticket
+	0, // 7: twinsurge.witness.Answer.ticket:type_name -> twinsurge.witness.Ticket
+	5, // 8: twinsurge.witness.Answer.zones:type_name -> twinsurge.lease.Zones
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_witness_witness_proto_init() }
