@@ -1527,10 +1527,18 @@ components:
                     description: Every cell's publications can be read from this time on.
         TakeOverRequest:
             type: object
-            properties: {}
+            properties:
+                after_term:
+                    type: integer
+                    description: The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
+                    format: uint32
         TakeOverResponse:
             type: object
-            properties: {}
+            properties:
+                term:
+                    type: integer
+                    description: 'The highest term under which the region now prices: the upper 32 bits of an epoch.'
+                    format: uint32
         Watermarks:
             type: object
             properties:

@@ -1513,7 +1513,9 @@ func (x *MoveZoneResponse) GetDone() bool {
 }
 
 type TakeOverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
+	AfterTerm     uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1548,8 +1550,17 @@ func (*TakeOverRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *TakeOverRequest) GetAfterTerm() uint32 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
 type TakeOverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest term under which the region now prices: the upper 32 bits of an epoch.
+	Term          uint32 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,6 +1593,13 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TakeOverResponse) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type ResumePricingRequest struct {
@@ -2223,9 +2241,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"\x11\n" +
-	"\x0fTakeOverRequest\"\x12\n" +
-	"\x10TakeOverResponse\"\x16\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"0\n" +
+	"\x0fTakeOverRequest\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x01 \x01(\rR\tafterTerm\"&\n" +
+	"\x10TakeOverResponse\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\rR\x04term\"\x16\n" +
 	"\x14ResumePricingRequest\"\x17\n" +
 	"\x15ResumePricingResponse\"\x12\n" +
 	"\x10StartOverRequest\"\x13\n" +

@@ -28,8 +28,8 @@ If %[2]s is alive, both regions will publish different multipliers for the same 
 until they are in touch again. They never share an epoch, but a client that reads
 from both without the client library can see a multiplier go back.
 Events that %[2]s had not passed on are missing from the prices until it returns.
-If %[2]s has itself taken over and %[1]s never heard of it, only the time of day puts
-this takeover after that one: with wrong clocks, an epoch can go back.
+If %[2]s has itself taken over and %[1]s never heard of it, give --after the term that
+was printed then. Otherwise only the time of day orders the two, and an epoch can go back.
 `
 
 // witnessRisk is for a case that no rule can cover: the witness can't tell it from two regions that died together.
@@ -52,6 +52,7 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 	}
 	by := regionFlag(cmd, "by", "the region that survives")
 	cmd.MarkFlagRequired("by")
+	after := cmd.Flags().Uint32("after", 0, "the `term` that the last takeover printed, if the survivor may not have heard of it")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
 		survivor, dead := by.region(), by.region().Twin()
@@ -70,8 +71,9 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[survivor].TakeOver(ctx, progressTo(cmd)),
-			"%s prices every zone. When %s is back: twinsurge zone move %[2]s --to %[2]s", survivor, dead)
+		term, err := cluster[survivor].TakeOver(ctx, *after, progressTo(cmd))
+		return confirmed(cmd, err, "%s prices every zone. When %s is back: twinsurge zone move %[2]s --to %[2]s\n"+
+			"If %[2]s must take over before the regions have met, give it --after %[3]d", survivor, dead, term)
 	})
 }
 

@@ -47,8 +47,15 @@ func (a admin) MoveZone(_ context.Context, r *connect.Request[apiv1.MoveZoneRequ
 	return respond(&apiv1.MoveZoneResponse{Done: true}, err)
 }
 
-func (a admin) TakeOver(context.Context, *connect.Request[apiv1.TakeOverRequest]) (*connect.Response[apiv1.TakeOverResponse], error) {
-	return respond(&apiv1.TakeOverResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}}))
+func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequest]) (*connect.Response[apiv1.TakeOverResponse], error) {
+	if zone.Term(r.Msg.AfterTerm) > zone.MaxCarried {
+		return nil, refusal.New(refusal.Invalid, "after_term must be the term that a takeover returned")
+	}
+	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm}}
+	if err := a.node.command(command); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&apiv1.TakeOverResponse{Term: uint32(command.Term)}), nil
 }
 
 func (a admin) ResumePricing(context.Context, *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {

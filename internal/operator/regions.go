@@ -22,9 +22,10 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 }
 
 // TakeOver has the region price its twin's zones, on the word that the twin is dead.
-func (r Region) TakeOver(ctx context.Context, progress Progress) error {
-	_, err := insist(ctx, r, progress, node.TakeOver, &apiv1.TakeOverRequest{})
-	return err
+// The term that it returns is beyond after, whatever the clocks read.
+func (r Region) TakeOver(ctx context.Context, after uint32, progress Progress) (term uint32, err error) {
+	response, err := insist(ctx, r, progress, node.TakeOver, &apiv1.TakeOverRequest{AfterTerm: after})
+	return response.GetTerm(), err
 }
 
 // ResumePricing has a region that was wholly down price its zones again, on

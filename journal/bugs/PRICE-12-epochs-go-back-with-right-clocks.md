@@ -1,13 +1,22 @@
 # PRICE-12: Epochs after takeovers and overrides can go back with right clocks
 
-**Open.** Found at 03d6772.
+**Fixed in part.** Found at 03d6772.
 
-**How it shows.** After one takeover under a clock that was ahead, later pairs of takeovers are not ordered by time. Of two overrides an hour apart, the later has the lower epoch one time in 23. And the 256th override of a log overflows into the zone's term.
+**How it showed.** After one takeover under a clock that was ahead, later pairs of takeovers were not ordered by time. Of two overrides an hour apart, the later had the lower epoch one time in 23. And the 256th override of a log overflowed into the zone's term.
 
 **Cause.** Terms are dated by the time of day, which an earlier term can be ahead of. `termFloor` in internal/ownership/lease takes that time modulo 23.3 hours, and has eight bits for the count.
 
-**Tried.** Nothing yet.
+**Fix.**
 
-**To try.** In a cut the regions alone can't order them, but the operator can: let a takeover print its term, and take a floor. With the link up, the twin can tell the highest term. Refuse the 256th override.
+- A takeover returns its term, and takes one to go beyond: `region takeover --after`. The leader merges that into the zone table in the same entry, so the log has no new field.
+- The 256th override is refused. A log that gets there with no order grants no lease, and so gives no price.
 
-**Shown by** `TestTakeoversAreInOrderOnceTheClocksAreRightAgain` in internal/harness/sim; `TestOverridesAreInOrderByRightClocks` and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
+**Cost.** A log that waits for a 256th override needs its missing nodes, or a rebuild from empty disks. One more field in an order, from cluster version 3, and one in its outcome.
+
+**What is left.** Two takeovers with no `--after`, and two overrides that know nothing of each other.
+Let both regions be down in a cut. In one run the west starts, takes over and dies, and then the east does the same; in the other the east goes first. Each sees the same in both runs, but for its clock, and so picks the same term.
+To wait for contact would undo promise 6 and the purpose of both orders. A clock can't do it for overrides: the 32 bits of a range's term must hold the count, which clears lost terms whatever the clock reads, and room for the terms themselves.
+`region abandon` could carry a term as `takeover` does. That has not been tried.
+
+**Tests.** `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` in internal/harness/sim, `TestThe256thOverrideIsRefused` in internal/log/shard, and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
+`TestTakeoversAreInOrderOnceTheClocksAreRightAgain` and `TestOverridesAreInOrderByRightClocks` show what is left.

@@ -13,6 +13,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -204,5 +208,36 @@ func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 		if r.outOfTime {
 			bug.Errorf("neither region serves until the hour has passed")
 		}
+	})
+}
+
+// One region takes over under a term that is a day ahead of the clocks, and dies. The other heard nothing of that.
+func TestATermThatTheOperatorCarriesOrdersTwoTakeovers(t *testing.T) {
+	withASurge(t, 3, func(r *run, first *region) {
+		takeOver := func(g *region, after zone.Term) zone.Term {
+			r.await(g.leaderless)
+			for {
+				order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: uint32(after)}, false
+				command, n := &shard.Command{Order: order, Timeout: 2 * orderTimeout, Done: func(err error) { done = err == nil }}, g.anyNode()
+				r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
+				n.Post(n.addr(actor.Orders, 0), command)
+				if r.pass(3 * orderTimeout); done {
+					g.expectTakeover()
+					return command.Term
+				}
+			}
+		}
+		const ahead = 24 * 3600
+		second := first.twin()
+		heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
+		term := takeOver(first, zone.Table{}.Seize(first.id, r.Now()+ahead*1000).Top())
+		restoreFirst := losePowerEverywhere(first, 0)
+		r.pass(time.Second)
+		restoreSecond()
+		if next := takeOver(second, term); term < ahead || next <= term {
+			r.fail(fmt.Errorf("the terms are %d, and then %d", term, next))
+		}
+		restoreFirst()
+		heal()
 	})
 }

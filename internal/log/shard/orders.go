@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -17,6 +18,8 @@ import (
 )
 
 const maxOrders = 64
+
+const outOfOverrides = "it has been overridden as often as an epoch can count; start the missing nodes, or start the whole region on empty disks and rebuild it"
 
 // orders is the operators' commands that a leader has taken on, oldest first.
 type orders []*order
@@ -35,6 +38,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.fence.claimedSince(l.orders[i].proposedAt))
+		outcome.Term = uint32(l.ledger.ownership.TopZoneTerm())
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg, came: l.env.Uptime()})
 	}
@@ -108,6 +112,9 @@ func (l *leader) carryOut(p *proposal) {
 			l.ownership.HandOver = append(l.ownership.HandOver, what.HandOver)
 		case *shardpb.Order_TakeOver:
 			l.ownership.TakeOver, p.Pricing, p.byOperator = true, true, true
+			if o.AfterTerm != 0 {
+				l.ownership.Learned = lease.MergeZones(l.ownership.Learned, lease.EncodeZones(zone.Past(zone.Term(o.AfterTerm))))
+			}
 		case *shardpb.Order_ResumePricing:
 			p.Pricing, p.byOperator = true, true
 		case *shardpb.Order_RebuildTwin:
@@ -119,12 +126,19 @@ func (l *leader) carryOut(p *proposal) {
 }
 
 // abandon is the one order that is for a log with no leader.
-func (r *replica) abandon(what *shardpb.Abandonment, planned []string) {
+func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
+	what, planned := order.GetAbandon(), order.Planned
+	if s.ledger.ownership.OutOfOverrides() {
+		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries {
+			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: outOfOverrides})
+		}
+		return
+	}
 	if len(what.Names) > 0 {
-		r.group.Abandon(what.Names, planned)
+		s.group.Abandon(what.Names, planned)
 	}
 	if what.LostEntries {
-		r.group.AbandonLostEntries(planned)
+		s.group.AbandonLostEntries(planned)
 	}
 }
 
@@ -135,6 +149,7 @@ type Command struct {
 	Timeout time.Duration
 	Done    func(error)
 	Reply   *registerpb.Reply // set before Done, for an order that is for the register
+	Term    zone.Term         // set before Done: the highest that a shard has reported
 }
 
 // ErrUnfinished means that a Command ran out of time. It may be given again.
@@ -167,6 +182,10 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			msg.Done(ErrUnfinished)
 			return
 		}
+		if msg.Order.AfterTerm != 0 && !h.view.Allows(3) {
+			msg.Done(refusal.New(refusal.Invalid, "a takeover can't be given a term until every node of both regions is upgraded"))
+			return
+		}
 		msg.Order.Id = h.env.Rand().Uint64()
 		done := make([]bool, len(h.view.Local.Shards))
 		for s := range done {
@@ -179,6 +198,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		if e == nil || int(from.Shard) >= len(e.done) {
 			return
 		}
+		e.Term = max(e.Term, zone.Term(msg.Term))
 		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused != "" {
 			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {
@@ -201,7 +221,7 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 		if done {
 			continue
 		}
-		order := &shardpb.Order{Id: id, What: e.Order.What, Planned: h.view.Local.LogNodes(event.Shard(s))}
+		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		for _, node := range order.Planned {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}

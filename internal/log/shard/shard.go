@@ -172,7 +172,7 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 	if e, ok := msg.(*quorumpb.Envelope); ok && local {
 		s.group.Receive(from.Node, e)
 	} else if order, ok := msg.(*shardpb.Order); ok && local && order.GetAbandon() != nil && s.leader == nil {
-		s.abandon(order.GetAbandon(), order.Planned)
+		s.abandon(from, order)
 	} else if s.leader != nil {
 		s.leader.receive(from, msg)
 	}

@@ -30,11 +30,3 @@ func TestOverridesAreInOrderByRightClocks(t *testing.T) {
 		}
 	}
 }
-
-func TestTheRangeTermStaysOutOfTheZoneTerm(t *testing.T) {
-	bug := known.Bug(t, "PRICE-12")
-	at := time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
-	if before, after := epochAfter(255, at), epochAfter(256, at); after < before {
-		bug.Errorf("the 255th override gives epoch %#x, and the 256th %#x", before, after)
-	}
-}

@@ -235,3 +235,18 @@ func TestHandingOverAHomeTakesEveryZoneOfIt(t *testing.T) {
 		t.Fatal(table.Zones())
 	}
 }
+
+func TestTheRangeTermStaysOutOfTheZoneTerm(t *testing.T) {
+	table := NewTable(event.East, new(settings.Default()), nil)
+	for overrides := uint64(1); overrides <= 256; overrides++ {
+		table.Apply(&leasepb.Change{Overrides: overrides, OverrideEra: termsPerOverride/2 - 1,
+			Renewals: []*leasepb.Renewal{{Session: 1, Seq: overrides, Bids: []*leasepb.Bid{{Load: 1}}}}}, 0)
+		_, grant := table.Grant(1)
+		if granted := len(grant.Holdings) > 0; granted != (overrides < 256) || granted && EpochOf(2, grant.Holdings[0].Term).ZoneTerm() != 2 {
+			t.Errorf("override %d is followed by the grant of %v", overrides, grant.Holdings)
+		}
+		if table.OutOfOverrides() != (overrides >= 255) {
+			t.Errorf("out of overrides after %d: %t", overrides, table.OutOfOverrides())
+		}
+	}
+}

@@ -12,7 +12,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
-const termsPerOverride = 1 << 24
+const (
+	termsPerOverride = 1 << 24
+	maxTerm          = 1<<rangeTermBits - 1
+)
 
 // Overridden reports whether an operator overrode the log between two of a range's terms.
 func Overridden(earlier, later uint64) bool {
@@ -109,6 +112,12 @@ func (t *Table) OwnZones() *leasepb.Zones {
 	}
 	return nil
 }
+
+// TopZoneTerm returns the highest of them.
+func (t *Table) TopZoneTerm() zone.Term { return t.zones.Top() }
+
+// OutOfOverrides reports whether the terms after one more override would not fit in an Epoch.
+func (t *Table) OutOfOverrides() bool { return t.lastTerm+termsPerOverride > maxTerm }
 
 // ZonesDigest differs whenever Zones does.
 func (t *Table) ZonesDigest() uint64 { return t.zonesDigest }
@@ -296,7 +305,8 @@ func (t *Table) Expired(now, since time.Duration) (expired []*leasepb.Expiry) {
 	return expired
 }
 
-// Grant returns what a session now holds, and its node.
+// Grant returns what a session now holds, and its node. It leaves out a term that doesn't fit
+// in an Epoch, which a log can reach by losing entries with no order that could be refused.
 func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
 	s := t.sessions[id]
 	grant = &leasepb.Grant{Session: id, Seq: s.Seq, ZonesDigest: t.digest}
@@ -304,7 +314,7 @@ func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
 		grant.Zones, grant.Leaving = t.Zones(), EncodeZones(t.leaving)
 	}
 	for _, bid := range s.Bids {
-		if h := t.holdings[event.Range(bid.Range)]; h != nil && h.Session == id {
+		if h := t.holdings[event.Range(bid.Range)]; h != nil && h.Session == id && h.Term <= maxTerm {
 			grant.Holdings = append(grant.Holdings, h)
 			if t.outbid(s, bid) {
 				grant.Yield = append(grant.Yield, bid.Range)

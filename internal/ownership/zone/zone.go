@@ -95,6 +95,20 @@ func (t Table) Seize(r event.Region, now event.Millis) Table {
 	return t.Merge(Table{AllOf(event.East): term, AllOf(event.West): term})
 }
 
+// MaxCarried is the highest term that Past takes. It is beyond any that a clock gives, and leaves room for those after it.
+const MaxCarried Term = 3 << 30
+
+// Past returns the raise after which Seize goes beyond a term that an operator has carried from the twin.
+func Past(term Term) Table { return Table{AllOf(event.East): min(term, MaxCarried) + 1} }
+
+// Top returns the highest term in the table.
+func (t Table) Top() (top Term) {
+	for _, term := range t {
+		top = max(top, term)
+	}
+	return top
+}
+
 // Renew returns the table in which every zone has its present owner and a term
 // beyond any that a lost region can have used.
 func (t Table) Renew(home func(event.Cell) event.Region, now event.Millis) Table {
@@ -119,11 +133,7 @@ const TermEvery = time.Second
 // is also no lower than the seconds since 2026. A wrong clock can't make terms collide.
 func (t Table) beyond(now event.Millis) Term {
 	const year2026 = 1767225600
-	top := Term(min(max(now.Second()-year2026, 2), 1<<31))
-	for _, term := range t {
-		top = max(top, term)
-	}
-	return top
+	return max(Term(min(max(now.Second()-year2026, 2), 1<<31)), t.Top())
 }
 
 // Zones returns the zones with a raised term, in order.

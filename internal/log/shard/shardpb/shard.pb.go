@@ -1584,7 +1584,9 @@ type Order struct {
 	//	*Order_Register
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
-	Planned       []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
+	Planned []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
+	// For a takeover: a zone term that it must go beyond. From cluster version 3.
+	AfterTerm     uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1714,13 @@ func (x *Order) GetPlanned() []string {
 	return nil
 }
 
+func (x *Order) GetAfterTerm() uint32 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
 type isOrder_What interface {
 	isOrder_What()
 }
@@ -1819,11 +1828,13 @@ func (x *Abandonment) GetLostEntries() bool {
 
 // Outcome says how far an Order has come. Orders are repeated until done.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Done          bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
-	Refused       string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
-	Reply         *registerpb.Reply      `protobuf:"bytes,20,opt,name=reply,proto3" json:"reply,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Done    bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	Refused string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The highest zone term in the log, once it has taken the order on.
+	Term          uint32            `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Reply         *registerpb.Reply `protobuf:"bytes,20,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,6 +1888,13 @@ func (x *Outcome) GetRefused() string {
 		return x.Refused
 	}
 	return ""
+}
+
+func (x *Outcome) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 func (x *Outcome) GetReply() *registerpb.Reply {
@@ -2033,7 +2051,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12(\n" +
 	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x12&\n" +
 	"\x0ftwin_last_steps\x18\f \x01(\x03R\rtwinLastSteps\x125\n" +
-	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\xf3\x02\n" +
+	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\x92\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -2045,15 +2063,19 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"start_over\x18\t \x01(\bH\x00R\tstartOver\x129\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
-	"\aplanned\x18\a \x03(\tR\aplannedB\x06\n" +
+	"\aplanned\x18\a \x03(\tR\aplanned\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\n" +
+	" \x01(\rR\tafterTermB\x06\n" +
 	"\x04what\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"x\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\x8c\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\tR\arefused\x12/\n" +
+	"\arefused\x18\x03 \x01(\tR\arefused\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\x12/\n" +
 	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PAIRING\x10\x00\x12\x11\n" +
