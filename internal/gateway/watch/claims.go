@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"context"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -59,19 +58,14 @@ func (s *surges) keepOnly(watched func(zone event.Cell) bool) {
 
 // endSurges comes before the delivery of a claim. After a takeover or an override, the claimant may never have heard of a
 // cell whose surge the streams were given. It then prices the cell at par, and publishes nothing, so they are told here.
-func (h *Hub) endSurges(life context.Context, r event.Range, claim *board.Step, overruled zone.Table) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if life.Err() != nil {
-		return
-	}
+func (h *Hub) endSurges(r event.Range, claim *board.Step, overruled zone.Table) {
 	named := map[event.Cell]bool{}
 	for _, q := range slices.Concat(claim.Carried, claim.Restated, claim.Published) {
 		named[q.Cell] = true
 	}
 	for z, ranges := range h.surges.cells {
 		epoch, replaced := h.replaces(claim, z, r, overruled)
-		if !replaced || !h.inOrder(z, r, epoch) {
+		if !replaced || !h.inOrder(z, r, reign{epoch, claim.Node}) {
 			continue
 		}
 		for cell := range ranges[r] {
@@ -87,7 +81,7 @@ func (h *Hub) endSurges(life context.Context, r event.Range, claim *board.Step, 
 
 // replaces reports whether a claim replaces the quotes that were heard of a zone, as in board.Board.Yields, and under what epoch.
 func (h *Hub) replaces(claim *board.Step, z event.Cell, r event.Range, overruled zone.Table) (lease.Epoch, bool) {
-	home, heard := h.cluster.Home(z), h.epochs[z][r]
+	home, heard := h.cluster.Home(z), h.epochs[z][r].Epoch
 	term := claim.Claim.Term(z, home)
 	epoch := lease.EpochOf(term, claim.Term)
 	return epoch, term.Owner() == claim.Region && term >= overruled.Term(z, home) && epoch > heard && (term > heard.ZoneTerm() || claim.Afresh)

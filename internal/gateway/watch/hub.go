@@ -8,6 +8,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -38,8 +39,14 @@ type Hub struct {
 	latest *latest
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
 	// but after a takeover the former owner's last steps may follow the new one's first.
-	epochs map[event.Cell]map[event.Range]lease.Epoch
+	epochs map[event.Cell]map[event.Range]reign
 	surges surges
+}
+
+// reign is an epoch, and the node that published under it.
+type reign struct {
+	lease.Epoch
+	node string
 }
 
 // Logs reaches the replicas of this region's log shards.
@@ -70,7 +77,7 @@ func (h *Hub) Join(zone event.Cell, product event.Product, client admission.Clie
 	if len(h.byZone) == 0 {
 		var life context.Context
 		life, h.stop = context.WithCancel(context.Background())
-		h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}, surges{}
+		h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]reign{}, surges{}
 		for shard := range event.Shard(h.cluster.Shards) {
 			go (&tail{Hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
 		}
@@ -92,7 +99,7 @@ func (h *Hub) Leave(s *Subscriber) {
 		return
 	}
 	delete(h.byZone, s.zone)
-	maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]lease.Epoch) bool { return !h.watched(zone) })
+	maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]reign) bool { return !h.watched(zone) })
 	h.surges.keepOnly(h.watched)
 	if len(h.byZone) == 0 {
 		h.stop()
@@ -152,17 +159,22 @@ func (h *Hub) welcome(shard event.Shard, newcomers []*Subscriber) {
 	}
 }
 
-// deliver passes a step on to the subscribers, unless the tail that read it has been stopped.
-func (h *Hub) deliver(life context.Context, r event.Range, step *board.Step) {
+// atOnce runs deliveries, unless the tail that read their steps has been stopped. No subscriber takes
+// anything meanwhile, since it might be what a later step has replaced.
+func (h *Hub) atOnce(life context.Context, deliveries func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if life.Err() != nil {
-		return
+	if life.Err() == nil {
+		deliveries()
 	}
+}
+
+// deliver passes a step on to the subscribers. It is called within atOnce.
+func (h *Hub) deliver(r event.Range, step *board.Step) {
 	for _, list := range [][]board.Dated{step.Restated, step.Published} {
 		for i := range list {
 			q, zone := Publication{Publication: step.Publication(&list[i]), Region: step.Region, Node: step.Node}, list[i].Cell.Zone()
-			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
+			if h.watched(zone) && h.inOrder(zone, r, reign{q.Epoch, q.Node}) {
 				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
 				h.surges.note(zone, r, &q.Quote)
 			}
@@ -195,12 +207,22 @@ func (h *Hub) makeRoom() {
 	}
 }
 
-func (h *Hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
+func (h *Hub) inOrder(zone event.Cell, r event.Range, of reign) bool {
 	if h.epochs[zone] == nil {
-		h.epochs[zone] = map[event.Range]lease.Epoch{}
+		h.epochs[zone] = map[event.Range]reign{}
 	}
-	h.epochs[zone][r] = max(h.epochs[zone][r], epoch)
-	return epoch == h.epochs[zone][r]
+	if of.Epoch > h.epochs[zone][r].Epoch {
+		h.epochs[zone][r] = reign{of.Epoch, strings.Clone(of.node)} // or it would keep its whole step
+	}
+	return of.Epoch == h.epochs[zone][r].Epoch
+}
+
+// inherit gives a cell's newest publication the epoch of a later holder that has gone on from it, as a read does.
+// To skip it would leave the stream with an older price for good.
+func (h *Hub) inherit(q *Publication) {
+	if now := h.epochs[q.Cell.Zone()][q.Cell.Range(h.cluster.Ranges)]; now.Succeeds(q.Epoch) {
+		q.Epoch, q.Node = now.Epoch, now.node
+	}
 }
 
 func (h *Hub) mark(zone event.Cell, product event.Product, slot int) {
@@ -219,6 +241,9 @@ func (h *Hub) Take(s *Subscriber) ([]Publication, error) {
 	defer h.mu.Unlock()
 	s.unheard = nil // it has stopped waiting for a shard that is out of reach
 	quotes, err := s.take(h.latest)
+	for i := range quotes {
+		h.inherit(&quotes[i])
+	}
 	if len(h.latest.slots) > 0 && h.budget.Used() == 0 {
 		h.latest = newLatest()
 	}

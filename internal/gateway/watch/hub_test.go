@@ -58,7 +58,7 @@ func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
 				q.Cell, q.Version = cell, 1
 				step.Published = append(step.Published, q)
 			}
-			hub.deliver(t.Context(), 0, step)
+			hub.atOnce(t.Context(), func() { hub.deliver(0, step) })
 			got, err := hub.Take(prompt)
 			if err != nil || !slices.EqualFunc(got, some, func(q Publication, cell event.Cell) bool { return q.Cell == cell }) {
 				t.Fatalf("the prompt stream got %d cells: %v", len(got), err)

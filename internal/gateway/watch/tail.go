@@ -66,19 +66,23 @@ func (t *tail) poll(life context.Context) (more bool) {
 		t.dismiss(life, errLogTrimmed)
 	}
 	t.after, t.movedAt = through, time.Now()
+	t.atOnce(life, func() { t.deliverAll(res) })
+	t.welcome(t.shard, newcomers)
+	return res.Through < res.Head
+}
+
+func (t *tail) deliverAll(res *relaypb.TailResponse) {
 	for _, step := range res.Steps {
 		r := event.Range(step.Range)
 		if seen := t.seen[r]; t.step.Parse(step) == nil && t.step.Commit > seen[t.step.Region] {
 			seen[t.step.Region] = t.step.Commit
 			t.seen[r] = seen
 			if res.WholeClaims && t.step.Claims() {
-				t.endSurges(life, r, &t.step, lease.DecodeZones(step.Overruled))
+				t.endSurges(r, &t.step, lease.DecodeZones(step.Overruled))
 			}
-			t.deliver(life, r, &t.step)
+			t.deliver(r, &t.step)
 		}
 	}
-	t.welcome(t.shard, newcomers)
-	return res.Through < res.Head
 }
 
 // History is the part of a *shard.History that streams read.

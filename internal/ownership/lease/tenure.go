@@ -20,6 +20,11 @@ func EpochOf(zoneTerm zone.Term, rangeTerm uint64) Epoch {
 // ZoneTerm returns the first argument of EpochOf.
 func (e Epoch) ZoneTerm() zone.Term { return zone.Term(e >> rangeTermBits) }
 
+// Succeeds reports whether e is a later holder's in the same log, which began with exactly the earlier one's prices.
+func (e Epoch) Succeeds(earlier Epoch) bool {
+	return e > earlier && e.ZoneTerm() == earlier.ZoneTerm() && !Overridden(uint64(earlier&maxTerm), uint64(e&maxTerm))
+}
+
 // granted is what a shard's last grant allows. It is replaced, never changed.
 type granted struct {
 	Leader    string        // who sent the grant
