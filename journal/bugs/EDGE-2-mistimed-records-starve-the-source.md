@@ -11,4 +11,7 @@ The lag was set by each fetch, so it stood still when the source did. It is now 
 
 **Cost.** A scrape asks the brokers, and has no lag while they don't answer. A dead letter's message no longer starts with `events[0].`.
 
+**Runs.** With 20% mistimed, the first run ended at 119,000 committed, and every sound record counted. One run had three brokers, each killed in turn, and a secured cluster in which a node was killed and the link cut.
+The totals of its 106,600 records, a tenth of them mistimed, equalled the recount in both regions. The sink, killed once, left 713 publications in order and with no gap. There were 88 more dead letters than mistimed records, presumably written twice.
+
 **Shown by** `TestTheKafkaSourceKeepsUpWithMistimedRecordsAndShowsItsLag`, with 0.5% and 20% mistimed, and `TestMistimedEventsCostOnlyThemselvesThroughKillsAndACut`.

@@ -11,4 +11,7 @@ A Producer takes a fresh name in a child. What was waiting at the fork keeps the
 
 **Cost.** A `getpid` for each event and call, and no streams in such a child.
 
+**Found beside it.** With streams, a thread held a node's lock while it dialled, so threads waited for a frozen node one after another, and the test of a frozen region took 48 s or more.
+They now dial side by side (`test_streams_let_threads_wait_for_a_frozen_node_side_by_side`).
+
 **Shown by** `test_forked_processes_get_their_own_answers_and_identities`, which `TestPythonClient` and `TestPythonClientOnStreams` run.
