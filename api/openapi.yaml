@@ -876,6 +876,9 @@ components:
                     items:
                         $ref: '#/components/schemas/RefusedClient'
                     description: The clients that it has refused as overloaded in the last five minutes, the most refused first.
+                disk_stalled_ms:
+                    type: string
+                    description: How long a write to its disk has hung, now or just before. Zero unless that is over 10 s.
         Policy:
             type: object
             properties:

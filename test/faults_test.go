@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -144,4 +145,22 @@ func TestAFullDiskRefusesEventsOnlyIfMostAre(t *testing.T) {
 	}
 	c.send(l, east, refused...)
 	c.verify(l)
+}
+
+// The runbook takes "healthy" as leave to restart another node, which would leave the logs without a majority.
+func TestARegionIsNotHealthyWhileANodesFsyncHangs(t *testing.T) {
+	long(t)
+	c := newFaultyCluster(t)
+	c.waitUntilHealthy()
+	c.afflict("east-2", faults.Faults{SyncDelay: 2 * time.Minute})
+	defer c.kill("east-2") // it could not stop in good order
+	c.send(new(ledger), east, everyday())
+	time.Sleep(15 * time.Second)
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		var s status
+		if get(c.Node("east-1").URL+"/v1/status", &s) == nil && s.Verdict == "healthy" {
+			t.Fatal("east-2 has stored nothing for 15 s, and its region is healthy")
+		}
+	}
+	contains(t, fmt.Sprint(get(c.Node("east-2").URL+"/readyz", new(any))), "a write to the disk has hung")
 }

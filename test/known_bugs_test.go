@@ -8,19 +8,9 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/known"
-	"github.com/twinsurge/twinsurge/internal/platform/faults"
 )
 
 // The tests in this file show bugs that are still open: see journal/bugs/README.md.
-
-// holdsWithin repeats check until it passes, or for so long, and returns its last outcome.
-func holdsWithin(limit time.Duration, check func() error) error {
-	for deadline := time.Now().Add(limit); ; time.Sleep(200 * time.Millisecond) {
-		if err := check(); err == nil || time.Now().After(deadline) {
-			return err
-		}
-	}
-}
 
 // totalsSoFar returns a cell's totals in the east, with all that has been acknowledged so far.
 func (c *cluster) totalsSoFar(cell string) counts {
@@ -44,17 +34,6 @@ func (c *cluster) gather(cell, kind string, people int) {
 	c.send(new(ledger), east, b)
 }
 
-func TestNodeRemoveFailsForANodeOfTheOtherRegion(t *testing.T) {
-	bug := known.Bug(t, "EDGE-9")
-	long(t)
-	c := newCluster(t)
-	o := execute("", "node", "remove", "west-2", "--region", east, "--dir", c.dir)
-	c.waitForStatus(west, "west-2 still serves", func(s status) bool { return s.serves("west-2") > 0 })
-	if o.err == nil {
-		bug.Errorf("west-2 is still a member, but the command gave\n%s", o)
-	}
-}
-
 // plainPipeline runs the test in parallel with others, on a broker and a cluster of its own.
 func plainPipeline(t *testing.T, nodeFlags ...string) *pipeline {
 	long(t)
@@ -75,25 +54,6 @@ func (p *pipeline) priceTable(topic string) func() map[string]multiplier {
 			table[string(r.Key)] = m
 		}
 		return table
-	}
-}
-
-// The runbook takes "healthy" as leave to restart another node, which would leave the logs without a majority.
-func TestARegionIsNotHealthyWhileANodesFsyncHangs(t *testing.T) {
-	bug := known.Bug(t, "PROM-13")
-	long(t)
-	c := newFaultyCluster(t)
-	c.waitUntilHealthy()
-	c.afflict("east-2", faults.Faults{SyncDelay: 2 * time.Minute})
-	defer c.kill("east-2") // it could not stop in good order
-	c.send(new(ledger), east, everyday())
-	time.Sleep(15 * time.Second)
-	if holdsWithin(30*time.Second, func() error {
-		var s status
-		err := get(c.Node("east-1").URL+"/v1/status", &s)
-		return unless(s.Verdict == "healthy", "it is %q (%v)", s.Verdict, err)
-	}) == nil {
-		bug.Errorf("east-2 has stored nothing for 15 s, and its region is healthy")
 	}
 }
 

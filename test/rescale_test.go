@@ -128,3 +128,13 @@ func TestARegionGrowsWithoutARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeRemoveFailsForANodeOfTheOtherRegion(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	o := execute("", "node", "remove", "west-2", "--region", east, "--dir", c.dir)
+	c.waitForStatus(west, "west-2 still serves", func(s status) bool { return s.serves("west-2") > 0 })
+	if o.err == nil {
+		t.Errorf("west-2 is still a member, but the command gave\n%s", o)
+	}
+}

@@ -406,8 +406,10 @@ type NodeStatus struct {
 	MaxVersion uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// The clients that it has refused as overloaded in the last five minutes, the most refused first.
 	RefusedClients []*RefusedClient `protobuf:"bytes,18,rep,name=refused_clients,json=refusedClients,proto3" json:"refused_clients,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long a write to its disk has hung, now or just before. Zero unless that is over 10 s.
+	DiskStalledMs int64 `protobuf:"varint,37,opt,name=disk_stalled_ms,json=diskStalledMs,proto3" json:"disk_stalled_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -564,6 +566,13 @@ func (x *NodeStatus) GetRefusedClients() []*RefusedClient {
 		return x.RefusedClients
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDiskStalledMs() int64 {
+	if x != nil {
+		return x.DiskStalledMs
+	}
+	return 0
 }
 
 // A client that has used up its share of something.
@@ -2126,7 +2135,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xc6\x04\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xee\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2150,7 +2159,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rspeed_percent\x18\x11 \x01(\rR\fspeedPercent\x12\x1f\n" +
 	"\vmax_version\x18\x1e \x01(\rR\n" +
 	"maxVersion\x12D\n" +
-	"\x0frefused_clients\x18\x12 \x03(\v2\x1b.twinsurge.v1.RefusedClientR\x0erefusedClientsJ\x04\b\x10\x10\x11\"x\n" +
+	"\x0frefused_clients\x18\x12 \x03(\v2\x1b.twinsurge.v1.RefusedClientR\x0erefusedClients\x12&\n" +
+	"\x0fdisk_stalled_ms\x18% \x01(\x03R\rdiskStalledMsJ\x04\b\x10\x10\x11\"x\n" +
 	"\rRefusedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +

@@ -58,6 +58,7 @@ type node struct {
 	view        atomic.Pointer[plan.View]
 	wan         wanMeter
 	disk        diskMeter
+	stalls      *stallWatch
 	machine     machineMeter
 	children    children.Meter
 	memory      memoryGauge
@@ -123,7 +124,8 @@ func (n *node) build() error {
 	n.guard = identity.NewGuard(identity.Badge{Node: n.Name, Region: n.Region, Cluster: name}, n.logger)
 	start := betweenSends(time.Now())
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
-	n.FS = n.faults.FS(vfs.Default)
+	n.stalls = watchStalls(n.faults.FS(vfs.Default), func() time.Duration { return time.Since(start) })
+	n.FS = n.stalls
 	n.runtime = actor.NewRuntime(n.clock, n.logger, n.send)
 	n.witness = n.newWitnessClient()
 	n.Background, n.Wall = cores.Background, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
@@ -318,6 +320,9 @@ func (n *node) ready() error {
 	}
 	if _, ok := view.Local.Member(n.Name); !ok {
 		return errors.New("waiting to be admitted to the region")
+	}
+	if stall := n.stalls.stalled(); stall > 0 {
+		return fmt.Errorf("a write to the disk has hung for %v", stall.Truncate(time.Second))
 	}
 	for _, s := range n.actors.ShardStatus() {
 		switch {

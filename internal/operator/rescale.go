@@ -2,8 +2,11 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+
+	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 )
@@ -35,8 +38,12 @@ func (r Region) StillJoining(ctx context.Context, names []string) string {
 	return ""
 }
 
+// ErrNoSuchNode means that a region's planner neither has a node of that name, nor has removed one.
+var ErrNoSuchNode = errors.New("nothing was removed")
+
 // RemoveNode drains a node, and returns once the region no longer needs it.
 func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) error {
+	ordered := false // until then, a node that is not listed may be unknown, or only unknown to the one that answers
 	return Poll(ctx, progress, func() (string, error) {
 		status, err := r.Status(ctx)
 		if err != nil {
@@ -48,13 +55,17 @@ func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) 
 			// Such as the node that left, or one that has just started: ask another first.
 			r.URLs = slices.Concat(r.URLs[1:], r.URLs[:1])
 			return status.Node + " doesn't know the region's members", nil
-		case leaving == nil:
+		case leaving == nil && ordered:
 			return "", nil
-		case !leaving.Draining:
-			if _, err := ask(ctx, r, node.RemoveNode, &apiv1.RemoveNodeRequest{Name: name}); err != nil {
+		case !leaving.GetDraining():
+			_, err := ask(ctx, r, node.RemoveNode, &apiv1.RemoveNodeRequest{Name: name})
+			if leaving == nil && connect.CodeOf(err) == connect.CodeInvalidArgument {
+				return "", fmt.Errorf("%w: %w", ErrNoSuchNode, err)
+			} else if err != nil {
 				return setback(err)
 			}
 		}
+		ordered = true
 		return fmt.Sprintf("%s still serves %d ranges; %s", name, Serving(status, name), moves(status)), nil
 	})
 }

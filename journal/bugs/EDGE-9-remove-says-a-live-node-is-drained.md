@@ -1,13 +1,11 @@
-# EDGE-9: `node remove` says that a live node is drained
+# EDGE-9. `node remove` said that a live node was drained
 
-**Open.** Found at 03d6772.
+**How it showed.** `node remove west-2 --region east` exited with 0, and said that west-2's data could be deleted. It still served. A misspelt name did the same.
 
-**How it shows.** `node remove west-2 --region east` exits with 0, and says that west-2 is drained and its data can be deleted. It still serves. A misspelt name does the same.
+**Cause.** `RemoveNode` in internal/operator took "not listed by the node that answers" for "gone", also at its first look.
 
-**Cause.** `RemoveNode` in internal/operator takes "no such member" for "gone", also at its first look, and `--region` skips the search for the node.
+**Fix.** A node counts as gone only once the planner has taken the order, or it has been seen draining. The planner takes the order for a member, or for a node that it has removed before, and refuses any other name.
 
-**Tried.** Nothing yet.
+**Cost.** To repeat a finished removal needs a planner.
 
-**To try.** Fail for a node that was never seen in this run, and say nothing of deleting.
-
-**Shown by** `TestNodeRemoveFailsForANodeOfTheOtherRegion` in test.
+**Test.** `TestNodeRemoveFailsForANodeOfTheOtherRegion`.

@@ -1,13 +1,11 @@
-# PROM-13: Status says `healthy` while a node's fsync hangs
+# PROM-13. A node whose fsync had hung for 25 s was `healthy` and ready
 
-**Open.** Found at 03d6772.
+**How it showed.** Status gave leave to restart another node, which would have left the logs without a majority.
 
-**How it shows.** A node has stored nothing for 25 s, and its region is healthy. The runbook takes that as leave to restart another, which would leave the logs without a majority.
+**Cause.** A disk that hangs gives no error, and nothing timed it. See also [STATE-4](STATE-4-healthy-with-a-dead-disk.md).
 
-**Cause.** Status doesn't look at how far a log's follower is behind its leader. STATE-4 is of the same family.
+**Fix.** A node times every write and sync of its files. From 10 s, and until 11 s after such a call has ended, it reports `disk_stalled_ms`, its `/readyz` fails, and its region is degraded.
 
-**Tried.** Nothing yet.
+**Cost.** Two short locks for each write or sync. A hang goes unseen for its first 10 s.
 
-**To try.** Degrade the verdict when a replica has stored nothing for some seconds while its log went on.
-
-**Shown by** `TestARegionIsNotHealthyWhileANodesFsyncHangs` in test. On real processes, the scenario `slow_disk` of test/promises.
+**Tests.** `TestARegionIsNotHealthyWhileANodesFsyncHangs`, `TestADiskThatHangsShowsUntilItHasKeptUpForAWhile` and `TestANodeThatAnswersAndIsOfNoUseIsNotHealthy`.

@@ -1,13 +1,13 @@
-# STATE-4: Status says `healthy` while a node can store nothing
+# STATE-4. Status said `healthy` while a node could store nothing
 
-**Open.** Found at 03d6772.
+**How it showed.** A disk died under a running node. Status stayed healthy, so the runbook allowed the restart of another node, and sends were then refused.
 
-**How it shows.** A disk dies under a running node. Status stays healthy, so the runbook allows the restart of another node, and sends are then refused.
+**Cause.** Status counted the leader's list of voters, which still names a replica's earlier life, and dropped each replica's own report. It passed over a copy with no checkpoint, and never counted checkpoints. A node was up if it answered the one that was asked.
 
-**Cause.** internal/cluster/health counts the leader's list of voters, which still names a replica's earlier life, and drops each replica's own report. It passes over a copy with no checkpoint, and never counts checkpoints.
+**Fix.** internal/cluster/health/copies.go goes by each node's own word. A region is degraded while a log has too few replicas that vote and keep up, while a range has a checkpoint on fewer than three disks, or while a node answers that the plan has as down.
 
-**Tried.** Nothing yet.
+**Cost.** After a node has started on an empty disk, its region is called healthy later: once the checkpoints are in place. A region's first 30 s are excused, unless a log has been trimmed.
 
-**To try.** Degrade the verdict when a planned replica is neither leader nor follower, and when a range has fewer than three checkpoints.
+**What it leaves.** `/readyz` doesn't ask how far behind a node is, so it stays 200 on one that can be called and can't call out. Status shows that node.
 
-**Shown by** `TestALogReplicaThatDoesNotVoteIsNotHealthy` and `TestARangeOnFewerThanThreeDisksIsNotHealthy` in internal/cluster/health.
+**Tests.** `TestALogReplicaThatDoesNotVoteIsNotHealthy`, `TestARangeOnFewerThanThreeDisksIsNotHealthy` and `TestANodeThatAnswersAndIsOfNoUseIsNotHealthy`.

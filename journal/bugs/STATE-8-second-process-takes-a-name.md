@@ -1,13 +1,13 @@
-# STATE-8: A second process with a running node's name takes it at that node's first stall
+# STATE-8. A second process with a running node's name took it at that node's first stall
 
-**Open.** Found at 03d6772.
+**How it showed.** A copied configuration. The second process was refused, unseen by status, and tried for ever. After 2.5 s of silence from the first it had the name, while the first went on leading a log that was now looked for at the second.
 
-**How it shows.** A configuration is copied, or a machine cloned. The second process waits unseen. After 2.5 s of silence from the real node it has the name, status is `unavailable` and names the wrong cause, and some sends are refused.
+**Cause.** The refusal lasted only while the first one's report was fresh, and neither process ever gave up.
 
-**Cause.** The refusal lasts only while the first one's report is fresh, and the refused process tries for ever. The plan then has its address, while the mesh keeps its connections to the first.
+**Fix.** Once the holder of a name has reported again after the other was refused, both are known to be alive, and the refused one exits. That holds either way round, so a node whose name was taken during a stall exits when it wakes. Status names the refused process.
 
-**Tried.** Nothing yet.
+**Cost.** The region is degraded for 10 s after such a refusal.
 
-**To try.** A process that is refused for its name should exit with that message. Close a link when the plan changes its node's address.
+**What it leaves.** A second process that is started again and again can still take the name in a stall. The first then exits, and the region goes on as after the loss of that disk.
 
-**Shown by** `TestANamesakeDoesNotTakeTheNameOfANodeThatStalls` in internal/cluster/coordinator.
+**Tests.** `TestASecondProcessWithARunningNodesNameExits` and `TestANamesakeDoesNotTakeTheNameOfANodeThatStalls`.

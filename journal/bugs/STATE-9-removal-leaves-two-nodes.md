@@ -1,13 +1,11 @@
-# STATE-9: A removal that leaves two running nodes is accepted, and never ends
+# STATE-9. A removal that left two running nodes was accepted, and never ended
 
-**Open.** Found at 03d6772.
+**How it showed.** Of four nodes one was dead, and another was removed within a minute of that death or of any change of planner. It drained for ever, and the dead one's removal was refused.
 
-**How it shows.** Of four nodes one is dead, and another is removed within a minute of that death or of any change of planner. It drains for ever, and the dead one's removal is refused. No data is at risk.
+**Cause.** A node that was down counted as working until it was dead, and that clock starts again with each planner.
 
-**Cause.** A node that is down counts as working until it is dead, and that clock starts again with each planner.
+**Fix.** Only members that are not down count.
 
-**Tried.** That change of a few lines passed this test and the planner's others. Nothing else was run on it.
+**Cost.** A removal that needs a node which is just restarting is refused, and has to be given again.
 
-**To try.** Count only members that are not down.
-
-**Shown by** `TestARemovalThatLeavesTwoRunningNodesIsRefused` in internal/cluster/planner.
+**Test.** `TestARemovalThatLeavesTwoRunningNodesIsRefused`.

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A census is the latest report from each node, and the planner that is fed them.
@@ -25,7 +26,8 @@ type census struct {
 	planner   *planner.Planner
 	lastRound time.Duration
 	entries   map[string]censusEntry
-	twinAddr  string // the last that any node passed on
+	namesakes map[string]namesake // by address
+	twinAddr  string              // the last that any node passed on
 }
 
 type censusEntry struct {
@@ -33,8 +35,19 @@ type censusEntry struct {
 	at time.Duration
 }
 
+// A namesake is a process that has been refused, as another has its name.
+type namesake struct {
+	name        string
+	boot        uint64
+	first, last time.Duration
+}
+
+// errNameTaken ends a namesake. If it waited, it would take the name at the other's first stall.
+var errNameTaken = errors.New("each node needs a --name of its own")
+
 func newCensus(cfg planner.Config, diskReserve int64) *census {
-	return &census{cfg: cfg, diskReserve: uint64(diskReserve), start: time.Now(), planner: planner.New(cfg, 0), entries: map[string]censusEntry{}}
+	return &census{cfg: cfg, diskReserve: uint64(diskReserve), start: time.Now(), planner: planner.New(cfg, 0), entries: map[string]censusEntry{},
+		namesakes: map[string]namesake{}}
 }
 
 func (s *census) now() time.Duration { return time.Since(s.start) }
@@ -51,8 +64,9 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 	case !known && len(s.entries) >= maxNodes:
 		return fmt.Errorf("a region can have %d nodes at most", maxNodes)
 	case known && old.From.GetAddr() != r.From.GetAddr() && s.isFresh(old, size):
-		return fmt.Errorf("a node named %s is already running at %s", member.Name, old.From.GetAddr())
+		return s.refuseNamesake(r, old)
 	}
+	delete(s.namesakes, r.From.GetAddr())
 	s.entries[member.Name] = censusEntry{r, s.now()}
 	if r.TwinAddr != "" {
 		s.twinAddr = r.TwinAddr
@@ -61,6 +75,34 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, ReserveUsed: s.reserveUsed(r.Report.Node),
 		Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
 	return nil
+}
+
+// refuseNamesake is final only once the holder has reported again. Until then it may be dead, and this its successor.
+func (s *census) refuseNamesake(r *pb.SyncRequest, holder censusEntry) error {
+	addr, name := r.From.GetAddr(), holder.Report.GetMember().GetName()
+	n, known := s.namesakes[addr]
+	if !known || n.boot != r.Boot {
+		n = namesake{name: name, boot: r.Boot, first: s.now()}
+	}
+	if n.last = s.now(); known || len(s.namesakes) < maxNodes {
+		s.namesakes[addr] = n
+	}
+	err := fmt.Errorf("a node named %s is already running at %s", name, holder.From.GetAddr())
+	if holder.at > n.first+timing.Silence { // a dead node's last report may have been on its way
+		return fmt.Errorf("%w: %w", err, errNameTaken)
+	}
+	return err
+}
+
+// lateNamesakes describes those that were lately refused.
+func (s *census) lateNamesakes() (refused []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.namesakes, func(_ string, n namesake) bool { return s.now()-n.last > timing.Gone })
+	for _, addr := range slices.Sorted(maps.Keys(s.namesakes)) {
+		refused = append(refused, fmt.Sprintf("a second process named %s, at %s, was refused", s.namesakes[addr].name, addr))
+	}
+	return refused
 }
 
 // reserveUsed is zero for a node that has not measured its disk.

@@ -100,7 +100,7 @@ func New(cfg Config) (*Coordinator, error) {
 }
 
 // Run takes part in the region until ctx ends, and then returns nil. It returns
-// an error sooner if the node is removed, is refused when it first joins, or must Adopt settings.
+// an error sooner if the node is removed, is refused when it first joins, has a running node's name, or must Adopt settings.
 func (c *Coordinator) Run(ctx context.Context) error {
 	if c.awaitKin(ctx); ctx.Err() != nil {
 		return nil

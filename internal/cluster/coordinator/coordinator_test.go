@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -318,6 +319,63 @@ func TestStrangersAreRefused(t *testing.T) {
 	r.await("a namesake's refusal", func() bool { return strings.Contains(namesake.status().String(), "already running") })
 	if _, err := New(r.nodes[0].config()); !strings.Contains(fmt.Sprint(err), "belongs to node east-1") {
 		t.Fatalf("on another node's directory: %v", err)
+	}
+}
+
+func TestASecondProcessWithARunningNodesNameExits(t *testing.T) {
+	r := runningRegion(t, 3)
+	founders := slices.Clone(r.nodes)
+	planner, others := split(founders)
+	r.tweak = func(cfg *Config) { cfg.Self.Name = others[0].name }
+	second := r.prepare(planner.addr)
+	start(second)
+	r.await("its exit", func() bool { return len(second.exited) > 0 })
+	if err := <-second.exited; !strings.Contains(fmt.Sprint(err), "already running at "+others[0].addr) {
+		t.Fatal(err)
+	}
+	planner.awaitStatus("a second process named " + others[0].name)
+
+	// One that takes a dead node's place is refused only for a moment.
+	others[0].stop()
+	others[0].addr = freeAddr(t)
+	start(others[0])
+	r.awaitWhole(founders...)
+}
+
+// As when a machine has been cloned. The real node later stalls for a moment.
+func TestANamesakeDoesNotTakeTheNameOfANodeThatStalls(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 3)
+	var stalled atomic.Value // a node's name
+	r.tweak = func(cfg *Config) {
+		name, report := cfg.Self.Name, cfg.Report
+		cfg.Report = func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
+			for stalled.Load() == name {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return report()
+		}
+	}
+	start(r.nodes...)
+	r.awaitWhole(r.nodes...)
+	planner, others := split(r.nodes)
+	first := others[0]
+	r.tweak = func(cfg *Config) { cfg.Self.Name = first.name }
+	second := r.prepare(planner.addr)
+	start(second)
+	exited := func() bool { return len(second.exited) > 0 }
+	taken := func() bool {
+		member, _ := planner.plan().Member(first.name)
+		return member.PeerAddr == second.addr
+	}
+	r.await("the namesake's refusal", func() bool {
+		return exited() || taken() || strings.Contains(second.status().String(), "already running")
+	})
+	time.Sleep(6 * time.Second) // in which it might give up
+	stalled.Store(first.name)
+	defer stalled.Store("")
+	if r.await("the namesake's end, or its success", func() bool { return exited() || taken() }); taken() {
+		t.Errorf("the second process has taken the name %s", first.name)
 	}
 }
 

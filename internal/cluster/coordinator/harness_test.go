@@ -201,6 +201,8 @@ func (n *testNode) sample() (node *apiv1.NodeStatus, shards []*apiv1.ShardStatus
 	for i, s := range v.Local.Shards {
 		if leader := firstUp(v.Local, s.Nodes); leader == n.name {
 			shards = append(shards, &apiv1.ShardStatus{Shard: uint32(i), Role: "leader", Voters: s.Nodes, ClosedMs: now, TwinClosedMs: now, Pairing: pairing})
+		} else if slices.Contains(s.Nodes, n.name) {
+			shards = append(shards, &apiv1.ShardStatus{Shard: uint32(i), Role: "follower", ClosedMs: now})
 		}
 	}
 	for i, g := range v.Local.Ranges {

@@ -17,7 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -26,9 +25,6 @@ import (
 // It doesn't exit, since it may be the seeds that are on the wrong disks, and about to be mended.
 //
 // The planners name the cluster (see nameCluster), and the name spreads on every call (see identity.Guard).
-
-// namedSince is the cluster version from which every node shows a badge.
-const namedSince format.Version = 3
 
 // badgePath is answered with nothing but the badge that every answer has.
 const badgePath = "/badge"
@@ -189,7 +185,7 @@ func (t *term) nameCluster(twin identity.Badge) {
 	case own.Cluster != 0 || local == nil || twin.TwinLineage != own.Lineage || !t.joinedToTwin():
 	case twin.Cluster != 0:
 		t.c.guard.Adopt(twin.Cluster)
-	case own.Region == event.East && (&plan.View{Local: local}).Allows(namedSince):
+	case own.Region == event.East && (&plan.View{Local: local}).Allows(identity.Since):
 		t.c.guard.Adopt(identity.NameAfter(own.Lineage))
 	}
 }
@@ -209,7 +205,7 @@ func (t *term) joinedToTwin() bool {
 // awaitsName reports whether the region has a plan and no name, though no older release holds that back.
 func (c *Coordinator) awaitsName() bool {
 	local := c.local.latest()
-	older := func(m plan.Member) bool { return m.Reads < namedSince }
+	older := func(m plan.Member) bool { return m.Reads < identity.Since }
 	return c.guard.Badge().Cluster == 0 && local.plan != nil && !slices.ContainsFunc(slices.Concat(local.members(), c.twin.latest().members()), older)
 }
 

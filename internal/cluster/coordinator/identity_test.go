@@ -19,7 +19,7 @@ func newTestCluster(t *testing.T, tweak func(*Config)) testCluster {
 	for own, twin := range map[*testRegion]*testRegion{c.east: c.west, c.west: c.east} {
 		seeds := twin.nodes[0].join
 		own.tweak = func(cfg *Config) {
-			cfg.Twin, cfg.Self.Reads = seeds, namedSince
+			cfg.Twin, cfg.Self.Reads = seeds, identity.Since
 			tweak(cfg)
 		}
 	}

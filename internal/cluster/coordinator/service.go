@@ -95,7 +95,9 @@ func (s service) Sync(ctx context.Context, request *connect.Request[pb.SyncReque
 		return nil, err
 	}
 	local := s.c.local.latest()
-	if err := t.census.observe(r, len(local.members())); err != nil {
+	if err := t.census.observe(r, len(local.members())); errors.Is(err, errNameTaken) {
+		return nil, connect.NewError(connect.CodeAlreadyExists, err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	reply := &pb.SyncResponse{Planner: t.planner, Twin: s.c.twin.deltaFor(r.Twin), Settled: t.settled()}
@@ -150,6 +152,10 @@ func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
 		if t.etcdIsShort() {
 			reply.Problems = []*apiv1.Problem{{What: "not every coordinator has joined etcd yet, so the plan has fewer copies than it should",
 				NextStep: "that takes a second or two; if it lasts, see whether the coordinators can reach each other's --etcd-listen"}}
+		}
+		if refused := t.census.lateNamesakes(); refused != nil {
+			reply.Problems = append(reply.Problems, &apiv1.Problem{What: refused[0],
+				NextStep: "give it a --name of its own; if it is started again and again, it takes the name when the first is silent"})
 		}
 		if c.awaitsName() && t.joinedToTwin() {
 			reply.Problems = append(reply.Problems, &apiv1.Problem{What: "the cluster has no name yet, by which to tell its nodes from another's",

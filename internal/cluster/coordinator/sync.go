@@ -46,7 +46,9 @@ func (c *Coordinator) reportOrSeek(ctx context.Context, s *seeker) (time.Duratio
 	}
 	settled, err := c.sync(ctx, target)
 	if err != nil {
-		c.losePlanner(target, err)
+		if c.losePlanner(target, err); connect.CodeOf(err) == connect.CodeAlreadyExists {
+			return 0, err
+		}
 		return s.backoff(size), nil
 	}
 	s.since = time.Now()

@@ -184,3 +184,56 @@ func TestOnlyARebuildThatCannotEndIsBegunAgain(t *testing.T) {
 		}
 	}
 }
+
+// The leader goes on listing a replica's earlier life as a voter, so only the node's own report shows that it is gone.
+func TestALogReplicaThatDoesNotVoteIsNotHealthy(t *testing.T) {
+	for name, replica := range map[string]*apiv1.ShardStatus{
+		"stopped by its disk":   {Role: "joining", Refusing: "sync log/0: input/output error"},
+		"far behind its leader": {Role: "follower", Leader: "a", ClosedMs: now - 60_000},
+		"still catching up":     {Role: "joining", Leader: "a", Voters: []string{"a", "b", "c"}, Learners: []string{"c"}, Pairing: "paired"},
+	} {
+		f := healthy()
+		f.Reports["c"].Shards[0] = replica
+		if s := Assess(f); s.Verdict == "healthy" {
+			t.Errorf("c's log replica is %s, and the region is called healthy", name)
+		}
+	}
+}
+
+func TestARangeOnFewerThanThreeDisksIsNotHealthy(t *testing.T) {
+	for name, lose := range map[string]func(*Facts){
+		"a serving replica has no checkpoint": func(f *Facts) { f.Reports["b"].Ranges[0].CheckpointMs = 0 },
+		"the keeper has none":                 func(f *Facts) { f.Reports["c"].Ranges[0] = &apiv1.RangeCopy{State: "fetching"} },
+		"the keeper's store doesn't open":     func(f *Facts) { f.Reports["c"].Ranges = nil },
+	} {
+		f := healthy()
+		lose(&f)
+		if s := Assess(f); s.Verdict == "healthy" {
+			t.Errorf("%s, and the region is called healthy", name)
+		}
+	}
+}
+
+func TestANodeThatAnswersAndIsOfNoUseIsNotHealthy(t *testing.T) {
+	for what, ail := range map[string]func(*Facts){
+		"a write to disk hangs on c (25s)": func(f *Facts) { f.Reports["c"].Node.DiskStalledMs = 25_000 },
+		"running, but down in the plan: c": func(f *Facts) { f.Plan.Members[2].Down = true },
+	} {
+		f := healthy()
+		ail(&f)
+		if s := Assess(f); s.Verdict != "degraded" || s.Problems[0].What != what {
+			t.Errorf("want %q, got %v", what, s.Problems)
+		}
+	}
+}
+
+func TestAMoveThatCopiesFirstIsHealthy(t *testing.T) {
+	f := healthy()
+	f.Plan.Members = append(f.Plan.Members, plan.Member{Name: "d"})
+	f.Plan.Shards[0] = plan.Shard{Nodes: []string{"a", "b", "d"}, Leaving: []string{"c"}}
+	f.Plan.Ranges[0].Keepers = []string{"c", "d"}
+	f.Reports["d"] = &pb.Report{Shards: []*apiv1.ShardStatus{{Role: "joining"}}, Ranges: []*apiv1.RangeCopy{{State: "fetching"}}}
+	if s := Assess(f); s.Verdict != "healthy" {
+		t.Fatal(s.Problems)
+	}
+}

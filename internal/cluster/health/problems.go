@@ -54,6 +54,8 @@ func (a *assessment) findProblems() {
 		a.checkWitness()
 		a.checkRanges()
 		a.checkNodes()
+		a.checkAilments()
+		a.checkSaved()
 		a.checkLag()
 		a.checkBudgets()
 		a.checkClashes()
@@ -135,9 +137,7 @@ func (a *assessment) checkLogs() {
 	}); refusing != nil {
 		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/guides/runbook.md")
 	}
-	if short, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.Voters) < len(a.Plan.Shards[s.Shard].Nodes) }); short != nil {
-		a.add(degraded, named+": not all the replicas vote", "a replica that has restarted votes again once it has caught up")
-	}
+	a.checkReplicas()
 }
 
 // handingOver reports whether a shard only seems to have no leader, because the

@@ -16,7 +16,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
+
+// Since is the cluster version from which every node shows a badge, and so a cluster may be named.
+const Since format.Version = 3
 
 // Name is a cluster's. Zero is none.
 type Name uint64

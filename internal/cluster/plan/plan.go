@@ -6,6 +6,7 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -81,6 +82,9 @@ type View struct {
 	Local *Plan
 	Twin  *Plan // nil until the other region has been heard from
 }
+
+// Founded returns when the region's first plan was made, by its planner's clock.
+func (p *Plan) Founded() time.Time { return time.UnixMilli(int64(p.Lineage >> 20)) }
 
 // Member finds a node by name.
 func (p *Plan) Member(name string) (Member, bool) {

@@ -149,7 +149,7 @@ func (pl *Planner) Remove(current *plan.Plan, name string, now time.Duration) (*
 	}
 	remaining := 0
 	for _, m := range current.Members {
-		if m.Name != name && !m.Draining && !pl.dead(m, now) {
+		if m.Name != name && !m.Draining && !m.Down { // one that is down may never return, and a removal can't be called off
 			remaining++
 		}
 	}

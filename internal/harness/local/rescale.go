@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
@@ -54,11 +56,28 @@ func waitReady(ctx context.Context, s supervisor, names []string) error {
 				return fmt.Sprintf("%s isn't ready: %v", n.Name, err), nil
 			}
 		}
-		if status.Witness != nil && names == nil {
-			return status.witnessAwaited(ctx)
+		if names != nil {
+			return "", nil
 		}
-		return "", nil
+		if waitingFor := status.nameAwaited(ctx); waitingFor != "" || status.Witness == nil {
+			return waitingFor, nil
+		}
+		return status.witnessAwaited(ctx)
 	})
+}
+
+// nameAwaited waits while status shows that a cluster has no name, unless an older release or --hold-version keeps it from having one.
+func (s Status) nameAwaited(ctx context.Context) (waitingFor string) {
+	for _, region := range []event.Region{event.East, event.West} {
+		status, err := operator.Region{URLs: s.URLs(region.String())}.Status(ctx)
+		if err != nil || slices.ContainsFunc(status.Nodes, func(n *apiv1.NodeStatus) bool { return n.MaxVersion < uint32(identity.Since) }) {
+			return ""
+		}
+		if status.Cluster == "" {
+			waitingFor = "the cluster has no name yet"
+		}
+	}
+	return waitingFor
 }
 
 // named returns the nodes with those names, or all if there are no names.
@@ -110,7 +129,8 @@ func remove(ctx context.Context, s supervisor, name string, progress operator.Pr
 	if name == WitnessName {
 		return errors.New("the witness holds nothing to drain; 'twinsurge cluster kill' stops it")
 	}
-	if err := (operator.Region{URLs: status.URLs(node.Region)}).RemoveNode(ctx, name, progress); err != nil {
+	err = operator.Region{URLs: status.URLs(node.Region)}.RemoveNode(ctx, name, progress)
+	if err != nil && !errors.Is(err, operator.ErrNoSuchNode) { // one that never joined has nothing to drain
 		return err
 	}
 	return s.drop(name)

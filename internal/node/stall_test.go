@@ -1,0 +1,35 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestADiskThatHangsShowsUntilItHasKeptUpForAWhile(t *testing.T) {
+	var now, during time.Duration
+	var watch *stallWatch
+	hang := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync {
+			now += 25 * time.Second
+			during = watch.stalled()
+		}
+		return nil
+	})
+	watch = watchStalls(errorfs.Wrap(vfs.NewMem(), hang), func() time.Duration { return now })
+	f, err := watch.Create("segment", vfs.WriteCategoryUnspecified)
+	if err != nil || watch.stalled() != 0 {
+		t.Fatal(err, watch.stalled())
+	}
+	if err := f.Sync(); err != nil || during != 25*time.Second {
+		t.Fatalf("%v, with a stall of %v", err, during)
+	}
+	if now += 10 * time.Second; watch.stalled() == 0 {
+		t.Error("it was forgotten before the next could show")
+	}
+	if now += 10 * time.Second; watch.stalled() != 0 {
+		t.Error("it still shows")
+	}
+}
