@@ -56,7 +56,9 @@ type framedHandler func(ctx context.Context, call frame, address admission.Clien
 // serve mounts a method that has one answer. Its requests wait for permits, unless
 // their priority is Control: routes and an operator's calls are most wanted in an overload.
 func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority, answer func(context.Context, *Req) (*Res, error)) {
-	answer = charged(answer)
+	if need != security.Admin { // an order that was carried out must not be refused, and its answer is about the size of its request
+		answer = charged(answer)
+	}
 	overConnect := func(ctx context.Context, req *connect.Request[decoded[Req]]) (*connect.Response[Res], error) {
 		v := visitOf(ctx)
 		defer v.releasePermit()

@@ -64,6 +64,28 @@ func TestAnswersThatAreNotTakenAreCharged(t *testing.T) {
 	})
 }
 
+// fillingCaps has its client's other requests take the rest of its memory while a cap is being set.
+type fillingCaps struct {
+	apiv1connect.UnimplementedPricingHandler
+}
+
+func (fillingCaps) SetCap(ctx context.Context, _ *connect.Request[apiv1.SetCapRequest]) (*connect.Response[apiv1.Cap], error) {
+	v := visitOf(ctx)
+	for n := 1 << 30; n > 0; n /= 2 {
+		v.gateway.Admission.Memory.Take(v.client, n)
+	}
+	return connect.NewResponse(&apiv1.Cap{Reason: "a storm"}), nil
+}
+
+func TestAnOrderThatWasCarriedOutIsNotRefusedForItsAnswer(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t, func(c *Config) { c.Pricing = fillingCaps{} }).nodes[0][1]
+		if w := n.from(t.Context(), greedy, "/v1/caps", strings.NewReader("{}")); w.Code != http.StatusOK {
+			t.Errorf("the cap is set, and the answer is %d %s", w.Code, w.Body)
+		}
+	})
+}
+
 func TestWhatAStreamHasTakenIsChargedUntilItIsSent(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		const cells = 200

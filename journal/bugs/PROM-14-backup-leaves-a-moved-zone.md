@@ -9,6 +9,8 @@
 **Fix.** The guide also runs `zone move west --to west`, which brings back those of the west's zones that were moved. The command is unchanged: the runbook relies on `zone move R` naming a home.
 The scenario `backup:moved` of test/promises has the guide's commands written out, and so has the new one too.
 
+The runbook's steps for a region that has lost events, and the advice in status, had the same gap and have the same second command.
+
 **Cost.** A zone that was moved by hand must be moved again after a backup, as the east's always had to be.
 
 **Test.** `TestTheBackupGuideMovesEveryZoneOutOfTheEast` in test.

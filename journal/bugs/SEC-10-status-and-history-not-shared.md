@@ -6,7 +6,7 @@
 
 **Cause.** Each status asks every node of the region, on connections without a bound, and needs no permit. Reads of the history call a peer without taking one of its calls, so one reader can take the connections that forwarded writes need.
 
-**Fix.** Callers of status share an inspection that begins after their calls, and its answer is encoded under a permit. Reads of the history and scans take one of the peer's calls.
+**Fix.** Callers of status share an inspection that begins after their calls, and over REST its answer is encoded under a permit. Reads of the history and scans take one of the peer's calls.
 
 **Cost.** Status waits up to 200 ms longer while others ask for it too.
 

@@ -1,6 +1,6 @@
 # SEC-4: a stranger fills a node's memory with request bodies that nobody reads
 
-**Fixed** for clients without a token. What a token's holder can leave unread is part of SEC-8.
+**Fixed** for clients without a token. A token's holder can still leave 1 MiB unread on each connection, uncharged.
 
 **How it showed.** On each of 776 connections, one health check whose error was never taken, and 1 MB of body. The node grew by 950 MiB in 7 s.
 

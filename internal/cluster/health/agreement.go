@@ -130,7 +130,8 @@ func (a *assessment) checkAgreement() {
 		}
 		advice := adviseRebuild(lost)
 		if max(ours, theirs) == forgetful {
-			advice = fmt.Sprintf("%[1]s can't price its zones rightly, so give them to %[2]s with `twinsurge zone move %[1]s --to %[2]s`; then %[3]s", lost, lost.Twin(), advice)
+			advice = fmt.Sprintf("%[1]s can't price its zones rightly, so give them to %[2]s with `twinsurge zone move %[1]s --to %[2]s`, "+
+				"and any that it was given with `twinsurge zone move %[2]s --to %[2]s`; then %[3]s", lost, lost.Twin(), advice)
 		}
 		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost), advice)
 	case ours == forgetful:

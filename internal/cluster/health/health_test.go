@@ -132,6 +132,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{ours: 5, compared: 4, says: "not been compared"},
 		{theirs: 5, compared: 4, says: "not been compared"},
 		{ours: 5, compared: 6, forgetful: east, needsRebuild: true, says: "region rebuild east"},
+		{ours: 5, compared: 6, forgetful: east, needsRebuild: true, says: "zone move west --to west"},
 		{ours: 5, differs: true, needsRebuild: true, says: "region rebuild east"},
 		{theirs: 5, differs: true, origins: east, says: "region rebuild west"},
 		{ours: 5, theirs: 4, differs: true, origins: west, says: "region rebuild west"},

@@ -194,7 +194,7 @@ var errBeingMerged error = refusal.New(refusal.Unavailable, "the other region ha
 
 // store adds a span of new events to an entry, unless that would have the merge start over.
 func (l *leader) store(p *proposal, tab *tab, key dedupe.Key, s *event.Span) {
-	if l.reconciler.busyWith(key, s) {
+	if l.reconciler.busyWith(s) {
 		tab.refused = cmp.Or(tab.refused, errBeingMerged)
 		return
 	}

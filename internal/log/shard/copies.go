@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
@@ -10,9 +13,10 @@ import (
 )
 
 const (
-	maxCopiesBytes = 64 << 20
-	copyOverhead   = 256 // of a span in the map, with its source
-	eventBytes     = 32
+	copyOverhead = 256 // of a span in the map, with its source
+	eventBytes   = 32
+	// loneCopyBytes is about what an event takes in the cache if it came in a span by itself.
+	loneCopyBytes = copyOverhead + 3*eventBytes
 
 	// What it takes of Tuning.StepWork to fetch an entry, perhaps from the disk, and to cache each span of it.
 	entryWork, copyWork = 1 << 13, 16
@@ -68,8 +72,8 @@ func (rc *reconciler) compare(s *event.Span, theirs []event.Event, r dedupe.Reco
 
 // ownEvents reads a span of our log that a region accepted.
 func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Event, err error) {
-	if rc.own.bytes > maxCopiesBytes {
-		rc.own = copies{}
+	if rc.own.bytes > rc.CopiesBytes {
+		rc.makeRoom()
 	}
 	if rc.own.spans[id] == nil {
 		if err := rc.readCopies(id.stamp, accepted); err != nil {
@@ -88,6 +92,40 @@ func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Eve
 		}
 	}
 	return c.events, err
+}
+
+// makeRoom empties the cache of all but what the twin's next entries will need, if that leaves half of it free.
+// Otherwise each of them could have the whole log read again, for a few events from all over it.
+func (rc *reconciler) makeRoom() {
+	coming, kept := rc.coming(rc.CopiesBytes/2/loneCopyBytes), copies{spans: map[copyID]*ownCopy{}}
+	for id, c := range rc.own.spans {
+		if coming.hasAny(id.source, id.firstSeq, id.count) {
+			id.source = strings.Clone(id.source) // or it would keep its whole entry in memory, as would the block
+			kept.spans[id], kept.bytes = &ownCopy{block: bytes.Clone(c.block)}, kept.bytes+len(c.block)+copyOverhead
+		}
+	}
+	rc.work -= len(rc.own.spans) + len(coming)
+	if rc.own = kept; kept.bytes > rc.CopiesBytes/2 {
+		rc.own = copies{}
+	}
+}
+
+// coming returns the identities of up to so many events, of the entries that wait behind the one under study.
+func (rc *reconciler) coming(events int) seqSet {
+	set := seqSet{}
+	add := func(s *event.Span) error {
+		if events -= s.Count; events < 0 {
+			return io.EOF
+		}
+		set.add(s)
+		return nil
+	}
+	for _, e := range rc.inbox.queue[1:] {
+		if eachSpan(e.Spans, add) != nil || eachSpan(e.Reshipped, add) != nil {
+			break
+		}
+	}
+	return set
 }
 
 // readCopies caches the spans that a region accepted, of our entry at a commit time.

@@ -52,3 +52,10 @@ func TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge(t *testing.T) {
 		bug.Errorf("the east counts events that the west is never sent, and a rebuild would drop them")
 	}
 }
+
+func TestResendsAmongManyOtherEventsShareOneReadingOfTheLog(t *testing.T) {
+	bug := known.Bug(t, "LOG-10")
+	if reads, entries := failOver(t, 10, 2000); reads > 2*entries {
+		bug.Errorf("the east read %d entries, and has %d", reads, entries)
+	}
+}

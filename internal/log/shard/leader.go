@@ -97,7 +97,7 @@ func newLeader(s *Shard) *leader {
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
 	l.draft = l.tip.register
-	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt}
+	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt, inbox: &l.inbox}
 	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
 	l.budgets = newAccountant(s)
 	l.renewSupport()

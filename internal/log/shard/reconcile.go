@@ -17,6 +17,7 @@ import (
 type reconciler struct {
 	*Shard
 	entryAt func(commit event.Millis) (*shardpb.Entry, error)
+	inbox   *inbox // only read, to see which copies will be needed
 	own     copies
 	study   *study // of the twin's next entry
 	work    int    // what is left of Tuning.StepWork

@@ -48,6 +48,7 @@ type Tuning struct {
 	// StepWork is how much looking up and comparing goes into one entry, for our events and again for the twin's,
 	// in records of the dedupe table read. A leader that took much longer over a step would be deposed.
 	StepWork    int
+	CopiesBytes int   // of our log's spans that a leader caches, to compare with the twin's
 	DiskReserve int64 // bytes of the disk that events may not fill
 	DedupeBlock int   // records in a sealed block of identities; zero is the usual number
 	HotPart     int   // events of one range, in one answer to a pull, from which they are combined
@@ -57,7 +58,7 @@ type Tuning struct {
 // DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
 	return Tuning{CommitEvery: timing.Beat * 2 / 5, CloseEvery: timing.Poll, TrimSlack: 20 * time.Second,
-		StepWork: 1 << 20, DiskReserve: 512 << 20, HotPart: feed.HotPart, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20, SpareBytes: 32 << 20}}
+		StepWork: 1 << 20, CopiesBytes: 64 << 20, DiskReserve: 512 << 20, HotPart: feed.HotPart, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20, SpareBytes: 32 << 20}}
 }
 
 // Config places a Shard.

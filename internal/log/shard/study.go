@@ -22,7 +22,7 @@ type study struct {
 	sorted bool    // the others are in order of page
 	todo   []match // in order of our log, once all have been
 
-	index   *dedupe.Table // of the first spans, made only if it is asked for
+	index   seqSet // of the first spans, made only if it is asked for
 	indexed int
 }
 
@@ -100,18 +100,23 @@ func compareMatches(a, b match) int {
 func (rc *reconciler) fromTwin(r dedupe.Record) bool { return r.Region != rc.ledger.region }
 
 func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
-	overlaps := rc.overlaps(rc.ledger.dedupe, s.key, &s.Span)
-	if s.reshipped { // the only kind that can repeat another span of its own entry
-		overlaps = append(overlaps, rc.overlaps(rc.lookedUp(), s.key, &s.Span)...)
-	}
+	before := rc.ledger.dedupe.Work()
+	overlaps := rc.ledger.dedupe.Overlaps(s.key, &s.Span)
+	rc.work -= rc.ledger.dedupe.Work() - before
 	overlaps = slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !rc.fromTwin(r) && r.Stamp <= known })
-	if len(overlaps) == 0 {
+	again := s.reshipped && rc.study.lookedUp().meets(&s.Span) // no other kind can repeat a span of its own entry
+	if len(overlaps) == 0 && !again {
 		return
 	}
 	s.events, _ = event.DecodeBlock(nil, s.Block)
 	s.contested, rc.work = make([]dedupe.Verdict, s.Count), rc.work-s.Count
-	if slices.ContainsFunc(overlaps, rc.fromTwin) {
+	if again || slices.ContainsFunc(overlaps, rc.fromTwin) {
 		s.repeated = make([]dedupe.Verdict, s.Count)
+	}
+	for i := 0; again && i < s.Count; i++ {
+		if rc.study.index.hasAny(s.Source, s.FirstSeq+uint64(i), 1) {
+			s.repeated[i] = dedupe.Duplicate
+		}
 	}
 	for _, r := range overlaps {
 		if !s.reshipped || !rc.fromTwin(r) {
@@ -125,30 +130,21 @@ func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
 	}
 }
 
-func (rc *reconciler) overlaps(in *dedupe.Table, key dedupe.Key, s *event.Span) []dedupe.Record {
-	before := in.Work()
-	found := in.Overlaps(key, s)
-	rc.work -= in.Work() - before
-	return found
-}
-
-// lookedUp returns a table of the spans that the study has looked up.
-func (rc *reconciler) lookedUp() *dedupe.Table {
-	st := rc.study
+// lookedUp returns the identities of the spans that have been looked up.
+func (st *study) lookedUp() seqSet {
 	if st.index == nil {
-		st.index = dedupe.NewTable()
+		st.index = seqSet{}
 	}
 	for ; st.indexed < st.looked; st.indexed++ {
-		s := &st.spans[st.indexed]
-		st.index.Add(s.key, dedupe.RecordOf(&s.Span, rc.ledger.region.Twin(), 1))
+		st.index.add(&st.spans[st.indexed].Span)
 	}
 	return st.index
 }
 
 // busyWith reports whether accepting a span would spoil a study that is under way.
 // A sender could otherwise keep that from ever ending.
-func (rc *reconciler) busyWith(key dedupe.Key, s *event.Span) bool {
-	return rc.busy && rc.study != nil && rc.lookedUp().Overlaps(key, s) != nil
+func (rc *reconciler) busyWith(s *event.Span) bool {
+	return rc.busy && rc.study != nil && rc.study.lookedUp().meets(s)
 }
 
 // noteProposed drops the study if an entry's own spans have spoiled it.
@@ -156,9 +152,9 @@ func (rc *reconciler) noteProposed(e *shardpb.Entry) {
 	if rc.study == nil {
 		return
 	}
-	studied := rc.lookedUp()
+	studied := rc.study.lookedUp()
 	_ = eachSpan(ownSpans(e), func(s *event.Span) error {
-		if studied.Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), s) != nil {
+		if studied.meets(s) {
 			rc.study = nil
 		}
 		return nil

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -257,5 +259,89 @@ func TestShortStepsChangeNoCount(t *testing.T) {
 		}
 		w.settle()
 		w.wantEachOnce(sources * each)
+	}
+}
+
+// The west's entry has the odd seqs of many pages, and the east is given the even ones while it studies that.
+func TestWhatIsTakenDuringAStudyIsCheckedAgainstItCheaply(t *testing.T) {
+	const sources, each = 20, 500
+	st := new(study)
+	var ours []byte
+	for s := range sources {
+		for i := range each {
+			st.spans = append(st.spans, twinSpan{Span: span(fmt.Sprint(s), 2*i+1, 2*i+2)})
+			st.spans[st.looked].key, st.looked = dedupe.KeyOf(fmt.Sprint(s), 0), st.looked+1
+			ours = appendSpan(ours, new(span(fmt.Sprint(s), 2*i, 2*i+1)))
+		}
+	}
+	rc := newTwins(t, 1).leader(east).reconciler
+	rc.study = st
+	quickest := func(work func()) time.Duration {
+		least := time.Hour
+		for range 20 {
+			start := time.Now()
+			work()
+			least = min(least, time.Since(start))
+		}
+		return least
+	}
+	checking := quickest(func() { rc.noteProposed(&shardpb.Entry{Accepted: ours}) })
+	naming := quickest(func() {
+		_ = eachSpan(ours, func(s *event.Span) error { dedupe.KeyOf(s.Source, s.FirstSeq); return nil })
+	})
+	if rc.study == nil || checking > 8*naming {
+		t.Errorf("checking took %v, where finding the spans' keys takes %v; the study goes on: %v", checking, naming, rc.study != nil)
+	}
+}
+
+func TestASetOfSeqsHasJustWhatWasAdded(t *testing.T) {
+	for _, base := range []uint64{0, math.MaxUint64 - 199} {
+		for _, bounds := range [][2]int{{0, 1}, {0, 64}, {63, 65}, {5, 200}, {8, 136}, {199, 200}} {
+			set := seqSet{}
+			set.add(new(event.NewSpan("s", base+uint64(bounds[0]), make([]event.Event, bounds[1]-bounds[0]))))
+			for from := range 200 {
+				for to := from + 1; to <= 200; to++ {
+					want := from < bounds[1] && bounds[0] < to
+					if set.hasAny("s", base+uint64(from), to-from) != want || set.hasAny("t", base+uint64(from), to-from) {
+						t.Fatalf("from %d, %v and [%d, %d) meet: %v", base, bounds, from, to, want)
+					}
+				}
+			}
+		}
+	}
+}
+
+// failOver has many sources send an event at a time to the east, far more than its cache holds. Some then resend theirs to
+// the west, each in an entry of its own, beside so many other events. It returns how many of its entries the east read to merge those.
+func failOver(t *testing.T, resent, beside int) (reads, entries int) {
+	const sources, each = 1000, 20
+	w := newTwins(t, 1, func(w *twins) { w.tuning.CopiesBytes = 1 << 20 })
+	w.cut = true
+	phone := func(s, from, to int) event.Span { return span(fmt.Sprint("phone-", s), s*each+from, s*each+to) }
+	for seq := range each {
+		var spans []event.Span
+		for s := range sources {
+			spans = append(spans, phone(s, seq, seq+1))
+		}
+		w.send(east, spans)
+	}
+	for s := range resent {
+		first := sources*each + s*beside
+		w.send(west, []event.Span{span("other", first, first+beside), phone(s, 0, each)})
+	}
+	l := w.leader(east)
+	l.reconciler.entryAt = func(stamp event.Millis) (*shardpb.Entry, error) {
+		reads++
+		return l.entryAt(stamp)
+	}
+	w.cut = false
+	w.settle()
+	w.wantEachOnce(sources*each + resent*beside)
+	return reads, each
+}
+
+func TestResendsInManyOfTheTwinsEntriesShareOneReadingOfTheLog(t *testing.T) {
+	if reads, entries := failOver(t, 40, 1); reads > 2*entries {
+		t.Errorf("the east read %d entries, and has %d", reads, entries)
 	}
 }
