@@ -10,5 +10,6 @@
 The session then expires as a dead one's does. Passing over a renewal is the same as losing it, so no rule of safety has changed.
 
 **Cost.** A new field in a renewal, which older releases ignore; a holder that doesn't send it is never passed over. The price is back after about a lease and a half, where a dead holder's is after one.
+A grant that is very slow now looks like one that is lost. In the simulator, with a lease of 2 s and every grant late by 1.0 s, all ranges stay held; at 1.2 s they are held 62% of the time, where before they always were.
 
 **Tests.** `TestAHolderThatHearsNoGrantsLosesItsLease` and `TestAHolderThatCannotHearTheLogLosesItsLeases` in the simulator.
