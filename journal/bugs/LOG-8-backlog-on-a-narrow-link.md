@@ -8,6 +8,10 @@ At a high use the warm-ups of idle connections did harm too: all eight went at o
 **Fix.** A sender goes back only for a new leader of the twin's, or on proof of a gap. A probe says how far the sender has sent, and comes behind all that, so it is such proof.
 Rewinds are numbered, so the many refusals that one gap causes lead to one. A replica sends one warm-up a second at most, and none while the twin is behind.
 
+The fault `narrow_cut` then found a third cause. Every shipment repeated the caps and policies that the twin had yet to confirm, which on a slow link was most of the traffic.
+Now only a shipment that starts before the last change carries them, and otherwise one a second.
+
 **Cost.** One field in `Shipment` and `Receipt`, from cluster version 3. Idle connections are warm about two seconds later.
 
 **Test.** `TestABacklogDrainsOverALinkWithRoomToSpare` in `internal/log/shard`, at 30% and 80%.
+On real processes, `twinsurge chaos --faults narrow_cut`.

@@ -24,6 +24,17 @@ func (n *nemesis) longCut() (func() error, error) {
 	return n.cut()
 }
 
+// narrowCut heals onto a link of which live traffic takes half, and wants the backlog to drain over that.
+func (n *nemesis) narrowCut() (func() error, error) {
+	widen := n.cluster.Narrow(5*time.Second, 0.5)
+	n.hold = max(n.hold, 10*time.Second)
+	heal, err := n.cut()
+	return func() error {
+		defer widen()
+		return errors.Join(heal(), eventually(patience, n.allHealthy))
+	}, err
+}
+
 func (n *nemesis) oneWayCut() (func() error, error) {
 	from := record.Regions[n.random.IntN(2)]
 	n.say("  from %s", from)

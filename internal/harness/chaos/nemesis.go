@@ -53,6 +53,7 @@ var kinds = map[string]kind{
 	"zone_move":         {start: (*nemesis).moveZone, stage: 1, operation: true, sparesLogs: true},
 	"cut":               {start: (*nemesis).cut, stage: 2, claims: theLink, sparesLogs: true},
 	"long_cut":          {start: (*nemesis).longCut, stage: 2, claims: theLink, sparesLogs: true},
+	"narrow_cut":        {start: (*nemesis).narrowCut, stage: 2, claims: theLink, sparesLogs: true},
 	"one_way_cut":       {start: (*nemesis).oneWayCut, stage: 2, claims: theLink, sparesLogs: true},
 	"flapping_cut":      {start: (*nemesis).flappingCut, stage: 2, claims: theLink, sparesLogs: true},
 	"slow_disk":         {start: (*nemesis).slowDisk, stage: 3},
@@ -163,6 +164,9 @@ func (n *nemesis) draw() []string {
 }
 
 func (n *nemesis) clash(a, b string) bool {
+	if a == "narrow_cut" || b == "narrow_cut" { // its rate is reckoned for the traffic of a healthy cluster
+		return true
+	}
 	// A takeover would send the zone home again, or never let it leave.
 	if n.Witness && (a == "zone_move" && !kinds[b].sparesLogs || b == "zone_move" && !kinds[a].sparesLogs) {
 		return true
@@ -175,7 +179,7 @@ func (n *nemesis) shuffle() {
 		// The commonest faults come up twice as often.
 		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut", "partition", "old_disk", "add_node", "remove_node")
 		n.deck = slices.DeleteFunc(n.deck, func(name string) bool {
-			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || name == "long_outage" && n.Duration < 10*time.Minute
+			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || (name == "long_outage" || name == "narrow_cut") && n.Duration < 10*time.Minute
 		})
 	}
 	n.random.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })

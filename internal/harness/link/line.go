@@ -67,7 +67,7 @@ func (l *line) drain(ctx context.Context, dst net.Conn) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !sleep(ctx, time.Until(c.due)) || !l.gate.pass(ctx, nil) {
+		if !sleep(ctx, time.Until(c.due)) || !l.gate.pass(ctx, nil) || !l.gate.squeeze(ctx, len(c.data)) {
 			return ctx.Err()
 		}
 		if _, err := dst.Write(c.data); err != nil {

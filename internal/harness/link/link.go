@@ -1,5 +1,5 @@
 // Package link is the network between two regions, made in user space: TCP
-// proxies that delay what they carry, and that can be cut.
+// proxies that delay what they carry, and that can be cut or given a rate.
 //
 // A cut is a black hole, as a real one is. Nothing is refused or reset, and no
 // byte is dropped: bytes wait until the heal, and senders stall once the
@@ -10,6 +10,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -18,6 +19,9 @@ import (
 // dialLimit ends a dial to a frozen node whose backlog is full. Its caller has
 // given up by then, and the system's own limit would let such dials use up our files.
 const dialLimit = 5 * time.Second
+
+// lateWake is how much of a rate is made up for after a pause, so that a late timer doesn't narrow the link.
+const lateWake = 20 * time.Millisecond
 
 // Link joins the two regions.
 type Link struct {
@@ -39,6 +43,12 @@ func (l *Link) Cut(from event.Region) { l.from[from].shut() }
 
 // IsCut reports whether what a region sends is held back.
 func (l *Link) IsCut(from event.Region) bool { return !l.from[from].isOpen() }
+
+// SetRate limits what a region sends, on all connections together, to that many bytes a second. Zero lifts the limit.
+func (l *Link) SetRate(from event.Region, rate int64) { l.from[from].rate.Store(rate) }
+
+// Carried returns how many bytes of a region's have crossed.
+func (l *Link) Carried(from event.Region) int64 { return l.from[from].carried.Load() }
 
 // Heal ends any cut.
 func (l *Link) Heal() {
@@ -112,6 +122,26 @@ func (l *Link) handshake(ctx context.Context, g *gate, hungUp <-chan struct{}) b
 type gate struct {
 	mu     sync.Mutex
 	reopen chan struct{} // nil while open; closed by the heal
+	idleAt time.Time     // when the rate will have let through all that is waiting
+
+	rate, carried atomic.Int64
+}
+
+// squeeze waits until so many bytes have had their turn. It returns false if ctx ends first.
+func (g *gate) squeeze(ctx context.Context, bytes int) bool {
+	g.carried.Add(int64(bytes))
+	rate := g.rate.Load()
+	if rate == 0 {
+		return true
+	}
+	g.mu.Lock()
+	if from := time.Now().Add(-lateWake); g.idleAt.Before(from) {
+		g.idleAt = from
+	}
+	g.idleAt = g.idleAt.Add(time.Duration(bytes) * time.Second / time.Duration(rate))
+	wait := time.Until(g.idleAt)
+	g.mu.Unlock()
+	return sleep(ctx, wait)
 }
 
 func (g *gate) shut() {

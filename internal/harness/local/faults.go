@@ -23,6 +23,19 @@ func (c *Cluster) CutFrom(region string) error {
 	return err
 }
 
+// Narrow watches the link for a while, and then limits each direction to the rate of which that traffic is a share.
+func (c *Cluster) Narrow(watch time.Duration, share float64) (widen func()) {
+	before := [...]int64{c.link.Carried(event.East), c.link.Carried(event.West)}
+	time.Sleep(watch)
+	for r := range event.Region(2) {
+		c.link.SetRate(r, int64(float64(c.link.Carried(r)-before[r])/watch.Seconds()/share))
+	}
+	return func() {
+		c.link.SetRate(event.East, 0)
+		c.link.SetRate(event.West, 0)
+	}
+}
+
 // Heal ends any cut.
 func (c *Cluster) Heal() {
 	for _, l := range c.links() {

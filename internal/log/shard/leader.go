@@ -96,7 +96,7 @@ func newLeader(s *Shard) *leader {
 	l := &leader{Shard: s, tip: s.ledger.frontier, ledAt: s.env.Uptime(), nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
-	l.draft = l.tip.register
+	l.draft, l.amendedAt = l.tip.register, l.tip.closed+1
 	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt, inbox: &l.inbox}
 	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
 	l.budgets = newAccountant(s)
@@ -293,6 +293,9 @@ func (l *leader) newlyOverridden() bool {
 
 func (l *leader) propose(p *proposal) {
 	p.Register = l.lacking(l.tip.register.Digest(), l.draft)
+	if l.tip.register.Digest() != l.draft.Digest() {
+		l.amendedAt = max(event.Millis(p.Closed), l.tip.closed+1)
+	}
 	l.reconciler.noteProposed(p.Entry)
 	data, err := proto.Marshal(p.Entry)
 	if err != nil {

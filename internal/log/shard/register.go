@@ -14,11 +14,14 @@ import (
 
 // registrar is a leader's part in keeping the caps and the policy.
 //
-// Every shipment carries what the twin's register lacks, and the next entry takes
-// that in. So no entry merges the twin's log up to a time without its changes up to then.
+// Every shipment that starts before a change carries what the twin's register lacks, and the next entry takes
+// that in. So no entry merges the twin's log up to a time without its changes up to then. Later shipments
+// repeat it only now and then: on a narrow link the twin's answer is seconds away, and copies would fill it.
 type registrar struct {
 	draft        *register.Register // the tip's, and what the next entry adds
 	twinRegister uint64             // its digest, as last heard
+	amendedAt    event.Millis       // the register has not changed since this commit time
+	registerDue  time.Duration
 	petitions    []*petition
 }
 

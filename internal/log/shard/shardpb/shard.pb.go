@@ -917,7 +917,7 @@ type Shipment struct {
 	Trimmed int64 `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// How often the sender has gone back. A gap makes the twin refuse all that is on its way, and by this the sender heeds only the first refusal.
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
-	// What the twin's register lacks of ours, unless this is a probe.
+	// What the twin's register lacks of ours, unless this is a probe, or earlier shipments have carried it.
 	Register      *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
