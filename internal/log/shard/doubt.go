@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 )
 
 // The twin asks for what is past its position. That is all that it lacks only if it got there along this
@@ -128,6 +129,24 @@ func (l *leader) breaks(p *proposal) (count, era uint64) {
 	count, era = l.group.Overrides()
 	pairing := cmp.Or(p.Pairing, l.tip.pairing)
 	return count + pairing.GetRelapses(), max(era, pairing.GetRelapseEra())
+}
+
+// tradeTermFloors has the twin remember this log's overrides, and takes its word for those that a later one has lost.
+// That word comes in the greeting that lets the region publish, so with the link up no clock has to order two overrides.
+func (l *leader) tradeTermFloors(p *proposal) {
+	ours, theirs := cmp.Or(p.Pairing, l.tip.pairing), l.theirs
+	if theirs.GetIncarnation() != ours.TwinIncarnation || theirs.GetTwinIncarnation() != ours.Incarnation || !l.view.Allows(3) {
+		return
+	}
+	count, era := l.breaks(p)
+	var lost uint64
+	if theirs.TwinTermFloor > lease.TermFloor(count, era) {
+		lost = lease.OverridesPast(theirs.TwinTermFloor) - count
+	}
+	if floor := lease.TermFloor(count+lost, era); floor != ours.TermFloor || theirs.TermFloor > ours.TwinTermFloor {
+		p.Pairing = proto.CloneOf(ours)
+		p.Pairing.Relapses, p.Pairing.TermFloor, p.Pairing.TwinTermFloor = ours.Relapses+lost, floor, max(ours.TwinTermFloor, theirs.TermFloor)
+	}
 }
 
 // awaitsRepeats reports whether events that either region logs again have yet to cross.

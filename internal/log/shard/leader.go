@@ -263,6 +263,7 @@ func (l *leader) commit() {
 		l.group.Stop(err)
 		return
 	}
+	l.tradeTermFloors(p)
 	l.fence.acceptSteps(p, l.draining())
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {

@@ -22,3 +22,23 @@ func TestThe256thOverrideIsRefused(t *testing.T) {
 		t.Error("the log went on")
 	}
 }
+
+// The last override knows nothing of the two before it, so no clock could put its terms after theirs.
+func TestTheTwinPutsTwoOverridesInOrder(t *testing.T) {
+	w := newTwins(t, 1)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	var last uint64
+	for _, n := range []*testNode{w.nodes[east][0], w.nodes[east][0], w.nodes[east][1]} {
+		w.goOnAlone(n)
+		n.Receive(n.addr, &leasepb.Renewal{Session: 1, Node: "nobody", Seq: last + 1, Bids: []*leasepb.Bid{{Load: 1}}})
+		w.Run(time.Second)
+		term := n.ledger.ownership.Snapshot().LastTerm
+		if term <= last {
+			t.Errorf("term %#x came after %#x", term, last)
+		}
+		last = term
+		w.kill(n)
+	}
+}

@@ -150,7 +150,7 @@ func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
-	p.Pairing.TwinRepeatsUntil = 0
+	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinTermFloor = 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over

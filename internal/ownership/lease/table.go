@@ -22,15 +22,18 @@ func Overridden(earlier, later uint64) bool {
 	return earlier/termsPerOverride != later/termsPerOverride
 }
 
-// termFloor keeps the terms after an operator's override, which may have lost
+// TermFloor keeps the terms after an operator's override, which may have lost
 // entries, clear of those before it. Counting overrides does that without a clock,
 // unless the count was lost too. Then the era does, which comes from the time of day.
-func termFloor(c *leasepb.Change) uint64 {
-	if c.Overrides == 0 {
+func TermFloor(overrides, era uint64) uint64 {
+	if overrides == 0 {
 		return 0
 	}
-	return c.Overrides*termsPerOverride + c.OverrideEra%(termsPerOverride/2)
+	return overrides*termsPerOverride + era%(termsPerOverride/2)
 }
+
+// OverridesPast returns the least count whose terms are beyond all that began at floor, in any era.
+func OverridesPast(floor uint64) uint64 { return floor/termsPerOverride + 1 }
 
 // Table is one shard's replicated record of who may publish.
 //
@@ -165,7 +168,7 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	if reshuffle {
 		notify = append(notify, t.assign()...)
 	}
-	if floor := termFloor(c); floor > t.lastTerm { // any range may have moved on in the entries that were lost
+	if floor := TermFloor(c.Overrides, c.OverrideEra); floor > t.lastTerm { // any range may have moved on in the entries that were lost
 		notify = append(notify, t.renumber(floor)...)
 	}
 	t.applyStances(c)

@@ -555,9 +555,12 @@ type Pairing struct {
 	// The last entry in which events were logged again for that; and the twin's, as last heard.
 	RepeatsUntil     int64 `protobuf:"varint,34,opt,name=repeats_until,json=repeatsUntil,proto3" json:"repeats_until,omitempty"`
 	TwinRepeatsUntil int64 `protobuf:"varint,35,opt,name=twin_repeats_until,json=twinRepeatsUntil,proto3" json:"twin_repeats_until,omitempty"`
-	// How often the twin has shown that this log went back with no override, and the era of the last time.
-	Relapses      uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
-	RelapseEra    uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
+	// How often the twin has shown that this log went back with no override that it remembers, and the era of the last time.
+	Relapses   uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
+	RelapseEra uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
+	// Where this log's range terms began after it last lost entries, and the highest that the twin has said of its own.
+	TermFloor     uint64 `protobuf:"varint,40,opt,name=term_floor,json=termFloor,proto3" json:"term_floor,omitempty"`
+	TwinTermFloor uint64 `protobuf:"varint,41,opt,name=twin_term_floor,json=twinTermFloor,proto3" json:"twin_term_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +752,20 @@ func (x *Pairing) GetRelapses() uint64 {
 func (x *Pairing) GetRelapseEra() uint64 {
 	if x != nil {
 		return x.RelapseEra
+	}
+	return 0
+}
+
+func (x *Pairing) GetTermFloor() uint64 {
+	if x != nil {
+		return x.TermFloor
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinTermFloor() uint64 {
+	if x != nil {
+		return x.TwinTermFloor
 	}
 	return 0
 }
@@ -1943,7 +1960,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xdf\x06\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa6\a\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1974,7 +1991,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12\x1a\n" +
 	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
 	"\vrelapse_era\x18% \x01(\x04R\n" +
-	"relapseEra\"\xc2\x03\n" +
+	"relapseEra\x12\x1d\n" +
+	"\n" +
+	"term_floor\x18( \x01(\x04R\ttermFloor\x12&\n" +
+	"\x0ftwin_term_floor\x18) \x01(\x04R\rtwinTermFloor\"\xc2\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
