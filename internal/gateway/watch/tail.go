@@ -21,6 +21,8 @@ const (
 	tailsPerSecond = 100
 
 	maxTailBytes = 1 << 20
+	// maxHeld bounds the answers that are held back while a tail catches up, and so the wait for a log whose time is slow.
+	maxHeld = 16
 )
 
 var errLogTrimmed = refusal.New(refusal.Unavailable, "this stream has missed publications that the log no longer holds: watch again")
@@ -37,6 +39,11 @@ type tail struct {
 	// seen has the commit time of each range's last step from each region. After an override the twin's may come twice.
 	seen map[event.Range][2]event.Millis
 	step board.Step // for its memory
+
+	// held has the answers since the last delivery, which was at deliveredAt and went through delivered.
+	held        []*relaypb.TailResponse
+	delivered   event.Millis
+	deliveredAt time.Time
 }
 
 func (t *tail) run(life context.Context) {
@@ -64,11 +71,26 @@ func (t *tail) poll(life context.Context) (more bool) {
 	}
 	if res.Trimmed {
 		t.dismiss(life, errLogTrimmed)
+		t.held = nil
 	}
 	t.after, t.movedAt = through, time.Now()
-	t.atOnce(life, func() { t.deliverAll(res) })
+	if t.held = append(t.held, res); !t.catchingUp() {
+		t.atOnce(life, func() {
+			for _, res := range t.held {
+				t.deliverAll(res)
+			}
+		})
+		t.held, t.delivered, t.deliveredAt = nil, through, t.movedAt
+	}
 	t.welcome(t.shard, newcomers)
 	return res.Through < res.Head
+}
+
+// catchingUp reports whether much less of the log has come than time has passed, as when the node wakes
+// from a freeze and first hears its own replica. Leases may have moved since, which only the rest will show.
+func (t *tail) catchingUp() bool {
+	came := time.Duration(t.after-t.delivered) * time.Millisecond
+	return t.delivered != 0 && len(t.held) < maxHeld && t.movedAt.Sub(t.deliveredAt)-came > timing.Silence
 }
 
 func (t *tail) deliverAll(res *relaypb.TailResponse) {

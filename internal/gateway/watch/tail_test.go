@@ -1,0 +1,49 @@
+package watch
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// scriptedLogs answers each poll with what the test sends, and with nothing once it is closed.
+type scriptedLogs chan *relaypb.TailResponse
+
+func (l scriptedLogs) Tail(int, *relaypb.TailRequest) *relaypb.TailResponse { return <-l }
+
+// Its own replica first gives it what came just before the freeze, and then what a new holder has published since.
+func TestANodeThatWakesCatchesUpBeforeItStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, logs := settings.Default(), make(scriptedLogs)
+		cluster.Shards, cluster.Ranges = 1, 1
+		hub := NewHub(&cluster, logs, 1<<20)
+		s := hub.Join(everyZone, 0, "reader")
+		defer close(logs)
+		defer hub.Leave(s)
+		answer := func(through int64, term uint64) []Publication {
+			q := board.Dated{ZoneTerm: 1}
+			q.Cell, q.Version, q.Value, q.Previous = event.Cell(0x892a100d2c3ffff), uint64(through), 20, 20
+			step := board.Step{Published: []board.Dated{q}}
+			logs <- &relaypb.TailResponse{Head: through, Through: through, Steps: []*leasepb.Step{{Term: term, CommitMs: through, Body: step.Body()}}}
+			synctest.Wait()
+			got, _ := hub.Take(s)
+			return got
+		}
+		if got := answer(1000, 1); len(got) != 1 {
+			t.Fatalf("in calm the stream got %v", got)
+		}
+		time.Sleep(6 * time.Second)
+		if got := answer(1100, 1); len(got) != 0 {
+			t.Errorf("on waking the stream got %v", got)
+		}
+		if got := answer(7100, 2); len(got) != 1 || got[0].Version != 7100 {
+			t.Errorf("once level the stream got %v", got)
+		}
+	})
+}
