@@ -140,7 +140,11 @@ func count(events [][]event.Event) (n int) {
 func (r *running) advance(now, arriving event.Millis) {
 	closed := max(r.newest(), arriving).Second()
 	head := max(closed, r.progress.head.Second())
-	r.windows.Advance(min(max(now.Second(), closed), head+maxLead), closed)
+	present := max(now.Second(), closed)
+	if present > head+maxLead { // it can't come back once the clock has, and prices would be of windows that end in the future
+		present = head
+	}
+	r.windows.Advance(present, closed)
 }
 
 func (r *running) wake(mark event.Millis) {
