@@ -9,6 +9,7 @@ With 320,000 first copies, 40 such requests were sent in 0.8 s and took 20 s to 
 
 **Fixed so far.** A full cache keeps the copies that the twin's next entries will need (`makeRoom` in log/shard/copies.go), so they share one reading.
 `TestResendsInManyOfTheTwinsEntriesShareOneReadingOfTheLog` shows that. It changes only what is cached, and no verdict.
+On real processes, with 640,000 first copies and 150 such requests, the regions drained 9 s after the heal. Without it they had not after 100 s.
 
 **What is left.** It looks about 95,000 events ahead, whether or not we have copies of them. So the log can still be read once for every so many of the twin's events, if resends are scattered among them.
 
