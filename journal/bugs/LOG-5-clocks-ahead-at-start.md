@@ -11,7 +11,7 @@ The twin merged any commit time, and a rebuilt log commits past what the twin ha
 **Fix.** `log/shard/time.go` has the rules.
 
 - Every log replica asks the twin's for the time. A log doesn't follow its clocks more than 2 s past the twin's, and one that has just started waits up to 3 s for the answer.
-  A twin whose clock is behind its own log says nothing, and a log that has kept an agreed time goes on by that, so a twin that is behind holds nobody back.
+  A twin whose clock is behind its own log says nothing, and a log that has kept an agreed time goes on by that. See [LOG-11](LOG-11-a-silent-twin-holds-a-log-back.md) for what was wrong with that at first.
 - A log that is more than 3 s ahead refuses events and mutes its leases, and its ranges serve nothing. A holder whose clock is far past the log's time publishes nothing, since a cell's dates never go back.
 - A log merges no entry from its own future. So the twin stays sound, and is partial as in a cut. Empty disks and a rebuild cure the region, and status says whether that would lose events.
 - A node that started with a wrong time follows at once when both regions agree on another. A region with more nodes no longer carries the other's forward.
@@ -21,8 +21,10 @@ To merge the future and wind the twin's position back at the rebuild was rejecte
 **Still open.** If both regions run ahead, both refuse and say why, but neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
-**Cost.** Two fields in `Knock`, which an earlier release passes over; one knock between each pair of twin replicas every 5 s, and five a second while they disagree or are cut off. A region that starts in a cut commits up to 3 s later.
+**Cost.** Three fields in `Knock`, which an earlier release passes over; one knock between each pair of twin replicas every 5 s, and five a second while they disagree or are cut off, or one is of an earlier release. A region that starts in a cut commits up to 3 s later.
 A region or a node whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. A rebuild in place is refused while a log is ahead.
+A sound region that was restarted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
+`TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight`.
 
 **Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRanAheadServeAgain` shows what is open.
 On real processes, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.

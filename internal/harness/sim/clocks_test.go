@@ -241,3 +241,76 @@ func TestATermThatTheOperatorCarriesOrdersTwoTakeovers(t *testing.T) {
 		heal()
 	})
 }
+
+// The twin's time is carried forward by a monotonic clock, which may be slow or stand still. Seed 846 in short.
+func TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack(t *testing.T) {
+	suspend := func(g *region) {
+		for _, n := range g.nodes {
+			n.Suspend(8 * time.Second)
+		}
+	}
+	lose := func(g *region) {
+		for _, n := range g.nodes {
+			n.Kill()
+		}
+	}
+	for name, befall := range map[string]func(*run, *region){
+		"suspended": func(r *run, g *region) {
+			lose(g.twin())
+			r.pass(time.Second)
+			suspend(g)
+			r.pass(20 * time.Second)
+		},
+		"suspended with answers on their way": func(r *run, g *region) {
+			heal := cutRegions(g, 0)
+			r.pass(timing.Gone) // after which it asks often
+			heal()
+			r.pass(r.Between(0, timing.Heartbeat))
+			suspend(g)
+			r.pass(time.Second)
+			lose(g.twin())
+			r.pass(20 * time.Second)
+		},
+		"slow": func(r *run, g *region) {
+			for _, n := range g.nodes {
+				n.Kill()
+				n.Drift = -2 * maxDrift
+				n.start()
+			}
+			r.pass(timing.Stuck)
+			lose(g.twin())
+			r.pass(2 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 4, func(s *shape) { s.wildClocks, s.weather = true, world.Weather{} }, func(r *run, g, _ *region) {
+				g.twin().outages++
+				befall(r, g)
+				if behind := r.Now() - g.closed(); behind > timing.Partial {
+					r.fail(fmt.Errorf("commit time is %d ms behind", behind))
+				}
+				g.twin().outages--
+				g.twin().restartWithClocksMoved(0)
+			})
+		})
+	}
+}
+
+// Neither has kept a time that the other agreed with, so nothing shows whose clocks are wrong.
+func TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight(t *testing.T) {
+	withASurge(t, 1, func(r *run, g *region) {
+		heal := cutRegions(g, 0)
+		for _, n := range g.twin().nodes {
+			n.Kill()
+		}
+		g.restartWithClocksMoved(0)
+		r.pass(20 * time.Second)
+		g.twin().restartWithClocksMoved(-20 * time.Second)
+		heal()
+		r.pass(timing.Stuck)
+		g.expectProblem("put right the clocks that are wrong")
+		g.expectProblem("may lose events")
+		g.twin().moveClocks(20 * time.Second)
+		r.expect(20*time.Second, r.unhealthy)
+	})
+}

@@ -88,7 +88,7 @@ func (g *region) attendRebuild() {
 func (g *region) attendClocks() {
 	r, twin := g.run, g.twin()
 	wrong := func(n *server) bool { return n.ClockError.Abs() > r.shape.skew }
-	if g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
+	if !r.shape.wildClocks || g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
 		return
 	}
 	if twin.closed()-r.Now() > timing.Ahead || !twin.established || r.storm.takingOver {

@@ -27,16 +27,33 @@ type twinClock struct {
 	readings            map[string]clockReading // by node
 	firstAsked, askedAt time.Duration
 	heardAt             time.Duration
-	agreed              event.Millis // our own time when the twin last agreed with it; zero if it never has
+	congestedUntil      time.Duration // set by a slow answer, and cleared by a quick one
+	agreed              event.Millis  // our own time when the twin last agreed with it; zero if it never has
 }
 
 type clockReading struct {
-	offset event.Millis
-	at     time.Duration
+	offset  event.Millis
+	at      time.Duration
+	objects bool // it was far behind what our clocks had said before it was read
 }
 
-// twinTime returns a time that most of the twin's clocks have reached. What they said
-// counts for long, so that a link that flaps doesn't let through what they have contradicted.
+// lasts returns how long the readings count after the last. An objection does for long, so that a link that
+// flaps doesn't let through what the twin has contradicted. An agreement does only until the next is overdue:
+// Uptime may be slow or stand still, and would in the end turn it against clocks that are right.
+func (c *twinClock) lasts() time.Duration {
+	objections := 0
+	for _, r := range c.readings {
+		if r.objects {
+			objections++
+		}
+	}
+	if 2*objections >= len(c.readings) {
+		return timing.Lately
+	}
+	return timing.Housekeeping + timing.Failover
+}
+
+// twinTime returns a time that most of the twin's clocks have reached.
 func (s *Shard) twinTime() (_ event.Millis, known bool) {
 	offsets := make([]event.Millis, 0, 8)
 	for _, r := range s.twinClock.readings {
@@ -85,7 +102,9 @@ func beyondDoubt(lead event.Millis) event.Millis {
 // watchTwinTime asks the twin's replicas for the time: often while it is unknown or differs from ours.
 func (s *Shard) watchTwinTime() {
 	c, now, own := &s.twinClock, s.env.Uptime(), s.group.Time()
-	maps.DeleteFunc(c.readings, func(_ string, r clockReading) bool { return now-r.at > timing.Lately })
+	if now-c.heardAt > c.lasts() {
+		clear(c.readings)
+	}
 	twin, known := s.twinTime()
 	if known && own <= twin+clockSlack {
 		c.agreed = own - millis(now)
@@ -93,6 +112,8 @@ func (s *Shard) watchTwinTime() {
 	every := timing.Heartbeat
 	if known && max(own-twin, twin-own) <= clockSlack {
 		every = timing.Housekeeping
+	} else if now < c.congestedUntil {
+		every = timing.Report // more questions would only make the answers slower
 	}
 	if c.askedAt != 0 && now-c.askedAt < every {
 		return
@@ -102,27 +123,33 @@ func (s *Shard) watchTwinTime() {
 			c.firstAsked = now
 		}
 		c.askedAt = now
-		s.env.Send(s.twinAt(node), &shardpb.Knock{AskedAt: int64(now)})
+		s.env.Send(s.twinAt(node), &shardpb.Knock{AskedAt: int64(now), AskedMs: int64(own)})
 	}
 }
 
 // tellTime puts this node's time in the answer to a knock that asks for it. A clock that is behind
 // its own log may have gone back, and has no say: it would keep a sound twin from starting.
+// So would the node's own time after its machine was paused, until it has followed the machine's.
 func (s *Shard) tellTime(knock, answer *shardpb.Knock) {
-	if now := s.env.Now(); knock.AskedAt != 0 && s.replica != nil && now >= s.ledger.closed-clockSlack {
-		answer.AskedAt, answer.ClockMs = knock.AskedAt, int64(now)
+	if now := max(s.env.Now(), s.Wall()); knock.AskedAt != 0 && s.replica != nil && now >= s.ledger.closed-clockSlack {
+		answer.AskedAt, answer.AskedMs, answer.ClockMs = knock.AskedAt, knock.AskedMs, int64(now)
 	}
 }
 
 // hearTime passes over a slow answer, which would make the twin's clock look behind.
 func (s *Shard) hearTime(from actor.Addr, answer *shardpb.Knock) {
 	now := s.env.Uptime()
-	if took := now - time.Duration(answer.AskedAt); s.replica == nil || answer.ClockMs == 0 || took < 0 || took > timing.Silence {
+	took := now - time.Duration(answer.AskedAt)
+	if s.replica == nil || answer.ClockMs == 0 || took < 0 {
+		return
+	}
+	if took > timing.Silence {
+		s.twinClock.congestedUntil = now + timing.Failover
 		return
 	}
 	readings := s.twinClock.readings
-	s.twinClock.heardAt = now
-	readings[from.Node] = clockReading{event.Millis(answer.ClockMs) - millis(now), now}
+	s.twinClock.heardAt, s.twinClock.congestedUntil = now, 0
+	readings[from.Node] = clockReading{event.Millis(answer.ClockMs) - millis(now), now, event.Millis(answer.AskedMs-answer.ClockMs) > clockSlack}
 	maps.DeleteFunc(readings, func(_ string, r clockReading) bool { return now-r.at > timing.Gone })
 }
 

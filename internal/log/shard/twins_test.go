@@ -60,7 +60,7 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 
 func (w *twins) start(n *testNode) {
 	w.Start(n.addr, func(env actor.Env) actor.Actor {
-		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning})
+		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning})
 		return n.Shard
 	})
 	p := &plan.Plan{Raised: w.version, Shards: []plan.Shard{{Nodes: names, Founders: names}}}

@@ -1370,10 +1370,12 @@ type Knock struct {
 	// Zeros, to open TCP's windows.
 	Warmup []byte `protobuf:"bytes,2,opt,name=warmup,proto3" json:"warmup,omitempty"`
 	// Asks for the time of day. It is the asker's uptime, which the answer repeats.
-	// A release that passes over these two is like a twin that is cut off.
+	// A release that passes over these three is like a twin that is cut off.
 	AskedAt int64 `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	// In an answer, unless the node's clock is behind its log.
-	ClockMs       int64 `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The asker's time of day, which the answer repeats too. However late that comes, its clock was read after this one.
+	AskedMs       int64 `protobuf:"varint,5,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,13 @@ func (x *Knock) GetAskedAt() int64 {
 func (x *Knock) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Knock) GetAskedMs() int64 {
+	if x != nil {
+		return x.AskedMs
 	}
 	return 0
 }
@@ -2048,12 +2057,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"i\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\x84\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
-	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\"\xb2\x04\n" +
+	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
+	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\"\xb2\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +

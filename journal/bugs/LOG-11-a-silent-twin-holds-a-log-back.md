@@ -1,0 +1,20 @@
+# LOG-11. What a silent twin had once said held back a log whose clocks were right
+
+The fix of [LOG-5](LOG-5-clocks-ahead-at-start.md) caused it, and no release had it.
+
+**How it showed.** Simulator seed 846, at d570600. The east's machines were suspended for 8 s while the west was dead. The east then committed 8 s behind its clocks and published nothing, so its takeover did not end.
+A monotonic clock that is slow did the same in a long cut.
+
+**Cause.** A replica carried the twin's time forward by its own monotonic clock, for 5 minutes. When that clock stood still, an answer that had agreed turned into an objection that the twin had never made.
+
+**Fix.** Only an objection counts for 5 minutes. An agreement counts for 8 s, until the next is overdue. An answer objects if it is behind the time at which it was *asked for*, which it repeats, so no delay or suspension on the way can make it one.
+
+Two relatives were found by reading, and mended with it:
+
+- A node whose machine was paused keeps its old time for a while, and told the twin that. A twin that had been restarted meanwhile would have refused events. It now tells the later of its own time and its machine's.
+- Slow answers were passed over, so on a congested link every pair of replicas came to ask five times a second. They now ask once a second.
+
+**Cost.** A third field in `Knock`. After a suspension, a log with a silent twin is still held back for up to 8 s.
+From 8 s into a cut only the nodes' own filter keeps a log from following clocks that jump, for 10 minutes, and nothing from clocks that creep. The simulator has no such filter.
+
+**Tests.** `TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack`, `TestANodeThatWasPausedTellsItsMachinesTime` and `TestAReplicaAsksSeldomOverALinkThatAnswersSlowly`.
