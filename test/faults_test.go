@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // newFaultyCluster is newCluster with nodes that can be afflicted.
@@ -72,10 +73,13 @@ func TestOperatorCanGiveUpEntriesThatNoDiskHolds(t *testing.T) {
 	})
 	c.afflict(nodeA, faults.Faults{SyncDelay: time.Minute}) // so that it admits neither
 	c.start(nodeB, nodeC)
-	eventually(t, "B has heard", func() error {
-		log, _ := os.ReadFile(c.Node(nodeB).Log)
-		return unless(strings.Contains(string(log), "the log went on without this replica"), "it hasn't")
-	})
+	for _, name := range []string{nodeB, nodeC} { // a replica that A hasn't told keeps its entries
+		eventually(t, name+" has given up every log", func() error {
+			log, _ := os.ReadFile(c.Node(name).Log)
+			gone := strings.Count(string(log), "the log went on without this replica")
+			return unless(gone >= settings.Default().Shards, "it has given up %d", gone)
+		})
+	}
 	c.kill(nodeA)
 	must(t, faults.Control(c.Node(nodeA).FaultsFile).Update(func(f *faults.Faults) { f.SyncDelay = 0 }))
 	rollBack()
