@@ -1,5 +1,7 @@
 # STATE-1: a region that booted once without its volumes deleted its real logs
 
+**Open.** Fixed but for a region whose twin is empty too: see below.
+
 **How it showed.** All three nodes started on empty directories, and were given their own disks back one at a time. Each deleted its logs, and 50 of 150 acknowledged events were gone.
 Three new nodes that founded a region of their own did the same to the real one, at its next rolling restart.
 
@@ -13,7 +15,11 @@ Otherwise the two ignore each other, and status names both sides. A log that nev
 Every message between replicas has two more fields. An older program passes over them and sends none, so during an upgrade an abandoned replica waits until its leader is upgraded.
 A replica that has moved away keeps any `*.astray` files until they are deleted by hand.
 
-**Beyond it.** Two cases look like something else to every node. If just two of three start empty, they back the third's log, as after the loss of two disks at once; what only they held is set aside when their volumes return.
-If a region starts empty while its twin is empty too, the two are a new cluster, and serve as one.
+**Two of three.** The simulator then found that two replicas on empty disks backed a third that was behind, and that their own logs were set aside when the volumes returned.
+A pledge now says that its replica is empty. If most voters are, the log waits for a disk, or for `region abandon --lost-entries`. So a log that really loses two disks at once now needs an operator, where it used to go on and might lose events.
+An older program neither says nor heeds that, so it holds once the nodes are upgraded. `models/restart.pml` doesn't have it: it only adds a reason to wait.
 
-**Tests.** The simulator's fault "boot without volumes", and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.
+**What is left.** If a region starts empty while its twin is empty too, the two are a new cluster, and serve as one. No node has anything that would tell it otherwise, so only a step by which an operator founds a cluster could.
+The real disks lose nothing, but what the new cluster acknowledged is not on them. The simulator's fault leaves this case out, and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo` shows it.
+
+**Tests.** The simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.

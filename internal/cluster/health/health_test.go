@@ -78,6 +78,11 @@ func TestProblems(t *testing.T) {
 		{"degraded", "one on c, and one that was founded or overridden later on a, b", "its own, latest disk", func(f *Facts) {
 			f.Reports["c"].Shards[0].EarlierHistoryOn, f.Reports["c"].Shards[0].LaterHistoryOn = []string{"c"}, []string{"a", "b"}
 		}},
+		{"unavailable", "two histories", "its own, latest disk", func(f *Facts) {
+			leader(f).Role = "follower"
+			s := f.Reports["c"].Shards[0]
+			s.WaitingFor, s.EarlierHistoryOn, s.LaterHistoryOn = []string{"a"}, []string{"c"}, []string{"a"}
+		}},
 		{"unavailable", "no replica holds", "abandon --lost-entries", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].LostEntries = "follower", true
 		}},

@@ -95,7 +95,11 @@ func (a *assessment) checkHistories() {
 	if split == nil {
 		return
 	}
-	a.add(degraded, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was founded or overridden later on %s",
+	severity := degraded
+	if slices.ContainsFunc(split, func(s *apiv1.ShardStatus) bool { return !led(s) }) {
+		severity = unavailable
+	}
+	a.add(severity, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was founded or overridden later on %s",
 		named, list(split[0].EarlierHistoryOn), list(split[0].LaterHistoryOn)),
 		"before anything else, give each node its own, latest disk: look for a volume that isn't mounted, or one that was once replaced; "+
 			"to go on without one side, stop its nodes and start them on empty directories, and keep the old ones")
@@ -115,7 +119,7 @@ func (a *assessment) checkLogs() {
 		if down := slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return a.Reports[n] != nil }); len(down) > 0 {
 			a.add(unavailable, fmt.Sprintf("%s: waiting for %s, which may hold acknowledged events that no other node has", named, list(down)),
 				fmt.Sprintf("start %s; if gone for good, `twinsurge region abandon %s` goes on without, and loses any such events", list(down), strings.Join(down, " ")))
-		} else {
+		} else if slices.ContainsFunc(waiting, func(s *apiv1.ShardStatus) bool { return len(s.LaterHistoryOn) == 0 }) { // else see checkHistories
 			a.add(unavailable, fmt.Sprintf("%s: no leader yet, though the nodes that it needs are up (%s)", named, list(nodes)),
 				"an election is under way, or they are too busy to answer; if this lasts, look at their load, disks and logs")
 		}

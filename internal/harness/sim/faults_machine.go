@@ -221,16 +221,10 @@ func bootWithoutVolumes(g *region, d time.Duration) func() {
 		n.start()
 	}
 	r.pass(d)
-	// Two replicas that are still empty would back a third's log, as after the loss of two disks at once.
-	founded := !slices.ContainsFunc(nodes, func(n *server) bool {
-		return !n.Running() || slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Role == "joining" })
-	})
 	for _, i := range r.Rand.Perm(len(nodes)) {
 		nodes[i].restore(own[i])
-		if nodes[i].start(); founded {
-			r.Reached["a real disk among wrong ones"]++
-			r.pass(r.Between(0, 2*time.Second))
-		}
+		nodes[i].start()
+		r.pass(r.Between(0, 2*time.Second))
 	}
 	r.pass(timing.Failover) // for status to forget them
 	r.storm.takingOver, g.unattended = false, false

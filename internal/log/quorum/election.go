@@ -60,7 +60,7 @@ type campaign struct {
 	clocks   []event.Millis // of those who have answered
 	synced   bool
 	unbacked bool // see mayHaveLostSoleCopy
-	// misses: the candidate or an elector knows of a committed entry that neither of them holds.
+	// misses: the candidate or an elector knows of a committed entry that neither of them holds, or see quorumIsEmpty.
 	misses    bool
 	mayGiveUp bool // an operator has said to go on without such entries
 }
@@ -117,6 +117,14 @@ func (g *Group) electorate(recent []roster) []string {
 // belowFloor reports whether this replica has deleted a committed entry, and not had it again.
 func (g *Group) belowFloor() bool { return g.log.Last().Before(g.log.State().Floor) }
 
+// quorumIsEmpty reports whether enough voters are on empty disks to have committed entries that no other
+// has. Their volumes may only be late, and going on without them would make their logs the wrong ones.
+func (g *Group) quorumIsEmpty(c *campaign) bool {
+	voters := slices.Compact(slices.Sorted(slices.Values(c.rosters[1].nodes(true))))
+	empty := slices.DeleteFunc(slices.Clone(voters), func(node string) bool { return !c.answers[node].GetEmpty() })
+	return len(empty) > len(voters)/2 && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED
+}
+
 func (g *Group) seekElection() {
 	now := g.env.Uptime()
 	if now < g.nextSurvey {
@@ -161,6 +169,7 @@ func (g *Group) canvass(c *campaign) {
 func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	state, theirs := g.log.State(), wal.ID{Term: c.GetLastTerm(), Index: c.GetLastIndex()}
 	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Unbroken: g.machine.Unbroken()}
+	answer.Empty = g.log.Last() == wal.ID{} && state.Floor == wal.ID{}
 	level, misses := !theirs.Before(g.log.Last()), theirs.Before(state.Floor) && !c.GetGivesUp()
 	answer.Granted = level && !misses
 	reply := func() {
@@ -205,6 +214,7 @@ func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Milli
 // tally moves a campaign on once everyone has said yes.
 func (g *Group) tally() {
 	c := g.campaign
+	c.misses = c.misses || c.term == 0 && g.quorumIsEmpty(c)
 	g.breakTie(c)
 	if !c.unopposed() || c.misses && !c.mayGiveUp {
 		return

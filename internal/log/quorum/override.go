@@ -10,8 +10,9 @@ import (
 
 // A log waits where going on could lose a committed entry: for a node that is
 // silent, or because every disk that held the entry has lost it, while a replica
-// still remembers that there was one (wal.State.Floor). Only an operator can end
-// either wait, and the election that follows starts a lineage.
+// still remembers that there was one (wal.State.Floor), or because most voters are on
+// empty disks. Only an operator can end such a wait, and the election
+// that follows starts a lineage.
 
 // word is what an operator has lately said that the log may do without.
 type word struct {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // swap restarts a node on another disk, and returns the one that it had.
@@ -72,6 +74,131 @@ func TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack(t *testing.T) {
 		w.settle()
 		w.wantEachOnce(10)
 	}
+}
+
+// The third replica was behind, and used to lead the two empty ones. Their own disks then gave way to it.
+func TestTwoLateVolumesLoseNothing(t *testing.T) {
+	w := newTwins(t, 1)
+	own := w.emptyAllButOneThatIsBehind()
+	for i, disk := range own {
+		w.swap(w.nodes[east][i], disk)
+		w.Run(10 * time.Second)
+	}
+	w.cut = false
+	w.settle()
+	w.wantEachOnce(10)
+}
+
+func TestALogGoesOnFromOneDiskAndTwoEmptyOnesOnAnOperatorsWord(t *testing.T) {
+	w := newTwins(t, 1)
+	w.emptyAllButOneThatIsBehind()
+	c := w.nodes[east][2]
+	if !c.Status().LostEntries {
+		t.Fatalf("status doesn't ask for the operator's word: %v", c.Status())
+	}
+	c.Receive(c.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{LostEntries: true}}})
+	w.cut = false
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.settle()
+	w.wantEachOnce(10)
+}
+
+// emptyAllButOneThatIsBehind returns the only two disks that hold events 0 to 9.
+func (w *twins) emptyAllButOneThatIsBehind() []vfs.FS {
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	w.kill(c)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	own := []vfs.FS{w.swap(a, vfs.NewMem()), w.swap(b, vfs.NewMem())}
+	w.start(c)
+	w.Run(10 * time.Second)
+	return own
+}
+
+// The survivor has just restarted, so it has no leadership to show them. The runbook gives two ways on.
+func TestAbandonedNodesThatReturnToNoLeaderWaitForAnOperator(t *testing.T) {
+	for _, emptied := range []bool{true, false} {
+		w := newTwins(t, 1)
+		a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+		w.Run(time.Second)
+		w.kill(c)
+		w.Run(2 * time.Second)
+		w.kill(a)
+		w.kill(b)
+		w.cut = true
+		w.goOnAlone(c)
+		w.send(east, []event.Span{span("s", 0, 10)})
+		w.kill(c)
+		w.startAll(east)
+		w.Run(10 * time.Second)
+		w.wantLaterHistory(a, "c")
+		for _, n := range w.nodes[east] {
+			w.kill(n)
+		}
+		if emptied {
+			a.disk, b.disk = vfs.NewMem(), vfs.NewMem()
+			w.start(c)
+		} else {
+			w.goOnAlone(c)
+		}
+		w.start(a)
+		w.start(b)
+		w.awaitVote(a)
+		w.awaitVote(b)
+		w.cut = false
+		w.wantInWest(10)
+	}
+}
+
+// The twin has long trimmed what such a log has yet to copy, and both used to wait for good.
+func TestARebuildCanBeginAgainAfterAnOverrideOntoADiskFromTheMiddleOfOne(t *testing.T) {
+	w := newTwins(t, 1, func(w *twins) { w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 4<<10 })
+	c := w.nodes[west][2]
+	// until repeats an order to a region's leader, as the Dispatcher does.
+	until := func(region event.Region, order *shardpb.Order, phase shardpb.Phase) {
+		t.Helper()
+		for range 100 {
+			for _, n := range w.nodes[region] {
+				w.Tell(n.addr, order)
+			}
+			if w.Run(timing.Heartbeat); c.replica != nil && c.ledger.pairing.GetPhase() == phase {
+				return
+			}
+		}
+		t.Fatalf("%v has not led to %v: %v", order, phase, c.Status())
+	}
+	checkpoint := func() {
+		for range 60 {
+			for _, n := range slices.Concat(w.nodes[:]...) {
+				if n.Shard != nil && n.replica != nil && n.leader != nil {
+					w.reportCheckpointsTo(n.leader)
+				}
+			}
+			w.Run(500 * time.Millisecond)
+		}
+	}
+	w.wipe(west)
+	w.Run(10 * time.Second)
+	until(east, &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, shardpb.Phase_PHASE_SHADOWING)
+	w.Run(time.Second)
+	w.kill(c)
+	checkpoint()
+	w.leader(west)
+	w.kill(w.nodes[west][0])
+	w.kill(w.nodes[west][1])
+	w.goOnAlone(c)
+	w.start(w.nodes[west][0])
+	w.start(w.nodes[west][1])
+	if w.Run(10 * time.Second); !slices.ContainsFunc(w.nodes[west], func(n *testNode) bool { return n.Status().Pairing == "stranded" }) {
+		t.Fatalf("status doesn't ask for a rebuild: %v", c.Status())
+	}
+	until(west, &shardpb.Order{Id: 2, What: &shardpb.Order_StartOver{StartOver: true}}, shardpb.Phase_PHASE_PAIRING)
+	w.Run(5 * time.Second)
+	until(east, &shardpb.Order{Id: 3, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, shardpb.Phase_PHASE_SHADOWING)
+	checkpoint()
+	w.leader(west)
+	w.settle()
 }
 
 // Such a log stays under each mount point, and is found again whenever a volume is late.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
@@ -50,6 +51,22 @@ func TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge(t *testing.T) {
 	w.wantInWest(0)
 	if len(w.recount(west, 0)) == 0 {
 		bug.Errorf("the east counts events that the west is never sent, and a rebuild would drop them")
+	}
+}
+
+// The west has lost every disk, and the east then boots without its volumes. No node has anything to tell the two from a new cluster.
+func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *testing.T) {
+	bug := known.Bug(t, "STATE-1")
+	w := newTwins(t, 1)
+	w.wipe(west)
+	own := w.bootEmpty(east)
+	acked := span("s", 0, 10)
+	w.send(east, []event.Span{acked})
+	for i, n := range w.nodes[east] {
+		w.swap(n, own[i])
+	}
+	if w.leader(east); !w.nodes[east][0].holds(acked) {
+		bug.Errorf("the cluster lacks events that were acknowledged while its last disks were away")
 	}
 }
 

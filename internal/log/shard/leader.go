@@ -150,6 +150,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 
 func (l *leader) open() bool { return l.tip.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN }
 
+func (l *leader) shadowing() bool { return l.tip.pairing.GetPhase() == shardpb.Phase_PHASE_SHADOWING }
+
 func (l *leader) change() *leasepb.Change {
 	if l.ownership == nil {
 		l.ownership = new(leasepb.Change)

@@ -296,11 +296,12 @@ func (w *twins) goOnAlone(n *testNode) {
 }
 
 // reportCheckpoints tells a region's leader that three disks hold all of its log.
-func (w *twins) reportCheckpoints(region event.Region) {
-	l := w.leader(region)
+func (w *twins) reportCheckpoints(region event.Region) { w.reportCheckpointsTo(w.leader(region)) }
+
+func (w *twins) reportCheckpointsTo(l *leader) {
 	head := l.history.Extent().Head
 	at := []*feedpb.Cursor{{At: &feedpb.Position{Incarnation: head.Incarnation, Closed: int64(head.Closed)}, Ranges: []uint32{0}}}
-	for _, n := range w.nodes[region] {
+	for _, n := range w.nodes[l.ledger.region] {
 		l.Receive(n.addr, &feedpb.Progress{Seq: uint64(head.Closed), ValidForMs: 1000, Saved: at})
 	}
 }

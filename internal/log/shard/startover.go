@@ -41,6 +41,11 @@ func (l *leader) drained() bool {
 // prepareRebuild carries out an order to drain or to start over.
 func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) {
 	switch {
+	case l.shadowing() && l.stranded: // it has gone back into a rebuild that can't end, and has nothing to drain
+		if msg.GetStartOver() && l.canPropose() {
+			l.startOver()
+		}
+		return msg.GetDrain(), ""
 	case !l.open():
 		return l.ledger.pairing.GetPhase() != shardpb.Phase_PHASE_OPEN, ""
 	case l.discord == disowned:

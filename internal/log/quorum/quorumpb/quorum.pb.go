@@ -547,7 +547,9 @@ type Pledge struct {
 	// See Machine.Unbroken.
 	Unbroken bool `protobuf:"varint,5,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	// It refuses only for the sake of a committed entry that it knew of, and does not hold.
-	Misses        bool `protobuf:"varint,6,opt,name=misses,proto3" json:"misses,omitempty"`
+	Misses bool `protobuf:"varint,6,opt,name=misses,proto3" json:"misses,omitempty"`
+	// It holds no entry and knows of none, as on a new disk. An older program never says so.
+	Empty         bool `protobuf:"varint,7,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *Pledge) GetUnbroken() bool {
 func (x *Pledge) GetMisses() bool {
 	if x != nil {
 		return x.Misses
+	}
+	return false
+}
+
+func (x *Pledge) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
 	}
 	return false
 }
@@ -769,14 +778,15 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\x90\x01\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xa6\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bunbroken\x18\x05 \x01(\bR\bunbroken\x12\x16\n" +
-	"\x06misses\x18\x06 \x01(\bR\x06misses\"<\n" +
+	"\x06misses\x18\x06 \x01(\bR\x06misses\x12\x14\n" +
+	"\x05empty\x18\a \x01(\bR\x05empty\"<\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\"B\n" +
 	"\x06Member\x12\x0e\n" +
