@@ -17,4 +17,7 @@ Two relatives were found by reading, and mended with it:
 **Cost.** A third field in `Knock`. After a suspension, a log with a silent twin is still held back for up to 8 s.
 From 8 s into a cut only the nodes' own filter keeps a log from following clocks that jump, for 10 minutes, and nothing from clocks that creep. The simulator has no such filter.
 
+**Left as it is.** In 3 of 400 seeds with right clocks, a replica that woke from a long freeze said for under 2.5 s that a log was ahead, which also fails its `/readyz` if that log is its own.
+By the code, a single machine that is suspended in a cut serves no ranges until it follows its clock, which takes up to 10 minutes. Each range's other replica serves meanwhile.
+
 **Tests.** `TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack`, `TestANodeThatWasPausedTellsItsMachinesTime` and `TestAReplicaAsksSeldomOverALinkThatAnswersSlowly`.
