@@ -219,3 +219,89 @@ func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
 		}
 	})
 }
+
+// apartFromTheLog returns one of the cells whose range has no copy on a node of the log, and the nodes that have one.
+func (g *region) apartFromTheLog(cells []event.Cell) (cell event.Cell, holders, log []*server) {
+	for _, name := range g.plan.LogNodes(0) {
+		log = append(log, g.find(name))
+	}
+	for _, cell = range cells {
+		holders = nil
+		for _, name := range g.plan.Holders(cell.Range(g.run.shape.cluster.Ranges)) {
+			holders = append(holders, g.find(name))
+		}
+		if !slices.ContainsFunc(holders, func(n *server) bool { return slices.Contains(log, n) }) {
+			return cell, holders, log
+		}
+	}
+	panic("every range has a copy on a node of the log")
+}
+
+// goOnFrom stops a log's other nodes, and has the operator give them up.
+func (g *region) goOnFrom(log []*server, survivors ...*server) {
+	g.forfeit()
+	for _, n := range log {
+		n.Kill()
+		n.givenUp = !slices.Contains(survivors, n)
+	}
+	for _, n := range survivors {
+		n.start()
+	}
+	g.run.await(g.leaderless)
+}
+
+// The second override goes on from the nodes that the first gave up. The log has its prices again, but a range that followed it in between does not.
+func TestARangeThatFollowedAnotherHistoryIsNotVouchedForByThisOne(t *testing.T) {
+	scenario(t, 2, calmRegions(7, 32), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		east.spared, r.clients.closing = true, true
+		holders[1].Freeze(8 * time.Second)
+		log[0].Kill()
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(7 * time.Second)
+		east.goOnFrom(log, log[0])
+		r.pass(5 * time.Second)
+		east.goOnFrom(log, log[1:]...)
+		for range 20 {
+			r.pass(stride)
+			r.readHistory(holders[1], cell)
+		}
+		log[0].givenUp, east.spared = false, false
+		log[0].start()
+		release()
+	})
+}
+
+// Only one replica has read the lost entries. It sleeps while it is replaced, and while the others are found equal to the twin's.
+func TestAStrayedRangeIsNotClearedByAComparisonThatItMissed(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(7, 32)(s); s.replaceAfter, s.tuning.TrimSlack = 5*time.Second, time.Hour }, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		heal, send := cutRegions(east, 0), r.newCrowd([]event.Cell{cell})
+		east.spared, r.clients.closing = true, true
+		log[0].Kill()
+		holders[1].Freeze(15 * time.Second)
+		holders[2].Freeze(15 * time.Second)
+		r.pass(3 * time.Second)
+		send(east)
+		r.pass(time.Second)
+		east.goOnFrom(log, log[0])
+		r.pass(2 * time.Second)
+		strayed := holders[0]
+		strayed.Freeze(time.Minute)
+		strayed.do(func() {
+			r.every(10*ms, func() { r.readCell(strayed, cell, r.Now().Second()+1) })
+		})
+		send(east)
+		for _, n := range log[1:] {
+			n.restore(diskCopy{view: n.view})
+			n.givenUp = false
+			n.start()
+		}
+		heal()
+		release()
+		r.pass(70 * time.Second)
+		east.spared = false
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A log that has lost entries harms a range in one of two ways. If the range had not read them, it
@@ -19,8 +20,10 @@ var errStrayed = refusal.New(refusal.Unsound,
 // follow moves the range to the end of a frame.
 func (r *running) follow(frame *feed.Frame, astray bool) {
 	strayed := r.at[frame.Shard].Strayed
-	if astray {
-		strayed = frame.Head
+	// A copy that was stopped or behind had no part in the comparisons made meanwhile, so only a later one clears it.
+	away := r.unheard != nil || frame.Head-r.at[frame.Shard].Closed > timing.Partial
+	if astray || strayed != 0 && away {
+		strayed = max(strayed, frame.Head)
 	}
 	r.at[frame.Shard], r.integrity[frame.Shard] = frame.Through, frame.Integrity
 	if strayed != 0 && !r.agreedAfter(strayed) {
@@ -39,9 +42,12 @@ func (r *running) strayed() bool {
 
 // vouch returns the range's watermarks, held before any hole of that kind.
 func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w Watermarks, held bool) {
+	if r.strayed() { // the log knows how far it is intact itself, and not where this copy left it
+		return Watermarks{1, 1}, true
+	}
 	w = r.reached(here)
-	for s, log := range r.integrity {
-		if mayLack(log) || r.at[s].Strayed != 0 {
+	for _, log := range r.integrity {
+		if mayLack(log) {
 			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
 			w[here.Twin()], held = min(w[here.Twin()], max(log.TwinIntactThrough, 1)), true
 		}
