@@ -6,14 +6,18 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
+
+// finalWait is how long a node may hold a question about the last few seconds, until its answer is final.
+const finalWait = timing.Stuck
 
 // History returns a cell's publications from one time to another, both included, the oldest
 // first. With a from of 0 it begins with the one that was in force when the history starts,
 // and with a to of 0 it goes up to now. It fails with TooOld for a time before that start.
 func (c *Client) History(ctx context.Context, cell Cell, from, to Millis) (*apiv1.ListMultipliersResponse, error) {
 	req := &apiv1.ListMultipliersRequest{Cell: cell.String(), Product: c.productOf(cell), FromMs: int64(from), ToMs: int64(to)}
-	return ask(ctx, c, cellRoute(cell), watermarkWait, func(ctx context.Context, n *node) (*apiv1.ListMultipliersResponse, error) {
+	return ask(ctx, c, cellRoute(cell), finalWait, func(ctx context.Context, n *node) (*apiv1.ListMultipliersResponse, error) {
 		return message(n.api().ListMultipliers(ctx, connect.NewRequest(req)))
 	})
 }
@@ -21,7 +25,7 @@ func (c *Client) History(ctx context.Context, cell Cell, from, to Millis) (*apiv
 // MultiplierAt returns the publication that was in force for a cell at a time.
 func (c *Client) MultiplierAt(ctx context.Context, cell Cell, at Millis) (*apiv1.Multiplier, error) {
 	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell), AtMs: int64(at)}
-	return ask(ctx, c, cellRoute(cell), watermarkWait, func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
+	return ask(ctx, c, cellRoute(cell), finalWait, func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
 		return message(n.api().GetMultiplier(ctx, connect.NewRequest(req)))
 	})
 }

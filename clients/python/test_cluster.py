@@ -95,6 +95,10 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual((stamp(past), past["multiplier"]), (stamp(given), given["multiplier"]))
         self.assertIn(past, west.history(cell)["publications"])
 
+    def test_a_node_that_waits_for_a_final_answer_is_not_taken_for_silent(self):
+        east = self.connect("east", pinned=True, timeout=0.5, patience=1)
+        self.assertEqual(east.multiplier_at("892a100d277ffff", int(time.time() * 1000))["multiplier"], 1)
+
     @unittest.skipUnless(STREAMS, "it compares streams with JSON")
     def test_streams_give_what_json_does(self):
         cell, streaming, plain = "892a100d213ffff", self.connect("east"), self.connect("east", streams=False)

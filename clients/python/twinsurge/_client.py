@@ -15,6 +15,7 @@ _ROUTES_LAST = 10  # seconds
 _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked first; elections are over by then
 _QUIET_STREAM = 10  # seconds without a sign of life after which a stream is opened anew
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
+_FINAL_WAIT = 5.0  # for the history of the last few seconds, which a node gives once it is final
 _TWINS = {"east": "west", "west": "east"}
 _EVENT_PATH = re.compile(r"batches\[(\d+)\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
 
@@ -158,11 +159,11 @@ class Client:
 
         Without from_ms it gives all that is kept. An earlier time fails with "too_old".
         """
-        return self._ask(_path(cell, "multipliers", from_ms=from_ms, to_ms=to_ms, product=product))
+        return self._ask(_path(cell, "multipliers", from_ms=from_ms, to_ms=to_ms, product=product), wait=_FINAL_WAIT if to_ms else 0)
 
     def multiplier_at(self, cell, at_ms, *, product=""):
         """Reads the publication that was in force at a time."""
-        return self._ask(_path(cell, "multiplier", at_ms=at_ms, product=product))
+        return self._ask(_path(cell, "multiplier", at_ms=at_ms, product=product), wait=_FINAL_WAIT)
 
     def set_cap(self, max, *, areas=(), product="", until_ms=0, reason="", id=None):
         """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the admin scope.
