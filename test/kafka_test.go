@@ -332,6 +332,9 @@ func (p *pipeline) aProductGoesInAndComesOut() {
 	})
 }
 
+// sinkReviewsWithin counts from when a sink writes again. It is too short for any review but its first.
+const sinkReviewsWithin = 15 * time.Second
+
 // East prices a cell during a cut, and is then lost. West takes over, has never heard of the cell, and gives 1.0.
 func TestTheSinkEndsASurgeThatATakeoverEnded(t *testing.T) {
 	p := plainPipeline(t)
@@ -350,7 +353,7 @@ func TestTheSinkEndsASurgeThatATakeoverEnded(t *testing.T) {
 	eventually(t, "the sink writes again", func() error { return unless(table()[other].Version > 0, "it doesn't") })
 	var now multiplier
 	eventually(t, "west prices the cell", func() error { return get(p.any(west)+"/v1/cells/"+cell+"/multiplier", &now) })
-	eventually(t, "the topic has that price", func() error {
+	within(t, sinkReviewsWithin, "the topic has that price", func() error {
 		return unless(table()[cell].Multiplier == now.Multiplier, "the cluster gives %+v, and the topic %+v", now, table()[cell])
 	})
 }
@@ -387,6 +390,8 @@ func TestTheSinkEndsASurgeWhoseEndHasExpired(t *testing.T) {
 		}
 		return nil
 	})
+	stopped := table()[busy].Version
 	p.connector("sink", "prices")
-	eventually(t, "the topic has its end", func() error { return unless(table()[cell].Multiplier == 1, "it has %+v", table()[cell]) })
+	eventually(t, "the sink writes again", func() error { return unless(table()[busy].Version > stopped, "it doesn't") })
+	within(t, sinkReviewsWithin, "the topic has its end", func() error { return unless(table()[cell].Multiplier == 1, "it has %+v", table()[cell]) })
 }

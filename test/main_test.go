@@ -63,10 +63,16 @@ func racing() bool {
 // for what must be right whenever it is asked.
 func eventually(t *testing.T, what string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(patience)
+	within(t, patience, what, check)
+}
+
+// within is eventually for what is promised by a certain time.
+func within(t *testing.T, limit time.Duration, what string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(limit)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			t.Fatalf("waited %s until %s: %v", patience, what, err)
+			t.Fatalf("waited %s until %s: %v", limit, what, err)
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
