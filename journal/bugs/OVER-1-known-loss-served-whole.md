@@ -10,7 +10,7 @@
   The bound is what the twin was known to have merged, and not the last entry that survived, which after a second override may be of another history than the twin's.
 - A range holds its watermarks at that bound while the log is unconfirmed, or lacks events. The gateway then asks the twin, and gives the better reading.
   The twin's watermark is held too: the twin acknowledges a resend of a lost event as a duplicate, and ships nothing. The first version of the fix missed that, and three seeds in 400 found it.
-- A range whose position is at an entry that the log doesn't have has *strayed*. It may count a resend twice, also if the twin never had the events and so can show no loss. It refuses counts, bids last for the lease, and keeps the mark in its checkpoint until the regions are found equal.
+- A range whose position is at an entry that the log doesn't have has *strayed*. It may count a resend twice, also if the twin never had the events and so can show no loss. It refuses counts, bids last for the lease, and keeps the mark in its checkpoint until the regions are found equal. [OVER-3](OVER-3-strayed-range-trusted-too-soon.md) has what that missed at first.
 - A region that lacks events publishes no price while it hears its twin, and status says to move its zones. If the twin is silent it prices, marked `partial`, as in any cut: nobody could do better, and a takeover would never finish.
 
 The zones don't move by themselves. Each log has its own table of zones and only some logs know of the loss, and an operator who has just given the command is at hand.
@@ -19,3 +19,4 @@ The zones don't move by themselves. Each log has its own table of zones and only
 `Pairing` has four more fields, written from cluster version 3 on. A loss that was recorded without them holds the watermarks at 1. A checkpoint's positions, a pull's answer, relayed reads and `ScanRange` each have a new field that an older node passes over.
 
 **Tests.** The simulator and `chaos` used to excuse the counts of an overridden region, and now judge them all. The simulator's `integrity_test.go` has the scripts, and the gateway's has the reads from the twin.
+`TestAReceiptFromBeforeTheHoleDoesNotConfirmAnOverride` in internal/log/shard has the deposed leader.

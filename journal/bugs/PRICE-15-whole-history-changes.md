@@ -7,6 +7,6 @@
 **Fix.** With a time given, an answer is `partial` while the watermark is short of that time plus `CommitWithin`. So that a question about the recent past still gets a whole answer, the node that is asked first waits for that time to come, if it is under 5 s away.
 `CommitWithin` had half a lease to spare, and is now the exact bound.
 
-**Cost.** A question about this very moment takes 3.5 s with the default lease, also in a cut. One with no end given is as quick as before, and promises only what had been given out by then.
+**Cost.** A question about this very moment takes 3.5 s with the default lease, also in a cut. The client libraries allow for that, so as not to take the node for silent. One with no end given is as quick as before, and promises only what had been given out by then.
 
 **Test.** `TestAHistoryThatMayStillChangeIsPartial` in internal/gateway.

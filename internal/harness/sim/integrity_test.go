@@ -26,6 +26,10 @@ func quietly(s *shape) {
 
 // newCrowd returns a function that sends a rider in each of the cells to a region's leader, the same each time.
 func (r *run) newCrowd(cells []event.Cell) (send func(*region)) {
+	return r.newCrowdFrom("crowd", cells)
+}
+
+func (r *run) newCrowdFrom(source string, cells []event.Cell) (send func(*region)) {
 	var events []event.Event
 	var facts []*audit.Fact
 	for actor, cell := range cells {
@@ -34,7 +38,7 @@ func (r *run) newCrowd(cells []event.Cell) (send func(*region)) {
 	}
 	return func(g *region) {
 		r.clients.pending++
-		r.attempt(&batch{Span: event.NewSpan("crowd", 0, events), facts: facts, to: g}, g.leader())
+		r.attempt(&batch{Span: event.NewSpan(source, 0, events), facts: facts, to: g}, g.leader())
 	}
 }
 
@@ -250,6 +254,14 @@ func (g *region) goOnFrom(log []*server, survivors ...*server) {
 	g.run.await(g.leaderless)
 }
 
+func startEmpty(nodes []*server) {
+	for _, n := range nodes {
+		n.restore(diskCopy{view: n.view})
+		n.givenUp = false
+		n.start()
+	}
+}
+
 // The second override goes on from the nodes that the first gave up. The log has its prices again, but a range that followed it in between does not.
 func TestARangeThatFollowedAnotherHistoryIsNotVouchedForByThisOne(t *testing.T) {
 	scenario(t, 2, calmRegions(7, 32), func(r *run, east, _ *region) {
@@ -294,14 +306,72 @@ func TestAStrayedRangeIsNotClearedByAComparisonThatItMissed(t *testing.T) {
 			r.every(10*ms, func() { r.readCell(strayed, cell, r.Now().Second()+1) })
 		})
 		send(east)
-		for _, n := range log[1:] {
-			n.restore(diskCopy{view: n.view})
-			n.givenUp = false
-			n.start()
-		}
+		startEmpty(log[1:])
 		heal()
 		release()
 		r.pass(70 * time.Second)
 		east.spared = false
+	})
+}
+
+// The range has the twin's copy of an event from a lost entry, and so passes over the echo that offsets the resend. It then differs only in
+// what both regions took, which proves nothing while senders keep giving events to both. That is not to be taken for equal.
+func TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(7, 32)(s); s.tuning.TrimSlack = time.Hour }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		send := r.newCrowd([]event.Cell{cell})
+		east.spared, r.clients.closing = true, true
+		log[0].Kill()
+		r.pass(3 * time.Second)
+		send(west)
+		r.pass(time.Second)
+		heal := cutRegions(east, 0)
+		east.goOnFrom(log, log[0])
+		startEmpty(log[1:])
+		r.pass(2 * time.Second)
+		send(east)
+		r.pass(time.Second)
+		heal()
+		for i := range 20 {
+			both := r.newCrowdFrom(fmt.Sprint("both-", i), []event.Cell{cell})
+			both(east)
+			both(west)
+			r.pass(time.Second)
+			r.readCell(holders[0], cell, r.Now().Second()+1)
+		}
+		east.spared = false
+		release()
+	})
+}
+
+// One override undoes another, in a cut, and only prices were lost. So neither the digests nor the twin can show what the range has missed.
+func TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(7, 32)(s); s.tuning.TrimSlack = time.Hour }, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		east.spared, r.clients.closing = true, true
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(time.Second)
+		holders[1].Freeze(8 * time.Second)
+		log[0].Kill()
+		r.pass(7 * time.Second)
+		heal := cutRegions(east, 0)
+		east.goOnFrom(log, log[0])
+		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
+		holders[1].Kill() // a checkpoint must not forget it
+		east.goOnFrom(log, log[1:]...)
+		holders[1].start()
+		startEmpty(log[:1])
+		heal()
+		for range 20 {
+			r.pass(time.Second)
+			r.readHistory(holders[1], cell)
+		}
+		if !east.status().NeedsRebuild {
+			r.fail(errors.New("status asks for no rebuild"))
+		}
+		east.spared = false
+		release()
 	})
 }

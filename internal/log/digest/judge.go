@@ -28,6 +28,7 @@ type docket struct {
 	heard    []heard
 	latest   int64 // the latest mark that decided anything
 	compared int64
+	equal    int64 // see Verdict.equal_ms
 	differs  bool
 	in       [2]bool // what each region took in
 }
@@ -44,7 +45,7 @@ func NewJudge(shard event.Shard, shards, ranges int, earlier *digestpb.Verdict) 
 	for r := range uint32(ranges) {
 		if event.Range(r).LeaseShard(shards) == shard {
 			d := &docket{latest: earlier.GetComparedMs(), compared: earlier.GetComparedMs(), differs: slices.Contains(earlier.GetDiffering(), r)}
-			j.dockets[r], d.in = d, [2]bool{earlier.GetInEast(), earlier.GetInWest()}
+			j.dockets[r], d.equal, d.in = d, earlier.GetEqualMs(), [2]bool{earlier.GetInEast(), earlier.GetInWest()}
 		}
 	}
 	return j
@@ -86,7 +87,11 @@ func (d *docket) decide(mark int64) {
 	if all := min(len(copies[event.East]), len(copies[event.West])) >= replicas; differ || all {
 		// Being settled speaks of the mark before.
 		d.latest, d.compared, d.differs = mark, mark-int64(Period), differ || d.differs && !equal
-		d.in = in
+		if d.in = in; equal {
+			d.equal = d.compared
+		} else if differ || d.equal == d.compared { // a further copy has spoken
+			d.equal = 0
+		}
 	}
 }
 
@@ -96,9 +101,9 @@ func (j *Judge) Verdict() *digestpb.Verdict {
 		return nil
 	}
 	j.changed = false
-	v := &digestpb.Verdict{ComparedMs: math.MaxInt64}
+	v := &digestpb.Verdict{ComparedMs: math.MaxInt64, EqualMs: math.MaxInt64}
 	for r, d := range j.dockets {
-		if v.ComparedMs = min(v.ComparedMs, d.compared); d.differs {
+		if v.ComparedMs, v.EqualMs = min(v.ComparedMs, d.compared), min(v.EqualMs, d.equal); d.differs {
 			v.Differing = append(v.Differing, r)
 			v.InEast, v.InWest = v.InEast || d.in[event.East], v.InWest || d.in[event.West]
 		}

@@ -25,6 +25,8 @@ type Position struct {
 	// Strayed, unless zero, is the commit time at which the range was found to have read entries that
 	// the log has lost. A resend of their events would count twice. It is the range's to keep: see Part.Astray.
 	Strayed event.Millis
+	// PastHole says that the log may have lacked prices when the range read this entry. It too is the range's to keep.
+	PastHole bool
 }
 
 func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }

@@ -34,7 +34,11 @@ func (l *leader) recordFindings(p *proposal) {
 	if p.Pairing != nil { // the entry adopts a twin
 		return
 	}
-	if v := l.judge.Verdict(); v != nil && !proto.Equal(v, l.tip.verdict) {
+	v := l.judge.Verdict()
+	if v != nil && !l.view.Allows(integrityVersion) {
+		v.EqualMs = 0
+	}
+	if v != nil && !proto.Equal(v, l.tip.verdict) {
 		p.Verdict = v
 	}
 	ours, theirs := l.tip.pairing, l.theirs

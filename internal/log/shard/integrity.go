@@ -62,7 +62,7 @@ func (f *frontier) integrity() feed.Integrity {
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
 		Unconfirmed: p.GetUnconfirmed(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
 	if len(f.verdict.GetDiffering()) == 0 {
-		i.Agreed = event.Millis(f.verdict.GetComparedMs())
+		i.Agreed = event.Millis(f.verdict.GetEqualMs())
 	}
 	return i
 }

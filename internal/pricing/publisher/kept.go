@@ -32,11 +32,18 @@ func (p *Publisher) reportKept(id event.Range, k *kept) {
 	if k.until == 0 {
 		k.until = p.tickedAt + timing.Restart
 	}
+	if p.askAfter(id, k.commit); p.tickedAt > k.until {
+		*k = kept{}
+	}
+}
+
+// askAfter has the range's log record a loss of prices, if it has no entry at that commit time.
+func (p *Publisher) askAfter(id event.Range, commit event.Millis) {
+	if commit == 0 || !p.view.Allows(3) {
+		return
+	}
 	s := id.LeaseShard(p.Cluster.Shards)
 	for _, node := range p.view.Local.LogNodes(s) {
-		p.env.Send(p.env.Self().Sibling(actor.Log, s).At(node), &leasepb.Kept{CommitMs: int64(k.commit)})
-	}
-	if p.tickedAt > k.until {
-		*k = kept{}
+		p.env.Send(p.env.Self().Sibling(actor.Log, s).At(node), &leasepb.Kept{CommitMs: int64(commit)})
 	}
 }

@@ -138,6 +138,7 @@ func (p *Publisher) tick() {
 		p.with(id, func(r *priced, locked replica.Locked) {
 			tenure := p.follow(id, r, locked)
 			p.reportKept(id, &r.kept)
+			p.askAfter(id, locked.Missed())
 			if !locked.Retired() {
 				candidacy[id] = lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
 			}

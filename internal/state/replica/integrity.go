@@ -25,7 +25,11 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	if astray || strayed != 0 && away {
 		strayed = max(strayed, frame.Head)
 	}
+	if astray && frame.Shard == r.id.LeaseShard(len(r.at)) && r.at[frame.Shard].PastHole {
+		r.missed = r.at[frame.Shard].Closed
+	}
 	r.at[frame.Shard], r.integrity[frame.Shard] = frame.Through, frame.Integrity
+	r.at[frame.Shard].PastHole = frame.Integrity.MayLackPrices()
 	if strayed != 0 && !r.agreedAfter(strayed) {
 		r.at[frame.Shard].Strayed = strayed
 	}
@@ -33,7 +37,11 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 
 // agreedAfter reports whether the range was found to count what the twin does after that time, and has no resend to fear.
 func (r *running) agreedAfter(t event.Millis) bool {
-	return r.unheard == nil && r.integrity[r.id.LeaseShard(len(r.at))].Agreed > t && !slices.ContainsFunc(r.integrity, feed.Integrity.MayLackEvents)
+	leases := r.integrity[r.id.LeaseShard(len(r.at))]
+	if r.missed != 0 && leases.LacksPrices { // no digest covers those
+		return false
+	}
+	return r.unheard == nil && leases.Agreed > t && !slices.ContainsFunc(r.integrity, feed.Integrity.MayLackEvents)
 }
 
 func (r *running) strayed() bool {
@@ -75,6 +83,15 @@ func (l Locked) PriceWatermarks(here event.Region) (_ Watermarks, held bool) {
 
 // Strayed reports whether the Windows may count an event twice.
 func (l Locked) Strayed() bool { return l.r.strayed() }
+
+// Missed returns the commit time of a lost entry that the range read past a hole, until the log has recorded a loss of prices.
+// The history that is now in force may have steps in that hole, which the range will never get.
+func (l Locked) Missed() event.Millis {
+	if !l.r.strayed() || l.r.integrity[l.r.id.LeaseShard(len(l.r.at))].LacksPrices {
+		return 0
+	}
+	return l.r.missed
+}
 
 // Abstains reports whether no price is to be made from the Windows, which lack events that the twin has.
 func (l Locked) Abstains() bool {

@@ -169,8 +169,10 @@ type Verdict struct {
 	// In order.
 	Differing []uint32 `protobuf:"varint,2,rep,packed,name=differing,proto3" json:"differing,omitempty"`
 	// Some of those differ in what that region took in.
-	InEast        bool `protobuf:"varint,3,opt,name=in_east,json=inEast,proto3" json:"in_east,omitempty"`
-	InWest        bool `protobuf:"varint,4,opt,name=in_west,json=inWest,proto3" json:"in_west,omitempty"`
+	InEast bool `protobuf:"varint,3,opt,name=in_east,json=inEast,proto3" json:"in_east,omitempty"`
+	InWest bool `protobuf:"varint,4,opt,name=in_west,json=inWest,proto3" json:"in_west,omitempty"`
+	// Every copy of each was found equal at a mark after this time. A comparison may prove neither that nor a difference. Since cluster version 3.
+	EqualMs       int64 `protobuf:"varint,5,opt,name=equal_ms,json=equalMs,proto3" json:"equal_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Verdict) GetInWest() bool {
 	return false
 }
 
+func (x *Verdict) GetEqualMs() int64 {
+	if x != nil {
+		return x.EqualMs
+	}
+	return 0
+}
+
 var File_twinsurge_digest_digest_proto protoreflect.FileDescriptor
 
 const file_twinsurge_digest_digest_proto_rawDesc = "" +
@@ -247,13 +256,14 @@ const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\"Q\n" +
 	"\aSamples\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
-	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"z\n" +
+	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"\x95\x01\n" +
 	"\aVerdict\x12\x1f\n" +
 	"\vcompared_ms\x18\x01 \x01(\x03R\n" +
 	"comparedMs\x12\x1c\n" +
 	"\tdiffering\x18\x02 \x03(\rR\tdiffering\x12\x17\n" +
 	"\ain_east\x18\x03 \x01(\bR\x06inEast\x12\x17\n" +
-	"\ain_west\x18\x04 \x01(\bR\x06inWestB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
+	"\ain_west\x18\x04 \x01(\bR\x06inWest\x12\x19\n" +
+	"\bequal_ms\x18\x05 \x01(\x03R\aequalMsB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
 
 var (
 	file_twinsurge_digest_digest_proto_rawDescOnce sync.Once
