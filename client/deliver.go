@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -58,7 +59,10 @@ func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 	if fellBack {
 		failing = twinAfter
 	}
-	resp, from, err := c.write(c.plan(shardRoute(pieces[0].shard), failing), req)
+	resp, from, unclear, err := c.write(c.plan(shardRoute(pieces[0].shard), failing), req)
+	for i := range pieces {
+		pieces[i].inDoubt = pieces[i].inDoubt || unclear
+	}
 	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
 	if err != nil {
 		return nil, err
@@ -99,10 +103,18 @@ func (c *Client) heldUp(err error, since time.Time) error {
 	return err
 }
 
-func (c *Client) write(targets []target, req *apiv1.SendRequest) (*connect.Response[apiv1.SendResponse], target, error) {
-	return race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
-		return n.api().Send(ctx, connect.NewRequest(req))
+// write also reports whether any node that it asked may have stored something.
+func (c *Client) write(targets []target, req *apiv1.SendRequest) (_ *connect.Response[apiv1.SendResponse], _ target, unclear bool, _ error) {
+	var mayHaveStored atomic.Int32
+	resp, from, err := race(c.life, c, targets, 0, func(ctx context.Context, n *node) (*connect.Response[apiv1.SendResponse], error) {
+		mayHaveStored.Add(1)
+		resp, err := n.api().Send(ctx, connect.NewRequest(req))
+		if err != nil && errorFrom(n, err).storedNothing() {
+			mayHaveStored.Add(-1)
+		}
+		return resp, err
 	})
+	return resp, from, mayHaveStored.Load() > 0, err
 }
 
 // keepOneShard returns the pieces of one shard, and delivers the others' apart.

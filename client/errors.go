@@ -56,19 +56,24 @@ type BadEvent struct {
 	Index int    // in the Batch's Events, in those given to one Produce, or for Flush in all that the Producer took
 	Field string // as the API names it, such as "time_ms"
 	Event Event
+	// MaybeStored says that an earlier attempt at it got no clear answer, so it may count after all.
+	// Producing it again, with another time for example, may then count it twice.
+	MaybeStored bool
 }
 
-// blaming returns the error for the event at an index, given a message that starts with its field.
-func (e Error) blaming(index int, bad Event, message string) *Error {
-	field, _, _ := strings.Cut(message, ":")
-	e.Message, e.BadEvent = fmt.Sprintf("events[%d].%s", index, message), &BadEvent{index, field, bad}
+// blaming returns the error for an event, given a message that starts with its field.
+func (e Error) blaming(bad BadEvent, message string) *Error {
+	bad.Field, _, _ = strings.Cut(message, ":")
+	e.Message, e.BadEvent = fmt.Sprintf("events[%d].%s", bad.Index, message), &bad
 	return &e
 }
 
 // moved returns a bad event's error for a list in which the event is so much further on.
 func (e *Error) moved(by int) *Error {
 	_, problem, _ := strings.Cut(e.Message, ".")
-	return e.blaming(e.BadEvent.Index+by, e.BadEvent.Event, problem)
+	bad := *e.BadEvent
+	bad.Index += by
+	return e.blaming(bad, problem)
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("twinsurge: %s: %s", e.Reason, e.Message) }
@@ -80,10 +85,13 @@ func (e *Error) Retriable() bool {
 	return e.Reason == Overloaded || e.Reason == DiskFull || e.Reason == Unavailable || e.Reason == NotOwner
 }
 
+// storedNothing reports whether a write was refused before any of it went to a log.
+func (e *Error) storedNothing() bool { return !e.Retriable() && e.Reason != IdentityReused }
+
 // Refused says that some events were refused, and that all the others are stored.
 //
-// A refused event was not stored by that attempt. One that was near a limit of age, or
-// was retried until it passed one, may have been by another whose answer was lost.
+// This sending has not stored a refused event, unless its BadEvent says MaybeStored. An
+// earlier one under the same identity may have, such as that of a program before its restart.
 type Refused struct {
 	// Events has an Error with a BadEvent for each, by Index.
 	Events []*Error

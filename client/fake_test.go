@@ -51,6 +51,7 @@ type fakeCluster struct {
 	lateShard    atomic.Bool // the east holds every write that touches its last shard
 
 	oldest, ageing atomic.Int64 // the earliest time that is taken, and how far each write moves that on
+	acksToLose     atomic.Int64 // so many writes are stored, and answered as if they may not be
 
 	mu     sync.Mutex
 	events map[identity]event.Event
@@ -237,6 +238,9 @@ func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequ
 	defer n.mu.Unlock()
 	for id, e := range taken {
 		n.events[id] = e
+	}
+	if n.acksToLose.Add(-1) >= 0 {
+		return nil, refuse(client.Unavailable)
 	}
 	return connect.NewResponse(&apiv1.SendResponse{CommitMs: time.Now().UnixMilli()}), nil
 }

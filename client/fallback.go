@@ -33,9 +33,10 @@ func (c *Client) fallbackOf(p piece) *fallback { return &c.fallbacks[p.shard%len
 // fallsBack reports whether a request goes to the other region first, and starts the probes that are due.
 // It does while any of its shards must: logs come back one by one, and the last would hold up the whole request.
 func (c *Client) fallsBack(pieces []piece) (taken bool) {
-	for _, p := range pieces {
+	for i, p := range pieces {
 		d := c.fallbackOf(p)
 		if taken = taken || d.taken(); d.probeDue() {
+			pieces[i].inDoubt = true // nobody waits to hear whether the probe stores it
 			go c.probeHome(p, d)
 		}
 	}
@@ -47,7 +48,7 @@ func (c *Client) fallsBack(pieces []piece) (taken bool) {
 // lane's window and shrink it.
 func (c *Client) probeHome(p piece, d *fallback) {
 	home := c.targets(shardRoute(p.shard), c.table.Load().own)
-	if _, _, err := c.write(home, &apiv1.SendRequest{Batches: []*apiv1.Batch{p.packed}}); err == nil {
+	if _, _, _, err := c.write(home, &apiv1.SendRequest{Batches: []*apiv1.Batch{p.packed}}); err == nil {
 		d.end()
 	}
 }

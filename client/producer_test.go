@@ -130,6 +130,31 @@ func TestABacklogAtTheLimitOfAgeGetsAheadOfIt(t *testing.T) {
 	}
 }
 
+// The first attempt stores all three, and each later one finds another too old.
+func TestARefusedEventSaysIfAnEarlierAttemptMayHaveStoredIt(t *testing.T) {
+	for _, lost := range []int64{0, 1} {
+		ctx, f, c := dial(t, client.Config{Patience: time.Hour})
+		events := someEvents(3)
+		events[0].Time, events[1].Time, events[2].Time = 15, 25, fakeNewest
+		f.oldest.Store(10 - 10*lost)
+		f.ageing.Store(10)
+		f.acksToLose.Store(lost)
+		p := c.NewProducer(client.ProducerConfig{})
+		_, waited := must(p.Produce(ctx, events...)).Wait(ctx)
+		for _, err := range []error{waited, p.Flush(ctx)} {
+			refused, ok := errors.AsType[*client.Refused](err)
+			if !ok || len(refused.Events) != 2 || f.stored() != int(1+2*lost) {
+				t.Fatalf("with %d acks lost, %d events are stored, and it gave %v", lost, f.stored(), err)
+			}
+			for _, e := range refused.Events {
+				if e.BadEvent.MaybeStored != (lost > 0) {
+					t.Errorf("with %d acks lost, it gave %+v", lost, e.BadEvent)
+				}
+			}
+		}
+	}
+}
+
 func TestASourceThatIsNotUTF8IsRefusedAtOnce(t *testing.T) {
 	ctx, _, c := dial(t, patient)
 	source := ("x" + strings.Repeat("é", 64))[:128]

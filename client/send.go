@@ -116,7 +116,7 @@ func (b Batch) check(grid event.Grid) error {
 func checkEvents(events []Event, grid event.Grid) error {
 	for i := range events {
 		if refused := events[i].Check(grid); refused != nil {
-			return Error{Reason: Invalid}.blaming(i, events[i], refused.Error())
+			return Error{Reason: Invalid}.blaming(BadEvent{Index: i, Event: events[i]}, refused.Error())
 		}
 	}
 	return nil
@@ -159,6 +159,7 @@ type piece struct {
 	shard     int
 	lane      *lane // once it is queued
 	surcharge int   // what the first piece of a small request weighs on its behalf
+	inDoubt   bool  // an attempt got no clear answer, and may have stored it
 }
 
 func (d *delivery) split(b Batch, shards int) []piece {

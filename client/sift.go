@@ -66,10 +66,14 @@ func (p piece) unpack() []Event {
 	return events
 }
 
+func (p piece) badEvent(index int, e Event) BadEvent {
+	return BadEvent{Index: p.first + index, Event: e, MaybeStored: p.inDoubt}
+}
+
 // locate restates the refusal of a piece that was sent alone in terms of its batch.
 func (p piece) locate(err error) error {
 	if b, ok := blameOf(err); ok && b.index < p.events {
-		return b.refusal.blaming(p.first+b.index, p.unpack()[b.index], b.problem)
+		return b.refusal.blaming(p.badEvent(b.index, p.unpack()[b.index]), b.problem)
 	}
 	return err
 }
@@ -102,7 +106,7 @@ func (p piece) refusedBy(b blame, batch int) (refused []*Error) {
 	}
 	for i, e := range p.unpack() {
 		if problem := b.against(batch, i, e); problem != "" {
-			refused = append(refused, b.refusal.blaming(p.first+i, e, problem))
+			refused = append(refused, b.refusal.blaming(p.badEvent(i, e), problem))
 		}
 	}
 	return refused
@@ -117,8 +121,9 @@ func (p piece) without(refused []*Error) (stretches []piece) {
 	events, from, middle := p.unpack(), 0, p.events/2
 	keep := func(to int) {
 		if from < to {
-			stretches = append(stretches, p.newPiece(p.packed.Source, p.packed.FirstSeq+uint64(from), events[from:to], p.first+from, p.shard))
-			from = to
+			stretch := p.newPiece(p.packed.Source, p.packed.FirstSeq+uint64(from), events[from:to], p.first+from, p.shard)
+			stretch.inDoubt = p.inDoubt
+			stretches, from = append(stretches, stretch), to
 		}
 	}
 	keepHalves := func(to int) { keep(min(to, middle)); keep(to) }

@@ -183,15 +183,16 @@ class ClusterTest(unittest.TestCase):
 
     def test_a_batch_keeps_its_identities_after_a_timeout_and_is_dropped_after_a_refusal(self):
         producer = Producer(self.connect("east", pinned=True, timeout=1, patience=1))
+        thawing = ("unavailable", "overloaded")  # its windows are behind for a while, and the timeout leaves no time to wait
         with frozen(nodes("east")):  # they will find the requests in their sockets
             producer.produce(**request(OTHER, 1))
             self.assertRaisesRegex(Error, "^unavailable", producer.flush)
         producer.produce(**request(OTHER, 2))
-        self.eventually(lambda: attempt(producer.flush))
+        self.eventually(lambda: attempt(producer.flush, passing=thawing))
         producer.produce(**{**request(OTHER, 3), "time_ms": 1})
-        self.eventually(lambda: attempt(producer.flush, "too_old") == "too_old")
+        self.eventually(lambda: attempt(producer.flush, "too_old", passing=thawing) == "too_old")
         producer.produce(**request(OTHER, 4))
-        self.eventually(lambda: attempt(producer.flush))
+        self.eventually(lambda: attempt(producer.flush, passing=thawing))
         self.assert_counted(OTHER, producer.flush(), 3)
 
     def test_a_bad_event_is_given_by_index_and_field(self):
@@ -241,6 +242,23 @@ class ClusterTest(unittest.TestCase):
             producer.flush()
         self.assertEqual(len(raised.exception.refused) + producer.flush().accepted, 1000)
         self.assertLess(len(raised.exception.refused), 300)
+
+    def test_a_refused_event_says_if_an_earlier_attempt_may_have_stored_it(self):
+        client = self.connect("east", streams=False)
+
+        def maybe_stored(answers, timeout=PATIENCE):
+            producer, client._timeout = Producer(client), timeout
+            producer.produce(time_ms=1)
+            with mock.patch("twinsurge._nodes.Node._request", side_effect=answers), mock.patch.object(client, "_refresh_routes"):
+                with self.assertRaises(Error) as raised:
+                    while not attempt(producer.flush, passing=("overloaded",)):
+                        pass
+            return [error.maybe_stored for error in raised.exception.refused]
+
+        too_old = Error("too_old", "batches[0].events[0].time_ms: 1 is too old")
+        self.assertEqual(maybe_stored([too_old]), [False])
+        self.assertEqual(maybe_stored([ConnectionResetError(), too_old]), [True])
+        self.assertEqual(maybe_stored([Error("overloaded", "one of the logs is"), too_old], timeout=0), [True])  # in an earlier flush
 
     def test_forked_processes_get_their_own_answers_and_identities(self):
         cell, client = "892a100d227ffff", self.connect("east")
@@ -300,11 +318,11 @@ class ClusterTest(unittest.TestCase):
             self.assertGreaterEqual(stamp(answer.result()), stamp(taken))
 
 
-def attempt(call, expected=None):
-    """Returns the call's result, None if the cluster was unavailable, or the expected reason."""
+def attempt(call, expected=None, passing=("unavailable",)):
+    """Returns the call's result, None if it failed for a passing reason, or the expected reason."""
     try:
         return call()
     except Error as error:
-        if error.reason not in ("unavailable", expected):
+        if error.reason not in (*passing, expected):
             raise
         return expected if error.reason == expected else None

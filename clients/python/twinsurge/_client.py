@@ -93,7 +93,7 @@ class Client:
         except Error as error:
             if path := _EVENT_PATH.match(error.message):
                 index = spans[int(path[1])][0] + int(path[2])
-                raise Error(error.reason, f"events[{index}]{path[3]}", index=index, event=events[index], field=path[4]) from None
+                raise Error(error.reason, f"events[{index}]{path[3]}", index=index, event=events[index], field=path[4], maybe_stored=error.maybe_stored) from None
             raise
         return Ack(answer["commit_ms"], answer["accepted"], answer["duplicates"])
 
@@ -216,7 +216,11 @@ class Client:
                         raise
             return self._first_answer(self._nodes[last], call, wait)
 
-        return self._retry(from_a_region)
+        try:
+            return self._retry(from_a_region)
+        except Error as error:
+            error.maybe_stored = call.attempts > 1  # only an unclear answer leads to another
+            raise
 
     def _retry(self, attempt):
         """Calls attempt with the seconds for which it has been unavailable, until waiting is of no use."""

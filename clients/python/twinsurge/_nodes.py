@@ -20,13 +20,14 @@ class Error(Exception):
 
     If a send was refused for one of its events, index is that event's place among
     them, event the event itself, and field the name to blame. Otherwise they are None.
-    From a Producer, refused has such an Error for each event that was refused.
+    From a Producer, refused has such an Error for each event that was refused. Its maybe_stored
+    says that an earlier attempt at that event got no clear answer, so it may count after all.
     """
 
-    def __init__(self, reason, message, retry_after=0.0, *, index=None, event=None, field=None):
+    def __init__(self, reason, message, retry_after=0.0, *, index=None, event=None, field=None, maybe_stored=False):
         super().__init__(f"{reason}: {message}")
         self.reason, self.message, self.retry_after = reason, message, retry_after
-        self.index, self.event, self.field = index, event, field
+        self.index, self.event, self.field, self.maybe_stored = index, event, field, maybe_stored
         self.refused = []
 
 
@@ -56,7 +57,7 @@ class Call:
     def __init__(self, path, request=None, method=None, streamed=None):
         self.path, self._request, self.streamed = path, request, streamed
         self.method = method or ("GET" if request is None else "POST")
-        self._body = None
+        self._body, self.attempts = None, 0
 
     def body(self):
         if self._request and not self._body:
@@ -150,6 +151,7 @@ class Node:
         return response
 
     def _exchange(self, connection, call):
+        call.attempts += 1
         try:
             answer = _decode(self._request(connection, call).read())
         except BaseException:

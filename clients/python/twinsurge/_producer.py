@@ -22,9 +22,10 @@ class Producer:
 
     An event that is refused, as "too_old" or "invalid" for example, costs only itself.
     Once the others are stored, flush raises an Error whose refused lists each such
-    event, with its index among all that were produced. After any other Error the events
-    are kept, with their identities, for the next flush. produce raises what flush does,
-    and has then taken its event; so never produce an event again because it raised.
+    event, with its index among all that were produced; one whose maybe_stored is true may
+    count all the same. After any other Error the events are kept, with their identities,
+    for the next flush. produce raises what flush does, and has then taken its event;
+    so never produce an event again because it raised.
 
     In a forked process it goes on under a fresh name, and what was waiting at the fork counts
     once, whichever process flushes it. If it was given a source, produce raises RuntimeError there.
@@ -72,12 +73,16 @@ class Producer:
 
     def _attempt(self, batch, places):
         """Makes one request, and returns those that must follow. Events keep their seqs, since an earlier attempt may have stored them."""
+        untried = set(places) - batch.in_doubt
+        batch.in_doubt |= untried  # beforehand, as anything may interrupt the request
         try:
             self._ack = self._ack.join(self._client._send_spans(batch.source, batch.first_seq, batch.events, _spans(places)))
             return []
         except Error as error:
             if error.reason not in _REFUSED_FOR_GOOD:
                 raise
+            if not error.maybe_stored and error.reason != "identity_reused":  # which one log may say while another stores its part
+                batch.in_doubt -= untried
             refused = batch.refused_by(error, places)
         self._refused += refused.values()
         rest = [place for place in places if place not in refused]
@@ -97,6 +102,7 @@ class _Batch:
 
     def __init__(self, source, first_seq, first_index):
         self.source, self.first_seq, self.first_index, self.events = source, first_seq, first_index, []
+        self.in_doubt = set()  # the places of the events that some attempt may have stored
 
     def refused_by(self, error, places):
         """Returns, by place, an Error for each event of a request that its refusal is known to hold for."""
@@ -123,7 +129,7 @@ class _Batch:
 
     def _error(self, cause, place, problem):
         index = self.first_index + place
-        return Error(cause.reason, f"events[{index}]{problem}", index=index, event=self.events[place], field=cause.field)
+        return Error(cause.reason, f"events[{index}]{problem}", index=index, event=self.events[place], field=cause.field, maybe_stored=place in self.in_doubt)
 
 
 def _spans(places):
@@ -140,6 +146,6 @@ def _spans(places):
 def _summary(refused):
     first = refused[0]
     message = f"{first.message} (refused events: {len(refused)}; the others are stored)"
-    error = Error(first.reason, message, index=first.index, event=first.event, field=first.field)
+    error = Error(first.reason, message, index=first.index, event=first.event, field=first.field, maybe_stored=first.maybe_stored)
     error.refused = refused
     return error

@@ -40,6 +40,7 @@ class StreamingNode(Node):
                 message = stream.request_type(**{field: request})
             except (TypeError, ValueError):
                 return super().call(call, timeout)  # JSON takes more forms, and the node says best what is wrong
+            call.attempts += 1
             return stream.ask(message, timeout)
         except (grpc.RpcError, futures.TimeoutError) as cause:
             raise _refusal(cause) or self._silence(cause) from cause
