@@ -163,7 +163,7 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			w.Header().Set("Cache-Control", "no-store")
 		}
-		if keepAlive {
+		if keepAlive && r.gateway.watches.Following() { // or it would keep the client at a node that is cut off
 			messages = orNil(messages)
 		}
 		return streamTo(w, messages, func(m *apiv1.Multiplier) (err error) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -17,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // everyZone stands for all zones in a subscription.
@@ -41,6 +43,7 @@ type Hub struct {
 	// but after a takeover the former owner's last steps may follow the new one's first.
 	epochs map[event.Cell]map[event.Range]reign
 	surges surges
+	moved  map[event.Shard]time.Time // when each tail last got further
 }
 
 // reign is an epoch, and the node that published under it.
@@ -66,7 +69,7 @@ type Publication struct {
 // NewHub returns a hub whose slow subscribers may hold maxBytes in all.
 func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
 	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells,
-		byZone: map[event.Cell][]*Subscriber{}}
+		byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
 }
 
 // Join opens a stream of one product in a zone, or in all if zone is zero.
@@ -153,10 +156,23 @@ func (h *Hub) wanted(shard event.Shard) (zones []uint64, newcomers []*Subscriber
 func (h *Hub) welcome(shard event.Shard, newcomers []*Subscriber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.moved[shard] = time.Now()
 	for _, s := range newcomers {
 		delete(s.unheard, shard)
 		s.rouse()
 	}
+}
+
+// Following reports whether every log has just been heard from, so that a stream's quiet means that nothing was published.
+func (h *Hub) Following() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for shard := range event.Shard(h.cluster.Shards) {
+		if time.Since(h.moved[shard]) > timing.Fresh {
+			return false
+		}
+	}
+	return true
 }
 
 // atOnce runs deliveries, unless the tail that read their steps has been stopped. No subscriber takes
