@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 // A file is sent with --dead-letters. The name that made the dead letters is then added to the mapping, and the file is sent again.
@@ -61,5 +63,23 @@ func TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut(t *testing.T) {
 	o := execute("time_ms,cell,kind,actor\n"+rows(2*time.Hour)+rows(0), "send", "-", "--source", "rides", "--dir", c.dir)
 	if got := c.totalsSoFar(cells[0]).RideRequest; got != 5000 || o.err == nil || !strings.Contains(o.stderr, "5000 of 10000 events are known to be stored") {
 		t.Errorf("%d of 5000 new rows count, and it gave\n%s", got, o)
+	}
+}
+
+// The first sending is that of a release which numbered a file's events, and not its records.
+func TestAFileThatAnEarlierReleaseSentCountsOnce(t *testing.T) {
+	bug := known.Bug(t, "EDGE-14")
+	long(t)
+	c := newCluster(t)
+	earlier, now := batch{Source: "rides"}, time.Now().UnixMilli()
+	file := "time_ms,cell,kind,actor\n" + fmt.Sprintf("%d,%s,TAXI,0\n", now, cells[0])
+	for actor := range uint64(10) {
+		earlier.Events = append(earlier.Events, event{TimeMs: now, Cell: cells[0], Kind: "RIDE_REQUEST", Actor: actor})
+		file += fmt.Sprintf("%d,%s,RIDE_REQUEST,%d\n", now, cells[0], actor)
+	}
+	c.send(new(ledger), east, earlier)
+	again := execute(file, "send", "-", "--source", "rides", "--dead-letters", filepath.Join(t.TempDir(), "dead"), "--dir", c.dir)
+	if got := c.totalsSoFar(cells[0]).RideRequest; got != 10 {
+		bug.Errorf("the file has 10 ride requests, and the cluster counts %d; the second run gave\n%s", got, again)
 	}
 }

@@ -9,7 +9,10 @@
 **Fix.** A seq is the record's place, and a batch ends at each gap. With `--source`, a last line that has no newline is left for the next run, unless it is a whole object of JSON.
 Mistimed records then no longer stop the run, since the start of a growing file becomes too old: the rest are stored, and the command fails at the end.
 
-**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it, so it must not be sent by both within `--max-age`. The old ones depend on the mapping, and can't be kept. Other files keep theirs.
-Each gap makes a batch. Giving or dropping a mapping's `columns` decides whether the first line is a record, and so still shifts the seqs by one.
+**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it, so it must not be sent by both within `--max-age`. That is [EDGE-14](EDGE-14-file-sent-by-two-releases.md). Other files keep theirs.
+Each gap makes a batch.
+
+Under a mapping with `columns`, a file's row of headings is a dead letter. At first it took a place, so giving or dropping `columns` shifted every seq by one.
+A first row that makes no event, and has no field that begins with a number, now takes none (`TestARecordsPlaceIsTheSameWithAndWithoutColumns`). Headings of which one begins with a digit still take a place.
 
 **Shown by** `TestAFileThatIsSentAgainWithAMendedMappingCountsOnce`, `TestAGrowingFilesUnfinishedRowIsLeftForTheNextRun` and `TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut`.

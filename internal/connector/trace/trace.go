@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
@@ -28,6 +30,7 @@ type Record struct {
 	event.Event
 	Line int
 	// Place counts the records before it, with those that make no event, so mending a mapping doesn't change it.
+	// A row of headings is not counted, even if the mapping has its own.
 	Place uint64
 }
 
@@ -44,7 +47,7 @@ func (m *Misfit) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Me
 // a *Misfit, and ends after any other error.
 func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for next, place := splitter(r, m), uint64(0); ; place++ {
+		for next, place := splitter(r, m), uint64(0); ; {
 			raw, err := next()
 			if err != nil {
 				if err != io.EOF {
@@ -56,12 +59,16 @@ func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, er
 			if err = raw.bad; err == nil {
 				e, err = m.Event(raw.values, grid)
 			}
+			record := Record{e, raw.line, place}
+			if err == nil || !raw.headings {
+				place++
+			}
 			if err == mapping.ErrSkipped {
 				continue
 			} else if err != nil {
 				err = &Misfit{raw.line, err.Error(), raw.text()}
 			}
-			if !yield(Record{e, raw.line, place}, err) {
+			if !yield(record, err) {
 				return
 			}
 		}
@@ -89,10 +96,11 @@ func finished(file io.ReadSeeker) (length int64, unfinished int, err error) {
 
 // rawRecord is a record whose end has been found.
 type rawRecord struct {
-	line   int
-	values mapping.Record // unless it is bad
-	bad    error
-	text   func() string // until the next is read
+	line     int
+	values   mapping.Record // unless it is bad
+	bad      error
+	text     func() string // until the next is read
+	headings bool          // it is a file's first row, and looks like one of headings
 }
 
 // splitter tells the format by the first character, and returns a function
@@ -150,15 +158,20 @@ func splitCSV(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
 	if err == nil {
 		table, err = m.Table(row)
 	}
+	first := m.Columns != nil
 	return func() (rawRecord, error) {
 		if err == nil {
 			if err = readRow(); err == nil {
 				raw.values, raw.bad = table.Row(row)
+				raw.headings, first = first && !slices.ContainsFunc(row, numeric.MatchString), false
 			}
 		}
 		return raw, err
 	}
 }
+
+// numeric matches an H3 index and a number of degrees. Whatever the mapping, a row without either makes no event.
+var numeric = regexp.MustCompile(`^\s*[-+.]*\d`)
 
 func joinCSV(row []string) string {
 	var text strings.Builder

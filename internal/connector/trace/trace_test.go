@@ -68,6 +68,32 @@ func TestBadRecordIsNamedByLine(t *testing.T) {
 	}
 }
 
+// A mapping's columns may stand in for a file's headings, whose row is then a dead letter.
+func TestARecordsPlaceIsTheSameWithAndWithoutColumns(t *testing.T) {
+	const settings = "{time: {from: at, format: unix_s}, cell: h3, actor: {from: who}, kind: {from: type, values: {ride: RIDE_REQUEST}}"
+	const rows = "1798761600,892a100d2c3ffff,7,taxi\n1798761600,892a100d2c3ffff,8,ride\n"
+	for _, c := range []struct{ columns, headings string }{
+		{"", "at,h3,who,type\n"},
+		{", columns: [at, h3, who, type]", "at,h3,who,type\n"},
+		{", columns: [at, h3, who, type]", "When,H3 cell,Rider,What\n"},
+		{", columns: [at, h3, who, type]", ""},
+	} {
+		m, err := mapping.Parse([]byte(settings + c.columns + "}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var places []uint64
+		for record, err := range Read(strings.NewReader(c.headings+rows), m, event.Grid{Resolution: 9}) {
+			if err == nil {
+				places = append(places, record.Place)
+			}
+		}
+		if !slices.Equal(places, []uint64{1}) {
+			t.Errorf("%+v: the second record's place is %v", c, places)
+		}
+	}
+}
+
 func TestOnlyALastLineThatMayBeUnfinishedIsLeft(t *testing.T) {
 	for input, want := range map[string]int{"": 0, "a,b\n1,2\n": 0, "a,b\n1,2": 3, "a,b\r\n1,2\r": 4, "a\n12": 2, "a,": 2, "{}\n ": 0, "{}\n{}": 0, "\ufeff{}": 0, "{}\n{\"a\": 1": 7} {
 		if length, left, err := finished(strings.NewReader(input)); err != nil || left != want || int(length)+left != len(input) {
