@@ -37,7 +37,7 @@ func (r *run) attend() {
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp || n.holdsOut(s.Shard) {
+				if n := g.find(name); n.gone || n.givenUp || g.overridden && n.holdsOut(s.Shard) {
 					missing = append(missing, name)
 				}
 			}
@@ -55,7 +55,7 @@ func (r *run) attend() {
 			if r.Reached["override"]++; g.forfeited {
 				g.forfeit()
 			}
-			g.badUntil = r.Elapsed() + abandonLasts
+			g.overridden, g.badUntil = true, r.Elapsed()+abandonLasts
 			g.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: missing, LostEntries: lost}}}, func(error) {})
 		}
 		g.tidy()
@@ -63,7 +63,7 @@ func (r *run) attend() {
 }
 
 // holdsOut reports whether a node keeps an earlier history of a log than one that is its region's
-// by right, but that has no leader to say so.
+// by right, but that has no leader to say so. Only after an override may that take an operator.
 func (n *server) holdsOut(shard uint32) bool {
 	holds := slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Shard == shard && len(s.LaterHistoryOn) > 0 })
 	if holds {

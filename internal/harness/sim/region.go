@@ -34,6 +34,7 @@ type region struct {
 	incarnation int                             // the times that it has been lost for good
 	established bool                            // it has been paired since it last started from nothing
 	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold
+	overridden  bool                            // an operator has had its logs go on without something
 	forfeited   bool                            // an operator has given up some of its acknowledged data
 	spared      bool                            // the operator doesn't rebuild it for that yet
 	unattended  bool                            // nor does anything else that status asks
