@@ -168,3 +168,25 @@ func TestARegionIsNotHealthyWhileANodesFsyncHangs(t *testing.T) {
 	}
 	contains(t, fmt.Sprint(get(c.Node("east-2").URL+"/readyz", new(any))), "a write to the disk has hung")
 }
+
+// It still hears its leaders, so nothing but the age of its logs shows it.
+func TestANodeThatCannotCallOutIsNotReady(t *testing.T) {
+	long(t)
+	c := newFaultyCluster(t)
+	c.waitUntilHealthy()
+	var peers []string
+	for _, n := range c.Nodes() {
+		if n.Name != "east-2" {
+			peers = append(peers, n.Peer, n.WAN)
+		}
+	}
+	c.afflict("east-2", faults.Faults{DropTo: peers})
+	time.Sleep(20 * time.Second)
+	for range 10 {
+		if time.Sleep(500 * time.Millisecond); !strings.Contains(fmt.Sprint(get(c.Node("east-2").URL+"/readyz", new(any))), "log shard") {
+			t.Fatal("east-2 has reached no other node for 20 s, and is ready")
+		}
+	}
+	c.afflict("east-2", faults.Faults{})
+	c.waitUntilHealthy()
+}

@@ -334,6 +334,8 @@ func (n *node) ready() error {
 			return fmt.Errorf("the clocks here are %d s ahead of the other region's; see 'twinsurge status'", s.ClocksAheadMs/1000)
 		case s.Pairing != "paired" && s.Pairing != "twin_lost":
 			return fmt.Errorf("log shard %d is not paired with the other region (%s)", s.Shard, s.Pairing)
+		case s.Role == "follower" && n.clock.Now()-event.Millis(s.ClosedMs) > timing.Replaying: // it hears its leader, which may not hear it
+			return fmt.Errorf("log shard %d is %d s behind here", s.Shard, (int64(n.clock.Now())-s.ClosedMs)/1000)
 		}
 	}
 	if !n.actors.State.Ready() {

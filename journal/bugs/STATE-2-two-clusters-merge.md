@@ -1,5 +1,7 @@
 # STATE-2. Two clusters that touched at one address merged
 
+**Open.** Found at 03d6772, and fixed but for one node on an empty disk: see what it leaves.
+
 **How it showed.** A node of cluster B came up at the address of a dead node of A. Within seconds the two easts were one region, and A's nodes gave B's counts. Two clusters on one etcd also shared an election.
 
 **Cause.** Peers were checked only for their region and settings. The planner calls on every silent address, and the lower generation gave way, whoever's it was.
@@ -9,6 +11,7 @@ A node on an empty disk goes by its seeds, and with no word from them follows on
 
 The regions are founded apart, and either may be founded again, so neither's lineage can serve as the name. It is given when the logs pair: by the twin if that has one, and otherwise by the east.
 It is a hash of the east's lineage and not a fresh draw, so two planners in a partition can't give two. It is given only at cluster version 3, when no node can go back to a release that shows none.
+A newcomer takes the name together with its first plan. At first it took it a call later, and an east that was being refilled and asked it just then would have given the cluster a second name.
 
 **Cost.**
 
@@ -19,5 +22,8 @@ It is a hash of the east's lineage and not a fresh draw, so two planners in a pa
 
 **What it leaves.** Two clusters that both still have version 2 can't tell each other apart. A copy restored from a backup has its original's name.
 A node on an empty disk, with no seed that has a plan, at the address and under the name of another cluster's dead node, is taken for that node: nothing tells it from one whose disk was replaced.
+It joins that cluster, and so do the events that are sent to it. `TestAnEmptyNodeIsNotTakenForAnotherClustersDeadOne` shows that.
+
+**To try.** A flag that names the cluster. To wait for a seed instead would strand a wiped node whose seeds are gone.
 
 **Tests.** `TestClustersThatTouchStayApart`, `TestClustersShareTheUsersEtcd`, `TestAClusterThatIsUpgradedInACutGetsOneName`, and those of internal/cluster/identity.

@@ -1,5 +1,7 @@
 # STATE-3. One node on another cluster's directory replaced its region's data
 
+**Open.** Found at 03d6772, and fixed but for a whole region on such directories: see what it leaves.
+
 **How it showed.** east-1 was started on the directory of its namesake in a younger cluster. At the next election the sound replicas deleted their logs for its log, and status advised overwriting the twin, which had the last copy.
 
 **Cause.** A directory said whose it was by region and node, but not by cluster.
@@ -10,8 +12,14 @@ Otherwise it would serve the other cluster's data, or join that cluster if it is
 It waits and doesn't exit, since the seeds may be the ones that are wrong: when a region has booted without its volumes, the first real disk to return is outvoted, and must still be there when the second comes.
 Such a region never has the name, as its logs never pair, so it stays apart from the real disks.
 
+A whole region on one other cluster's directories would outvote its twin, and the vote looks the same from both sides. The addresses break that tie: a node also waits if the twin's seeds are strangers and its directory's plan has it at another address.
+
 **Cost.** A node that starts waits for enough of its seeds to decide the vote: a round trip, or up to a second if they are silent. A node most of whose answering seeds are another cluster's waits until its flags are mended.
+One at a new address waits for all its seeds, for up to that second, and doesn't start while its twin is on the wrong disks.
 
-**What it leaves.** If every node of a region is on one other cluster's directories, or no seed answers, the vote can't tell. The twin and the other nodes still refuse them.
+**What it leaves.** A region that is wholly on one other cluster's directories still runs if its twin is silent as it starts, or if that cluster had the same addresses. So does one node, if no seed answers.
+The others refuse them, and status says so, but they give the other cluster's counts and take events into its logs. `TestARegionOnAnotherClustersDirectoriesStopsWhenItsTwinReturns` shows that.
 
-**Tests.** `TestAnotherClustersDirectoryIsRefusedAndNothingChanges`, `TestANodeOnAnotherClustersDirectoryTakesNoPart`, `TestARegionFoundedAgainIsOfTheClusterOnlyOnceItIsRefilled`, `TestSeedsOutvoteADirectory`.
+**To try.** A flag that names the cluster. To stop on meeting a strange twin would let any region on the wrong disks stop the sound one.
+
+**Tests.** `TestAnotherClustersDirectoryIsRefusedAndNothingChanges`, `TestANodeOnAnotherClustersDirectoryTakesNoPart`, `TestARegionFoundedAgainIsOfTheClusterOnlyOnceItIsRefilled`, `TestARegionOnAnotherClustersDirectoriesTakesNoPartWhileItsTwinRuns`, `TestSeedsOutvoteADirectory`.

@@ -8,6 +8,6 @@
 
 **Cost.** After a node has started on an empty disk, its region is called healthy later: once the checkpoints are in place. A region's first 30 s are excused, unless a log has been trimmed.
 
-**What it leaves.** `/readyz` doesn't ask how far behind a node is, so it stays 200 on one that can be called and can't call out. Status shows that node.
+`/readyz` fails while a log's follower is over 10 s behind the node's clock, as on one that can be called and can't call out. A node that holds no log, and so no vote, is shown only by status.
 
-**Tests.** `TestALogReplicaThatDoesNotVoteIsNotHealthy`, `TestARangeOnFewerThanThreeDisksIsNotHealthy` and `TestANodeThatAnswersAndIsOfNoUseIsNotHealthy`.
+**Tests.** `TestALogReplicaThatDoesNotVoteIsNotHealthy`, `TestARangeOnFewerThanThreeDisksIsNotHealthy`, `TestANodeThatCannotCallOutIsNotReady` and `TestANodeThatAnswersAndIsOfNoUseIsNotHealthy`.

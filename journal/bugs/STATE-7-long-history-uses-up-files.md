@@ -4,8 +4,8 @@
 
 **Cause.** A pack stayed open for its life, and packs are merged only when they are mostly waste.
 
-**Fix.** Only the latest 256 packs stay open. A read of an older one opens it for itself.
+**Fix.** Only the latest 256 packs stay open. A read of an older one opens it for itself. If the process is out of files just then, the read fails, but the pack is not taken for damaged.
 
 **Cost.** An open and a close for each such read. Among three nodes with the default history there are next to none.
 
-**Test.** `TestOpenFilesDoNotGrowWithTheHistory` in `internal/state/checkpoint`.
+**Test.** `TestOpenFilesDoNotGrowWithTheHistory` and `TestAPackThatCannotBeOpenedForWantOfFilesIsNotDamaged` in `internal/state/checkpoint`.

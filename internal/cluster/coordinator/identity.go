@@ -43,10 +43,11 @@ func (c *Coordinator) awaitKin(ctx context.Context) {
 func (c *Coordinator) askSeeds(ctx context.Context) (reason string) {
 	addrs := distinct(slices.Concat(sample(slices.Clone(c.cfg.Join), firstBatch), sample(slices.Clone(c.cfg.Twin), sampleSize)))
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == c.self.Addr })
-	v := vote{own: c.guard.Badge(), pending: len(addrs)}
+	self, listed := c.local.latest().member(c.self.Name)
+	v := vote{own: c.guard.Badge(), moved: listed && self.PeerAddr != c.self.Addr, pending: len(addrs)}
 	gather(ctx, addrs, c.badgeAt, func(b *identity.Badge) bool {
 		v.count(b)
-		return v.lead() > v.pending
+		return !v.moved && v.lead() > v.pending
 	})
 	if v.own.Blank() {
 		c.guard.Expect(v.favourite())
@@ -74,6 +75,7 @@ func (c *Coordinator) badgeAt(ctx context.Context, addr string) *identity.Badge 
 // A vote is what a node's seeds, of both regions, have shown it.
 type vote struct {
 	own     identity.Badge
+	moved   bool // its directory's plan has it at another address
 	seeds   []identity.Badge
 	pending int
 }
@@ -113,7 +115,17 @@ func (v *vote) lead() int {
 	if v.own.Blank() {
 		return v.margin(v.favourite())
 	}
+	if v.moved && v.twinRefuses() {
+		return 0
+	}
 	return v.margin(v.own) + 2
+}
+
+// twinRefuses reports whether the other region's seeds are strangers, by more than one. When each region is of one mind,
+// only the addresses show which of them is on the wrong disks.
+func (v *vote) twinRefuses() bool {
+	twin := vote{seeds: slices.DeleteFunc(slices.Clone(v.seeds), func(b identity.Badge) bool { return b.Outdated() || b.Region == v.own.Region })}
+	return twin.margin(v.own) < -1
 }
 
 func (v *vote) objection() string {

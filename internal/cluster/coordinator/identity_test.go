@@ -4,9 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // testCluster is two regions of three nodes, which are named alike in every cluster.
@@ -111,6 +114,78 @@ func TestANodeOnAnotherClustersDirectoryTakesNoPart(t *testing.T) {
 	n.stored.Store(name)
 	start(n)
 	a.east.awaitWhole(a.east.nodes...)
+}
+
+// takeDirectoriesOf stops both regions, and gives each node of r that of its namesake.
+func (r *testRegion) takeDirectoriesOf(other *testRegion) {
+	stop(slices.Concat(r.nodes, other.nodes)...)
+	for i, n := range r.nodes {
+		n.dir = other.nodes[i].dir
+		n.stored.Store(other.nodes[i].stored.Load())
+	}
+}
+
+func TestARegionOnAnotherClustersDirectoriesTakesNoPartWhileItsTwinRuns(t *testing.T) {
+	t.Parallel()
+	a, b, names := twoClusters(t, func(*Config) {})
+	a.east.takeDirectoriesOf(b.east)
+	start(a.east.nodes...)
+	time.Sleep(2 * timing.Silence) // in which they might outvote it
+
+	// That doesn't keep a node of the twin from starting.
+	a.west.nodes[0].stop()
+	start(a.west.nodes[0])
+	a.west.awaitWhole(a.west.nodes...)
+	for _, n := range a.east.nodes {
+		if n.view.Load() != nil {
+			t.Fatalf("%s follows the other cluster's plan", n.name)
+		}
+		n.awaitStatus("takes no part", names[0], names[1])
+	}
+}
+
+func TestARegionMayMoveToNewAddresses(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, func(*Config) {})
+	start(c.nodes()...)
+	c.awaitName()
+	stop(c.east.nodes...)
+	seeds := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	for i, n := range c.east.nodes {
+		n.addr, n.join = seeds[i], seeds
+	}
+	start(c.east.nodes...)
+	c.east.awaitWhole(c.east.nodes...)
+}
+
+func TestARegionOnAnotherClustersDirectoriesStopsWhenItsTwinReturns(t *testing.T) {
+	bug := known.Bug(t, "STATE-3")
+	t.Parallel()
+	a, b, _ := twoClusters(t, func(*Config) {})
+	stop(a.west.nodes...)
+	a.east.takeDirectoriesOf(b.east)
+	start(a.east.nodes...)
+	a.east.awaitWhole(a.east.nodes...)
+	start(a.west.nodes...)
+	n := a.east.nodes[0]
+	if n.awaitStatus("a stranger was refused"); n.Apart() == "" {
+		bug.Errorf("%s goes on with the other cluster's data", n.name)
+	}
+}
+
+func TestAnEmptyNodeIsNotTakenForAnotherClustersDeadOne(t *testing.T) {
+	bug := known.Bug(t, "STATE-2")
+	t.Parallel()
+	a, b, names := twoClusters(t, func(*Config) {})
+	dead, n := a.east.nodes[2], b.east.nodes[2]
+	stop(append(b.nodes(), dead)...)
+	n.addr = dead.addr
+	n.wipe()
+	start(n)
+	a.east.await("a call from the other cluster", func() bool { return n.stored.Load() != 0 || n.Apart() != "" })
+	if identity.Name(n.stored.Load()).String() == names[0] {
+		bug.Errorf("%s has joined the other cluster", n.name)
+	}
 }
 
 func TestARegionFoundedAgainIsOfTheClusterOnlyOnceItIsRefilled(t *testing.T) {

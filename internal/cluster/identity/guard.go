@@ -34,6 +34,7 @@ type Guard struct {
 	mu        sync.Mutex
 	own       Badge
 	expected  Badge                   // see Expect
+	lastMet   Badge                   // of those in its region that have a name and a plan
 	upgraded  map[*upgrade]struct{}   // connections that are open
 	strangers map[Badge]strangerVisit // by node and cluster
 }
@@ -68,11 +69,15 @@ func (g *Guard) Badge() Badge {
 // Named is closed once the node knows its cluster's name.
 func (g *Guard) Named() <-chan struct{} { return g.named }
 
-// Follow records the lineages of the plans that the node has.
+// Follow records the lineages of the plans that the node has. A newcomer takes the name of the node that sent
+// its first, as a twin that saw the plan without the name might give the cluster a second.
 func (g *Guard) Follow(lineage, twinLineage uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.own.Lineage, g.own.TwinLineage = lineage, twinLineage
+	if g.own.Kin(g.lastMet) {
+		g.adopt(g.lastMet.Cluster)
+	}
 }
 
 // Expect has a node that belongs nowhere yet judge others, and be judged in its calls, as that peer would be.
@@ -98,6 +103,10 @@ func (g *Guard) presumed() Badge {
 func (g *Guard) Adopt(name Name) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.adopt(name)
+}
+
+func (g *Guard) adopt(name Name) {
 	if g.own.Cluster != 0 || name == 0 {
 		return
 	}
@@ -117,8 +126,12 @@ func (g *Guard) admit(peer Badge) error {
 		g.noteStranger(err)
 		return err
 	}
-	if own := g.Badge(); own.Cluster == 0 && own.Kin(peer) {
-		g.Adopt(peer.Cluster)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.own.Kin(peer) {
+		g.adopt(peer.Cluster)
+	} else if peer.Region == g.own.Region && peer.Cluster != 0 && peer.Lineage != 0 {
+		g.lastMet = peer
 	}
 	return nil
 }

@@ -79,3 +79,17 @@ func TestAnUpgradedConnectionEndsWhenItsCallerBecomesAStranger(t *testing.T) {
 		t.Fatal("it goes on")
 	}
 }
+
+// Its twin would take it for a sign that the cluster has no name, and might give it a second.
+func TestANewcomerHasTheNameAsSoonAsItHasThePlan(t *testing.T) {
+	for lineage, want := range map[uint64]Name{10: 1, 20: 0} {
+		newcomer, answer := guarding(Badge{Node: "b"}), http.Header{}
+		guarding(Badge{Node: "a", Cluster: 1, Lineage: 10}).Show(answer)
+		if err := newcomer.Check(answer); err != nil || newcomer.Badge().Cluster != 0 {
+			t.Fatalf("%v, %+v", err, newcomer.Badge())
+		}
+		if newcomer.Follow(lineage, 0); newcomer.Badge().Cluster != want {
+			t.Errorf("with a plan of lineage %d it shows %+v", lineage, newcomer.Badge())
+		}
+	}
+}

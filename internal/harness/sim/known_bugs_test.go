@@ -211,6 +211,22 @@ func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
 	})
 }
 
+// As TestANodeThatItsOwnDataHasFilledMendsByItself, but neither has two nodes ahead of it.
+func TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves(t *testing.T) {
+	showBug(t, "LOAD-4", "a minute after the cut", smallDisks, func(r *run, east, _ *region) {
+		heal := cutRegions(east, 0)
+		r.pass(time.Minute)
+		for _, n := range east.nodes[:2] {
+			n.Disk.Capacity = n.Disk.Used("")
+		}
+		r.pass(2 * time.Second)
+		heal()
+		if r.pass(time.Minute); r.unhealthy() != nil {
+			r.fail(fmt.Errorf("a minute after the cut, %w", r.unhealthy()))
+		}
+	})
+}
+
 // Both disks are sound, but a replica that has restarted can't know that of its own.
 func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
 	showBug(t, "PROM-11", "no leader", calmRegions(3, 1), func(r *run, east, _ *region) {

@@ -131,7 +131,7 @@ func (b *batch) finishPack() (*pack, error) {
 		return nil, err
 	}
 	p, err := openPack(b.store.fs, b.store.path(b.number, packSuffix), b.number)
-	if err == nil && slices.Contains(p.check(), false) {
+	if err == nil && errors.Join(p.check()...) != nil {
 		err = errDamaged
 	}
 	return p, err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -91,6 +92,11 @@ func (p *pack) ReadAt(into []byte, offset int64) (int, error) {
 	return file.ReadAt(into, offset)
 }
 
+// outOfFiles reports whether a read failed for a reason that says nothing of the disk.
+func outOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 const blocksPerRead = ioBytes / blockBytes
 
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -122,31 +128,31 @@ func (p *pack) read(e extent, into []byte, offset int64) error {
 	return nil
 }
 
-// check reads the whole pack in order, and says which of its pieces are sound.
-func (p *pack) check() (sound []bool) {
-	sound = make([]bool, len(p.extents))
+// check reads the whole pack in order, and says what is wrong with each of its pieces.
+func (p *pack) check() (faults []error) {
+	faults = make([]error, len(p.extents))
 	in := bufio.NewReaderSize(nil, int(min(p.size, ioBytes)))
 	resume := true
 	for i, e := range p.extents {
 		if resume {
 			in.Reset(io.NewSectionReader(p, e.offset, p.size-e.offset))
 		}
-		sound[i] = checkBlocks(in, e)
-		resume = !sound[i]
+		faults[i] = checkBlocks(in, e)
+		resume = faults[i] != nil
 	}
-	return sound
+	return faults
 }
 
-func checkBlocks(in *bufio.Reader, e extent) bool {
+func checkBlocks(in *bufio.Reader, e extent) error {
 	for block, left := int64(0), storedSize(e.size); left > 0; block, left = block+1, left-storedBlockBytes {
 		stored, err := in.Peek(int(min(left, storedBlockBytes)))
 		if err != nil {
-			return false
+			return err
 		}
 		if _, err := openBlock(e.id, block, stored); err != nil {
-			return false
+			return err
 		}
 		_, _ = in.Discard(len(stored)) // can't fail after Peek
 	}
-	return true
+	return nil
 }

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,7 @@ import (
 type openCounter struct {
 	vfs.FS
 	open int
+	err  error // of every Open
 }
 
 type countedFile struct {
@@ -23,6 +25,9 @@ type countedFile struct {
 }
 
 func (c *openCounter) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if c.err != nil {
+		return nil, c.err
+	}
 	f, err := c.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -61,5 +66,30 @@ func TestOpenFilesDoNotGrowWithTheHistory(t *testing.T) {
 	}
 	if disk.open > mostOpen {
 		t.Errorf("after %d rounds the store holds %d files open", rounds, disk.open)
+	}
+}
+
+// A flood of connections can use up the files of every node at once, and the scrub may take hours to come round again.
+func TestAPackThatCannotBeOpenedForWantOfFilesIsNotDamaged(t *testing.T) {
+	disk := &openCounter{FS: vfs.NewMem()}
+	s := mustOpen(disk)
+	defer s.close()
+	b := s.begin()
+	m := &Manifest{At: Positions{{}, {}}, Pieces: []window.Piece{{ID: must(b.put(noise(1, 100))), Size: 100, Meta: []byte{1}}}}
+	b.set(m)
+	if err := b.commit(); err != nil {
+		t.Fatal(err)
+	}
+	s.packs[0].release()
+	disk.err = syscall.EMFILE
+	if _, err := readPiece(s, m.Pieces[0]); err == nil || s.lacking(m) != nil {
+		t.Errorf("after a read that gave %v, the store lacks %d pieces", err, len(s.lacking(m)))
+	}
+	if s.scrub(); s.lacking(m) != nil {
+		t.Error("the scrub took the piece for damaged")
+	}
+	disk.err = syscall.EIO
+	if s.scrub(); s.lacking(m) == nil {
+		t.Error("the scrub passed a pack that the disk won't give up")
 	}
 }

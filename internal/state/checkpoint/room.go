@@ -15,7 +15,8 @@ import (
 //     without them. A keeper's copy of a round is part of it.
 //   - A copy of what three other nodes hold can wait, and leaves the reserve alone.
 //   - One that restores a range's copies can't: the logs may be waiting for it, and so have
-//     filled the disk up to the reserve. It borrows, a little at a time, and never the last eighth.
+//     filled the disk up to the reserve. It borrows, a little at a time.
+//   - No copy takes the last eighth. The logs need it, and so does emptying the packs that copies leave behind.
 
 // loanRounds is long enough for what a copy replaces to be relocated from, and swept.
 const loanRounds = 3
@@ -51,7 +52,7 @@ func (c *Manager) findRoom(h *holding, m *Manifest, need int64, offers []offer) 
 	free, reserve := c.unclaimed(), c.cfg.DiskReserve
 	switch {
 	case c.routine(h, m, need):
-		return 0, need <= max(free, 0)
+		return 0, need == 0 || free-need >= reserve/8
 	case c.heldElsewhere(m, offers):
 		return reserve, free-need >= reserve
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 )
 
@@ -43,12 +44,12 @@ func (n *node) room() int64 {
 func (n *node) leave(room int64) { n.size, n.least = n.size-n.room()+room, room }
 
 // heavyRig is a steadyRig whose checkpoints take about as much as the reserve.
-func heavyRig(t testing.TB) *rig {
-	ranges := testCluster.Ranges
-	t.Cleanup(func() { testCluster.Ranges = ranges })
-	testCluster.Ranges = 12
+func heavyRig(t testing.TB, ranges int) *rig {
+	usual := testCluster.Ranges
+	t.Cleanup(func() { testCluster.Ranges = usual })
+	testCluster.Ranges = ranges
 	g := newRig(t, actortest.NewWorld(1), event.East, "abcd")
-	g.pieceBytes, g.protected = largePiece, false
+	g.pieceBytes, g.protected = 12*largePiece/ranges, false
 	g.Run(20 * interval)
 	g.settle(interval)
 	return g
@@ -63,22 +64,37 @@ func (n *node) savedSince(since event.Millis) bool {
 	return true
 }
 
-func TestAKeeperThatLosesItsSourceSwitchesAsRoomAllows(t *testing.T) {
-	g := heavyRig(t)
+// loseSource leaves a keeper so much room, kills the replica that it follows, and reports whether it turns to the other.
+func loseSource(t *testing.T, ranges int, room int64) (switched bool) {
+	g := heavyRig(t, ranges)
 	keeper := g.node("c")
-	keeper.leave(reserve * 3 / 4)
+	keeper.leave(room)
 	g.node(keeper.manager.holding(0).source.Node).kill()
 	died := g.Now()
-	if !g.RunUntil(40*interval, func() bool { return keeper.savedSince(died) }) {
-		t.Error("the keeper didn't turn to the other replica")
-	}
+	switched = g.RunUntil(40*interval, func() bool { return keeper.savedSince(died) })
 	if keeper.least < reserve/16 {
-		t.Errorf("the keeper was left with %d bytes, of a reserve of %d", keeper.least, reserve)
+		t.Errorf("with %d ranges the keeper was left with %d bytes, of a reserve of %d", ranges, keeper.least, reserve)
+	}
+	return switched
+}
+
+func TestAKeeperThatLosesItsSourceSwitchesAsRoomAllows(t *testing.T) {
+	for _, ranges := range []int{2, 12} {
+		if !loseSource(t, ranges, reserve*3/4) {
+			t.Errorf("with %d ranges the keeper didn't turn to the other replica", ranges)
+		}
+	}
+}
+
+func TestAKeeperWithHalfItsReserveSwitchesToo(t *testing.T) {
+	bug := known.Bug(t, "LOAD-2")
+	if !loseSource(t, 12, reserve/2) {
+		bug.Errorf("the keeper didn't turn to the other replica")
 	}
 }
 
 func TestAKeeperFollowsItsSourceIntoTheReserve(t *testing.T) {
-	g := heavyRig(t)
+	g := heavyRig(t, 12)
 	g.node("c").leave(reserve / 2)
 	for range 10 {
 		g.Run(interval)
@@ -87,7 +103,7 @@ func TestAKeeperFollowsItsSourceIntoTheReserve(t *testing.T) {
 }
 
 func TestAMoveWaitsForRoomAboveTheReserve(t *testing.T) {
-	g := heavyRig(t)
+	g := heavyRig(t, 12)
 	taker := g.node("d")
 	taker.leave(reserve + largePiece)
 	g.view.Local = g.nextPlan("abc")

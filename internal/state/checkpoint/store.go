@@ -262,7 +262,7 @@ func (r pieceReader) ReadAt(into []byte, offset int64) (int, error) {
 	}
 	n := int(min(int64(len(into)), at.size-offset))
 	if err := at.pack.read(at.extent, into[:n], offset); err != nil {
-		if !errors.Is(err, errGone) && r.store.mark(at.pack, r.id, true) {
+		if !errors.Is(err, errGone) && !outOfFiles(err) && r.store.mark(at.pack, r.id, true) {
 			r.store.onDamage()
 		}
 		return 0, fmt.Errorf("%s: %w", r.store.path(at.pack.number, packSuffix), err)

@@ -145,8 +145,10 @@ func (s *store) scrub() {
 }
 
 func (s *store) verifyPack(p *pack) {
-	for i, sound := range p.check() {
-		s.mark(p, p.extents[i].id, !sound)
+	for i, err := range p.check() {
+		if !outOfFiles(err) {
+			s.mark(p, p.extents[i].id, err != nil)
+		}
 	}
 	// The pieces can be read now, but without its name and table not after a restart.
 	if s.checkSeal(p.number, packSuffix, packMagic) != nil {
