@@ -1,7 +1,10 @@
 package test
 
 import (
+	"math"
 	"net/http"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -97,6 +100,31 @@ func TestZoneMoveSurvivesCutsAndCrashes(t *testing.T) {
 		c.Heal()
 		c.start("east-1", "west-1")
 	})
+	h.check()
+}
+
+// The term is years ahead of the clocks, as after a takeover by a region whose clocks were wrong.
+func TestATakeoverGoesBeyondTheTermThatItIsGiven(t *testing.T) {
+	const after = 3_000_000_001
+	c, h := withTides(t, west)
+	c.kill(c.names(east)...)
+	if err := post(c.any(west)+"/v1/region:takeover", map[string]any{"after_term": math.MaxUint32}, new(any)); refusalIn(err).Reason != "invalid" {
+		t.Fatalf("a term that leaves no room got %v", err)
+	}
+	words := strings.Fields(c.run("region", "takeover", "--by", west, "--after", strconv.Itoa(after), "--yes"))
+	term, err := strconv.ParseUint(words[len(words)-1], 10, 32)
+	if err != nil || term <= after {
+		t.Fatalf("the takeover printed %q", words)
+	}
+	for _, cell := range pricedCells {
+		h.await(west, cell, "the epoch has the term that was printed", func(m multiplier) bool { return uint64(m.Epoch)>>32 == term })
+	}
+	var again struct{ Term uint64 }
+	if err := post(c.any(west)+"/v1/region:takeover", map[string]any{"after_term": term + 100}, &again); err != nil || again.Term <= term+100 {
+		t.Fatalf("a takeover after %d got the term %d: %v", term+100, again.Term, err)
+	}
+	c.start(c.names(east)...)
+	h.awaitOwner(west, regions...)
 	h.check()
 }
 

@@ -19,5 +19,5 @@ Let both regions be down in a cut. In one run the west starts, takes over and di
 To wait for contact would undo promise 6 and the purpose of both orders. A clock can't do it for overrides: the 32 bits of a range's term must hold the count, which clears lost terms whatever the clock reads, and room for the terms themselves.
 `region abandon` could carry a term as `takeover` does. That has not been tried.
 
-**Tests.** `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` in internal/harness/sim, `TestTheTwinPutsTwoOverridesInOrder` and `TestThe256thOverrideIsRefused` in internal/log/shard, and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
+**Tests.** `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` in internal/harness/sim, `TestATakeoverGoesBeyondTheTermThatItIsGiven` in test, `TestTheTwinPutsTwoOverridesInOrder` and `TestThe256thOverrideIsRefused` in internal/log/shard, and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
 `TestTakeoversAreInOrderOnceTheClocksAreRightAgain` and `TestOverridesAreInOrderByRightClocks` show what is left.

@@ -16,6 +16,7 @@ So it can be late only if its clock is behind by more than the 250 ms that are a
 **Not chosen.** Telling every shard's leader of a cap before its ack would keep prices while shard 0 is down. But no cap could then be set while any other shard was down, or sooner than a long lease.
 
 **Cost.** While shard 0 has no majority, its region publishes nothing, takes up no zone, and answers `unavailable` for prices above 1.0. They were partial before. So does a node that is 1.75 s behind with shard 0, until its standby takes over.
+So does most of a large region while [shard 0's time is slow](PRICE-16-slow-clocks-at-log-0-refuse-surges.md).
 
 **Tests.** `TestAHolderThatIsBehindGivesNoPriceAboveACap`, `TestAHolderThatWakesGivesNoPriceAboveACap` and `TestACapIsObeyedThoughItsLogThenStops` in the simulator. `TestAHolderWhoseClockIsAheadStillGivesASurge` guards the other side.
 `chaos` used to excuse a late cap or `max` during any fault, and no longer does.

@@ -11,4 +11,6 @@ That was so at 03d6772 too. It is inferred from the times in the record, and the
 
 **Cost.** None.
 
+**What is left.** A clock that is ahead by 3 s or less still carries the present with it, and leaves it there for as long when it is put right.
+
 **Test.** `TestAClockThatWasAheadLeavesThePresentWhereTheLogHasIt` in internal/state/replica.

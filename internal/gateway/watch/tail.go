@@ -64,7 +64,7 @@ func (t *tail) poll(life context.Context) (more bool) {
 	res := t.logs.Tail(t.attempt, &relaypb.TailRequest{Shard: uint32(t.shard), After: int64(t.after), Zones: zones})
 	through := event.Millis(res.GetThrough())
 	if through <= t.after {
-		if res == nil || time.Since(t.movedAt) > timing.Silence/2 { // a log closes time far more often than that
+		if through == 0 || time.Since(t.movedAt) > timing.Silence/2 { // a log closes time far more often than that
 			t.attempt++
 		}
 		return false
@@ -116,6 +116,9 @@ type History interface {
 // Answer answers a tail from this node's replica of the log.
 func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *relaypb.TailResponse {
 	extent := log.Extent()
+	if req.After == 0 && extent.Dated { // a stream that began here would be given what was published before a crash
+		return new(relaypb.TailResponse)
+	}
 	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed), WholeClaims: true}
 	if res.Trimmed = req.After != 0 && event.Millis(req.After) < extent.Trimmed; res.Trimmed || req.After == 0 {
 		return res

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -46,4 +47,22 @@ func TestANodeThatWakesCatchesUpBeforeItStreams(t *testing.T) {
 			t.Errorf("once level the stream got %v", got)
 		}
 	})
+}
+
+// replica has no steps.
+type replica feed.Extent
+
+func (r replica) Extent() feed.Extent { return feed.Extent(r) }
+
+func (r replica) Steps(event.Millis, int) ([]*leasepb.Step, event.Millis) { return nil, r.Head.Closed }
+
+// Its head is where its disk left off, and what lies beyond was published before the stream opened.
+func TestNoStreamBeginsAtAReplicaThatHasJustStarted(t *testing.T) {
+	log, cluster := replica{Head: feed.Position{Closed: 1000}, Dated: true}, new(settings.Default())
+	if res := Answer(log, cluster, &relaypb.TailRequest{}); res.Through != 0 {
+		t.Errorf("a stream begins at %d", res.Through)
+	}
+	if res := Answer(log, cluster, &relaypb.TailRequest{After: 900}); res.Through != 1000 {
+		t.Errorf("a stream that is behind it goes on to %d", res.Through)
+	}
 }

@@ -64,8 +64,12 @@ func (g *region) rangeOf(cell event.Cell) event.Range { return cell.Range(g.run.
 func (g *region) holderOf(cell event.Cell) *server { return g.find(g.holders(g.rangeOf(cell))[0]) }
 
 // publications returns a cell's, as streams gave them, from a time on.
-func (g *region) publications(cell event.Cell, from event.Millis) (made []board.Publication) {
+func (g *region) publications(cell event.Cell, from event.Millis) []board.Publication {
 	g.awaitPrice(cell) // the lease may be changing hands
+	return g.published(cell, from)
+}
+
+func (g *region) published(cell event.Cell, from event.Millis) (made []board.Publication) {
 	v, _, err := g.holderOf(cell).Prices.PriceHistory(g.rangeOf(cell))
 	g.run.fail(err)
 	records, err := v.Between(cell, from, g.run.Now(), 1000)

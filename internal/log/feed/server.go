@@ -49,6 +49,8 @@ type Extent struct {
 	// Incarnation, up to that Closed, are positions in this log too.
 	Borrowed   Position
 	Rebuilding bool
+	// Dated says that the replica has applied nothing of a living leader's since it started, so Head may be of any age.
+	Dated bool
 	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
 	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
 	Whole     bool

@@ -48,14 +48,14 @@ type line struct {
 func (h *History) attach(log *wal.Log) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.log, h.extent, h.lines, h.damage = log, feed.Extent{}, nil, nil
+	h.log, h.extent, h.lines, h.damage = log, feed.Extent{Dated: true}, nil, nil
 	clear(h.recent[:])
 }
 
 func (h *History) reset(at *frontier) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.extent, h.lines = feed.Extent{Trimmed: at.closed}, nil
+	h.extent, h.lines = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated}, nil
 	clear(h.recent[:])
 	h.moveHead(at)
 }
@@ -94,6 +94,13 @@ func (h *History) trim(through event.Millis) {
 	defer h.mu.Unlock()
 	h.extent.Trimmed = max(h.extent.Trimmed, through)
 	h.lines = slices.Clone(h.lines[h.after(through):])
+}
+
+// noteCurrent follows an entry that the present leader wrote.
+func (h *History) noteCurrent() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.extent.Dated = false
 }
 
 func (h *History) setLeader(node string) {

@@ -301,6 +301,9 @@ func (s *Shard) Restore(snapshot []byte) error {
 
 // Apply implements quorum.State.
 func (s *Shard) Apply(c quorum.Committed) error {
+	if c.Current {
+		defer s.history.noteCurrent()
+	}
 	if s.leader != nil {
 		return s.leader.committed(c)
 	}
