@@ -15,6 +15,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -561,6 +562,27 @@ func TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo(t *testing.T) {
 		r.pass(30 * time.Second)
 		east.expectPrice(cell, 30)
 	})
+}
+
+func TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins(t *testing.T) {
+	for name, restarted := range map[string]bool{"at its holder": false, "at a new holder": true} {
+		t.Run(name, func(t *testing.T) {
+			bug := known.Bug(t, "PRICE-18")
+			steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+				cell, _, mend := east.withARangeDown(cells)
+				defer mend()
+				east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.5)}))
+				if holder := east.holderOf(cell); restarted {
+					holder.Kill()
+					holder.start()
+				}
+				r.pass(20 * time.Second)
+				if oldest := east.oldestPrice(cell, 4*time.Second); oldest >= timing.Partial {
+					bug.Errorf("a price was %d ms old, or refused for as long", oldest)
+				}
+			})
+		})
+	}
 }
 
 // policyCommit returns the commit_ms of the latest policy that a node has heard of.
