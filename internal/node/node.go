@@ -338,6 +338,10 @@ func (n *node) ready() error {
 			return fmt.Errorf("log shard %d is %d s behind here", s.Shard, (int64(n.clock.Now())-s.ClosedMs)/1000)
 		}
 	}
+	// It may serve its ranges, but its own readers would get the past as the present.
+	if head, known := n.actors.State.LogTime(); known && head-n.clock.Now() > timing.Ahead {
+		return fmt.Errorf("this node's clock is %d s behind the logs; see 'twinsurge status'", (head-n.clock.Now())/1000)
+	}
 	if !n.actors.State.Ready() {
 		return errors.New("ranges are loading or catching up")
 	}

@@ -18,6 +18,6 @@ Two relatives were found by reading, and mended with it:
 From 8 s into a cut only the nodes' own filter keeps a log from following clocks that jump, for 10 minutes, and nothing from clocks that creep. The simulator has no such filter.
 
 **Left as it is.** In 3 of 400 seeds with right clocks, a replica that woke from a long freeze said for under 2.5 s that a log was ahead, which also fails its `/readyz` if that log is its own.
-By the code, a single machine that is suspended in a cut serves no ranges until it follows its clock, which takes up to 10 minutes. Each range's other replica serves meanwhile.
+By the code, a single machine that is suspended in a cut is not ready until it follows its clock, which takes up to 10 minutes. It serves its ranges after 5 s: see [STATE-12](STATE-12-a-clock-behind-stops-prices.md).
 
 **Tests.** `TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack`, `TestANodeThatWasPausedTellsItsMachinesTime` and `TestAReplicaAsksSeldomOverALinkThatAnswersSlowly`.

@@ -22,7 +22,7 @@ To merge the future and wind the twin's position back at the rebuild was rejecte
 Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
 **Cost.** Three fields in `Knock`, which an earlier release passes over; one knock between each pair of twin replicas every 5 s, and five a second while they disagree or are cut off, or one is of an earlier release. A region that starts in a cut commits up to 3 s later.
-A region or a node whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. A rebuild in place is refused while a log is ahead.
+A region whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. For a single node, see [STATE-12](STATE-12-a-clock-behind-stops-prices.md). A rebuild in place is refused while a log is ahead.
 A sound region that was restarted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
 `TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight`.
 

@@ -4,11 +4,14 @@ import (
 	"fmt"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
+
+const runbook = "see Wrong clocks in docs/guides/runbook.md"
 
 // checkClocks goes by the logs' word, as the clock of the node that is asked may be among the wrong ones.
 func (a *assessment) checkClocks() {
-	const runbook = "see Wrong clocks in docs/guides/runbook.md"
 	twin := a.Region.Twin()
 	if ahead, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.ClocksAheadMs > 0 }); ahead != nil {
 		a.add(unavailable, fmt.Sprintf("%s: the clocks of %s are %v ahead of those of %s, so reads are partial and no multipliers are published", named, a.Region, seconds(ahead[0].ClocksAheadMs), twin),
@@ -26,4 +29,43 @@ func (a *assessment) checkClocks() {
 		a.add(degraded, fmt.Sprintf("%s: the log of %s is %v ahead of this one, so its events wait until then", named, twin, seconds(ahead[0].TwinAheadMs)),
 			fmt.Sprintf("check the clocks of both regions, and the status of %s; %s", twin, runbook))
 	}
+}
+
+// checkNodeClocks names the nodes that are out of step with logs whose time is sound.
+func (a *assessment) checkNodeClocks() {
+	if wrong, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.TimeAheadMs > 0 || s.ClocksAheadMs > 0 }); wrong != nil {
+		return
+	}
+	var logs int64
+	for _, s := range a.status.Shards {
+		if led(s) && a.age(s.Node, s.ClosedMs) < partialAfterMs {
+			logs = max(logs, s.ClosedMs)
+		}
+	}
+	var behind, ahead []string
+	for _, n := range a.status.Nodes {
+		// Its own copies were read with its clock, however old the report is. They may lag, which the logs don't.
+		switch read := a.readBy(n.Name); {
+		case n.SampledMs == 0 || read == 0:
+		case event.Millis(read-n.SampledMs) > timing.Ahead:
+			behind = append(behind, n.Name)
+		case logs != 0 && n.SampledMs-max(read, logs) > timing.Stuck.Milliseconds():
+			ahead = append(ahead, n.Name)
+		}
+	}
+	const nextStep = "put it right, and restart a node that doesn't follow; " + runbook
+	if behind != nil {
+		a.add(degraded, "the clock of "+list(behind)+" is behind the logs, so reads there are of the past, or are refused", nextStep)
+	}
+	if ahead != nil {
+		a.add(degraded, "the clock of "+list(ahead)+" is ahead of the logs, so no multipliers are published there", nextStep)
+	}
+}
+
+// readBy returns the latest commit time of this region's that any copy on a node has reached.
+func (a *assessment) readBy(node string) (ms int64) {
+	for _, c := range a.Reports[node].GetRanges() {
+		ms = max(ms, [...]int64{event.East: c.Watermarks.GetEast(), event.West: c.Watermarks.GetWest()}[a.Region])
+	}
+	return ms
 }

@@ -40,6 +40,18 @@ func TestHealthy(t *testing.T) {
 	}
 }
 
+func TestAnOldReportOrACopyThatLagsIsNoWrongClock(t *testing.T) {
+	for _, sampledEarlier := range []int64{0, 8000} {
+		f := healthy()
+		b := f.Reports["b"]
+		b.Node.SampledMs -= sampledEarlier
+		b.Ranges[0].Watermarks.East -= 8000
+		if s := Assess(f); s.Verdict != "healthy" {
+			t.Error(s.Problems)
+		}
+	}
+}
+
 func TestALogWithoutALeaderDoesNotBlameTheLink(t *testing.T) {
 	f := healthy()
 	delete(f.Reports, "a")
@@ -101,6 +113,8 @@ func TestProblems(t *testing.T) {
 		}},
 		{"degraded", "range 0 on a is 30s behind", "add nodes", lag},
 		{"degraded", "commits have stalled", "clock of a", func(f *Facts) { leader(f).ClosedMs -= 5000 }},
+		{"degraded", "the clock of b is behind the logs", "Wrong clocks", func(f *Facts) { f.Reports["b"].Node.SampledMs -= 8000 }},
+		{"degraded", "the clock of b is ahead of the logs", "Wrong clocks", func(f *Facts) { f.Reports["b"].Node.SampledMs += 8000 }},
 		{"degraded", "range 0: no standby", "", func(f *Facts) { f.Reports["b"].Ranges[0].State = "loading" }},
 		{"degraded", "a checkpoint is over a minute old", "disk", func(f *Facts) { f.Reports["c"].Ranges[0].CheckpointMs -= 60_000 }},
 		{"degraded", "low on disk: b", "free", func(f *Facts) { f.Reports["b"].Node.DiskFreeBytes = 1 << 20 }},

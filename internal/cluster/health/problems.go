@@ -45,6 +45,7 @@ func (a *assessment) findProblems() {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
 	} else {
 		a.checkClocks()
+		a.checkNodeClocks()
 		a.checkHistories()
 		a.checkLogs()
 		a.checkRebuild()

@@ -314,3 +314,44 @@ func TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight(t *testing.T) {
 		r.expect(20*time.Second, r.unhealthy)
 	})
 }
+
+// Whichever leads, and whichever is the range's last replica. In a cut no twin speaks for the log.
+func TestPricesGoOnWithOneNodeDeadAndAnotherBehind(t *testing.T) {
+	for i := range 6 {
+		withASurge(t, 1, func(r *run, g *region) {
+			dead, slow := g.nodes[i%3], g.nodes[(i%3+1+i/3)%3]
+			r.crowd(g, crowded+1<<18, event.RideRequest)
+			r.pass(time.Second) // its price has only begun to climb
+			heal := cutRegions(g, 0)
+			dead.Kill()
+			slow.ClockError -= time.Hour
+			r.watchSurge(20 * time.Second)
+			if behind, refusing := r.Now()-g.closed(), g.leader().shards()[0].Refusing; behind > timing.Partial || refusing != "" {
+				r.fail(fmt.Errorf("commit time is %d ms behind, and the leader says %q", behind, refusing))
+			}
+			g.expectPrice(crowded, 50)
+			g.expectPrice(crowded+1<<18, 50)
+			slow.ClockError += time.Hour
+			dead.start()
+			heal()
+		})
+	}
+}
+
+// The one clock that the log sides with is not followed anywhere.
+func TestALogFollowsNoLeapOfOneClockWhileTheOtherIsBehind(t *testing.T) {
+	withASurge(t, 2, func(r *run, g *region) {
+		heal := cutRegions(g, 0)
+		r.pass(timing.Gone) // after which the twin's word has lapsed
+		g.nodes[0].Kill()
+		r.pass(timing.Failover)
+		g.nodes[1].ClockError -= time.Hour
+		g.nodes[2].ClockError += time.Hour
+		r.pass(timing.Gone)
+		g.expectTimely()
+		g.nodes[1].ClockError += time.Hour
+		g.nodes[2].ClockError -= time.Hour
+		g.nodes[0].start()
+		heal()
+	})
+}

@@ -50,13 +50,24 @@ func (g *Group) TimeHeldBack() bool {
 	return g.believe != 0
 }
 
-func (g *Group) votedTime() event.Millis {
-	own := g.env.Now()
-	clocks := append(make([]event.Millis, 0, 4), own)
+// TimeOfHalf returns a time of day that half of the voters' clocks have reached, as one of two is.
+func (g *Group) TimeOfHalf() event.Millis {
+	clocks := g.voterClocks()
+	return clocks[len(clocks)/2]
+}
+
+// voterClocks returns this node's time and that of the voters that it hears, in order.
+func (g *Group) voterClocks() []event.Millis {
+	clocks := append(make([]event.Millis, 0, 4), g.env.Now())
 	for _, p := range g.voterPeers() {
 		clocks = append(clocks, p.clock+g.uptimeMs())
 	}
 	slices.Sort(clocks)
+	return clocks
+}
+
+func (g *Group) votedTime() event.Millis {
+	own, clocks := g.env.Now(), g.voterClocks()
 	if median := clocks[(len(clocks)-1)/2]; max(median-own, own-median) > clockTolerance {
 		return median
 	}

@@ -66,10 +66,25 @@ func (s *Shard) twinTime() (_ event.Millis, known bool) {
 	return offsets[(len(offsets)-1)/2] + millis(s.env.Uptime()), true
 }
 
-// now returns the time to commit by. If the twin contradicts our clocks, that is its time,
-// unless we have kept one that it agreed with: then its own clocks may be what is wrong.
-func (s *Shard) now() event.Millis {
+// ownTime returns the time by this region's clocks. If two are left and one is far behind the log,
+// the log sides with the other, but follows it in no leap.
+func (s *Shard) ownTime() event.Millis {
 	own := s.group.Time()
+	if s.ledger.closed-own <= timing.Ahead {
+		return own
+	}
+	if half := s.group.TimeOfHalf(); half-s.ledger.closed <= millis(timing.Stuck) {
+		return half
+	}
+	return own
+}
+
+// now returns the time to commit by.
+func (s *Shard) now() event.Millis { return s.heldByTwin(s.ownTime()) }
+
+// heldByTwin returns the twin's time if that contradicts own, unless we have
+// kept one that it agreed with: then its own clocks may be what is wrong.
+func (s *Shard) heldByTwin(own event.Millis) event.Millis {
 	if twin, known := s.twinTime(); known && own > twin+clockSlack {
 		return min(own, max(twin, s.twinClock.agreed+millis(s.env.Uptime())))
 	}
@@ -86,6 +101,9 @@ func (l *leader) awaitsTwinTime() bool {
 // An old answer of the twin's doesn't vouch for it: those clocks may have been put right since.
 func (s *Shard) aheadBy() event.Millis {
 	now := s.now()
+	if s.ledger.closed-now > timing.Ahead {
+		now = max(now, s.heldByTwin(s.group.TimeOfHalf())) // it takes most of the clocks to say so
+	}
 	if twin, _ := s.twinTime(); s.env.Uptime()-s.twinClock.heardAt < timing.Failover {
 		now = max(now, twin)
 	}
@@ -101,7 +119,7 @@ func beyondDoubt(lead event.Millis) event.Millis {
 
 // watchTwinTime asks the twin's replicas for the time: often while it is unknown or differs from ours.
 func (s *Shard) watchTwinTime() {
-	c, now, own := &s.twinClock, s.env.Uptime(), s.group.Time()
+	c, now, own := &s.twinClock, s.env.Uptime(), s.ownTime()
 	if now-c.heardAt > c.lasts() {
 		clear(c.readings)
 	}
@@ -155,7 +173,7 @@ func (s *Shard) hearTime(from actor.Addr, answer *shardpb.Knock) {
 
 func (s *Shard) describeTime(status *apiv1.ShardStatus) {
 	status.TimeAheadMs = int64(s.aheadBy())
-	status.ClocksAheadMs = int64(beyondDoubt(s.group.Time() - s.now()))
+	status.ClocksAheadMs = int64(beyondDoubt(s.ownTime() - s.now()))
 	if l := s.leader; l != nil {
 		status.TwinAheadMs = int64(beyondDoubt(l.received - max(l.tip.closed, s.now())))
 		status.EventsAhead = status.TimeAheadMs > 0 && l.history.volumeAfter(max(l.acked, l.ledger.twinSaw)).weight > 0

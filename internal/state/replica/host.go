@@ -67,7 +67,7 @@ type follower interface {
 // Reads never pass through the actor: they take the lock of the one range that
 // they need. A range that has just loaded answers nothing until it is level with
 // the log. From then on it answers however far behind it falls, and its watermarks
-// say how far that is. It stops only while a log is ahead of the clock.
+// say how far that is. It stops only while a log may have run ahead: see pace.
 type Host struct {
 	env      actor.Env
 	cfg      Config
@@ -78,6 +78,7 @@ type Host struct {
 	slots    []atomic.Pointer[running] // by range
 	running  []*running                // the same, without the gaps
 	heads    []event.Millis            // the latest commit time heard of, by shard
+	paces    []pace                    // by shard
 	queued   []checkpoint.Load
 	wanted   map[event.Range]uint64 // the attempt being loaded, if it is still wanted
 	queuedAt []time.Duration        // by range: when its last load was asked for
@@ -104,7 +105,7 @@ func New(env actor.Env, cfg Config) *Host {
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
-		wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+		paces: make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
 }

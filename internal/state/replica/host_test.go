@@ -78,14 +78,22 @@ func TestAWrongClockOnlyDelaysServing(t *testing.T) {
 		if g.start().Run(25 * time.Second); g.host.Ready() {
 			t.Fatalf("skew %v: serving while far behind", skew)
 		}
-		if skew > 0 {
-			g.ready(10*time.Second + timing.Failover).checkLevel()
-		} else if g.Run(10*time.Second + timing.Failover); g.host.Ready() { // for all that it knows, the log has run ahead
-			t.Fatal("serving a present that is an hour ahead of the clock")
-		}
+		g.ready(10*time.Second + timing.Failover).checkLevel()
 		g.Skew = 0
 		g.Run(3 * time.Second)
 		g.checkLevel()
+	}
+}
+
+// It can't be told from a log that has run ahead.
+func TestALogThatStandsStillAheadOfTheClockIsNotServed(t *testing.T) {
+	g := newRig(t)
+	g.Run(time.Minute)
+	g.Skew = -time.Hour
+	g.start().ready(30 * time.Second)
+	g.stalled[1] = true
+	if g.Run(timing.Fresh); g.host.Ready() {
+		t.Fatal("serving a present that is an hour ahead of the clock")
 	}
 }
 

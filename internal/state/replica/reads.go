@@ -49,7 +49,7 @@ func (h *Host) lockServing(id event.Range) *running {
 	if r == nil {
 		return nil
 	}
-	if r.mu.Lock(); !r.serving || r.stopped || r.ahead(h.env.Now()) {
+	if r.mu.Lock(); !r.serving || r.stopped || h.ahead(r) {
 		r.mu.Unlock()
 		return nil
 	}

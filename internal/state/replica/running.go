@@ -10,7 +10,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // maxLead is how far the present may run ahead of the logs. It keeps a wrong
@@ -85,10 +84,6 @@ func (r *running) newest() (closed event.Millis) {
 	}
 	return closed
 }
-
-// ahead reports whether a log has carried the present into the future, where the windows are empty.
-// If it is this node's clock that is wrong, so is the present that its readers ask about.
-func (r *running) ahead(now event.Millis) bool { return r.newest()-now > timing.Ahead }
 
 func (r *running) apply(frame *feed.Frame, part *feed.Part, now event.Millis) {
 	r.feeding.Lock()

@@ -30,6 +30,9 @@ func (h *Host) keepTicking() {
 
 func (h *Host) tick() {
 	now, uptime := h.env.Now(), h.env.Uptime()
+	for s, head := range h.heads {
+		h.paces[s].measure(head, now, uptime)
+	}
 	for _, r := range h.running {
 		r.measure(h.heads, uptime)
 		if r.serving && uptime-r.ratedAt >= timing.Report || !r.serving && r.mayStart(now, uptime) {
