@@ -1,6 +1,6 @@
 # AUD-3: An epoch goes back after a takeover that the witness didn't hear of
 
-**Fixed, but for one case that can't be.** Found at 03d6772.
+**Open.** Found at 03d6772, and fixed but for one case that can't be.
 
 **How it showed.** The west can't reach the witness, the east dies, and the operator truthfully orders a takeover. The east returns behind a cut, and prices again under its old epoch.
 

@@ -1,6 +1,6 @@
 # LOG-5. Seconds of wrong clocks at a start gave wrong prices for hours
 
-**Open** if both regions run ahead, and fixed otherwise.
+**Open.** Fixed unless both regions run ahead.
 
 **How it showed.** A region started with its clocks eight hours ahead, for ten seconds. With every clock right again it priced 300 riders at 1.0, not partial, refused every event and read, and was called healthy.
 Emptying its disks and rebuilding it didn't help. Simulator seed 47822 was a form of it.

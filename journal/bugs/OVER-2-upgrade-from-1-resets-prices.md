@@ -2,7 +2,7 @@
 
 **Open.** Found at 03d6772.
 
-**How it shows.** A cell at 5.0 before the upgrade, whose target never fell, read 1.2 after it. The upgrading guide says only that no event is lost.
+**How it shows.** A cell at 5.0 before the upgrade, whose target never fell, read 1.2 after it.
 
 **Cause.** Version 1 stored no prices, so there is none to go on from.
 

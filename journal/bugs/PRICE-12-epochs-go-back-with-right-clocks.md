@@ -1,6 +1,6 @@
 # PRICE-12: Epochs after takeovers and overrides can go back with right clocks
 
-**Fixed in part.** Found at 03d6772.
+**Open.** Found at 03d6772, and fixed in part.
 
 **How it showed.** After one takeover under a clock that was ahead, later pairs of takeovers were not ordered by time. Of two overrides an hour apart, the later had the lower epoch one time in 23. And the 256th override of a log overflowed into the zone's term.
 

@@ -1,6 +1,6 @@
 # PROM-12: A stream gives an older epoch than reads have returned
 
-**Fixed in part.** Found at 03d6772.
+**Open.** Found at 03d6772, and fixed in part.
 
 **How it showed.** A client reads and also watches. A node wakes from a freeze, and its stream gives a price that is 6 s old, under an epoch that reads have left behind.
 

@@ -1,6 +1,6 @@
 # SEC-4: a stranger fills a node's memory with request bodies that nobody reads
 
-**Fixed** for clients without a token. A token's holder can still leave 1 MiB unread on each connection, uncharged.
+**Open.** Fixed for clients without a token.
 
 **How it showed.** On each of 776 connections, one health check whose error was never taken, and 1 MB of body. The node grew by 950 MiB in 7 s.
 
@@ -11,3 +11,8 @@
 **Cost.** One address without a token can have gRPC health checks in progress on 15 connections at once, where it could have a thousand. Checks by `GET` are as before.
 
 **Test.** `TestAStrangerIsChargedForBodiesThatNobodyReads` in gateway.
+
+**What is left.** A token's holder can still leave 1 MiB unread on each connection, uncharged. A node takes a connection for each MiB of its memory, so that can be all of it.
+`TestATokensHolderIsChargedForBodiesThatNobodyReads` shows that nothing refuses it.
+
+**To try.** Charge its connections likewise, to the budget for streams. Nothing has been tried yet.

@@ -1,6 +1,6 @@
 # STATE-11: Prices of windows that end in the future, just after a clock is put right
 
-**Fixed.** Found by `chaos --duration 3m --seed 1434866655`, once it started nodes with wrong clocks.
+**Open.** Fixed for a clock that is over 3 s ahead. Found by `chaos --duration 3m --seed 1434866655`, once it started nodes with wrong clocks.
 
 **How it showed.** A region started with its clocks 8 hours ahead. Within a second of their being put right, a holder published prices that were not partial, one of a demand of 468 where the record allows 777 to 789.
 
@@ -12,5 +12,8 @@ That was so at 03d6772 too. It is inferred from the times in the record, and the
 **Cost.** None.
 
 **What is left.** A clock that is ahead by 3 s or less still carries the present with it, and leaves it there for as long when it is put right.
+`TestAClockThatWasALittleAheadLeavesThePresentWhereTheLogHasIt` shows that.
+
+**To try.** Make no step while the present is past the clock. Nothing has been tried yet.
 
 **Test.** `TestAClockThatWasAheadLeavesThePresentWhereTheLogHasIt` in internal/state/replica.

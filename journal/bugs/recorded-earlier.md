@@ -1,14 +1,14 @@
 # Failures that were recorded earlier, and left
 
 A review of 03d6772 went through the journal for every failure that is not clearly fixed. These are the ones that have no file of their own.
-None was reproduced again, none has a test, and nothing has been tried beyond what its page says. The numbers are the review's.
+None was reproduced again, before or after the fixes in this folder. None has a test, and nothing has been tried beyond what its page says. The numbers are the review's.
 
 ## Loss, wrong answers and order
 
 | | what | recorded in |
 |---|---|---|
 | 5 | A region that is lost while its clocks are ahead has given out watermarks that don't cover later acks. The checker was changed, and not the system (6652b7b). Seeds 36276 and 98516 at 9233f05. | [simulation](../simulation.md) |
-| 6 | An epoch goes back when both regions take over in turn, with wrong clocks. The simulator checks no order there. PRICE-12 is the same with right ones. | [edge cases](../../docs/reference/edge-cases.md) |
+| 6 | An epoch goes back when both regions take over in turn, with wrong clocks. The simulator checks no order there. `region takeover --after` now prevents it, if it is given. PRICE-12 is the same with right clocks. | [edge cases](../../docs/reference/edge-cases.md) |
 | 7 | `region abandon` at a stale node that can reach nobody starts a second log. `POST /v1/region:abandon` makes no check at all. From seed 78426. | [edge cases](../../docs/reference/edge-cases.md) |
 | 8 | After an override, a reused identity makes the twin count the batch's unchanged events twice, once it has trimmed the first copy. Or the regions differ. | [outside-check](../outside-check.md) |
 | 9 | After an override, a resend can be refused for its client's share, and counts as accepted in status. | [overrides](../overrides.md) |
@@ -33,7 +33,7 @@ None was reproduced again, none has a test, and nothing has been tried beyond wh
 
 | | what | recorded in |
 |---|---|---|
-| 24 | A multiplier was 2,154 ms old in a removal. PRICE-7 is the likeliest cause, but that is not proved. | [outside-check](../outside-check.md) |
+| 24 | A multiplier was 2,154 ms old in a removal. PRICE-7, which has since been mended for removals, is the likeliest cause, but that is not proved. | [outside-check](../outside-check.md) |
 | 25 | On 360 machines, 106 of 86,464 multipliers were partial in calm. Zones went home 4 s too soon, and were priced from windows 22 s old. | [scaling](../runs/scaling.md) |
 | 26 | `chaos` reported `stale`, `paused` and `stuck` on starved cores. The last two have no explanation beyond the starving. | [second-round](../runs/second-round.md) |
 | 27 | At the full load, acks took up to 8.6 s, and a multiplier was 2.9 s old. The disk is suspected. | [second-round](../runs/second-round.md) |
