@@ -11,6 +11,7 @@ Their events were in the log, and a resend of them was acknowledged. The twin ne
 our events between its last confirmation and there are logged again as `Reshipped`. Until then the log isn't trimmed past them, and doesn't count as drained.
 
 - A shipment of the dead history may come late. So the twin lets shipments overlap only within one era, and a position that is no entry starts a doubt at any time.
+- What the twin took meanwhile may be a copy of what it passed over. At first the log that returned counted such a copy twice, as it went by the twin's position to skip the comparison. It now compares with all its records until the twin has had the repeats.
 - The twin drops repeats by its identities, so neither region forgets any until the repeats have crossed. A long cut or outage thus loses nothing.
 
 **What is left.** Events that were past `--max-age` at the twin's position are not logged again. The twin may have had them by a resend and forgotten, and nothing can tell.

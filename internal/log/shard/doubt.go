@@ -32,6 +32,16 @@ func (l *leader) inDoubt(p *shardpb.Pairing) bool {
 	return p.Era != l.group.Era() || p.DoubtAfter != 0 || int64(at) > p.SettledAt && l.history.lacks(at)
 }
 
+// knownTo returns how far the twin knew our events when it made an entry, and so would have turned a copy away.
+// Its position says so only if it got there along this log, or has since had what it passed over.
+func (l *leader) knownTo(theirs *shardpb.Shipped) event.Millis {
+	p := l.tip.pairing
+	if l.inDoubt(p) || theirs.Saw < p.RepeatsUntil || l.history.lacks(event.Millis(theirs.Saw)) {
+		return event.Millis(p.ShadowFrom)
+	}
+	return event.Millis(max(theirs.Saw, p.ShadowFrom))
+}
+
 // doubt returns the commit times between which the twin may have passed over entries from before the election.
 func (l *leader) doubt() (after, since event.Millis) {
 	switch p := l.tip.pairing; {

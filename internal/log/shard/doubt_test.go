@@ -95,6 +95,27 @@ func TestWhatAnOlderHistoryHoldsReachesTheTwinWithoutAResend(t *testing.T) {
 	}
 }
 
+// The twin took the resend for new, though by its position it had seen the entry that holds those events.
+func TestAResendToTheTwinCountsOnceWhereAnOlderHistoryHoldsItToo(t *testing.T) {
+	for _, cut := range []time.Duration{0, 5 * time.Second} {
+		w := newTwins(t, 1)
+		w.giveUpAndLose(func() {
+			w.settle()
+			w.send(west, []event.Span{span("s", 2, 6)})
+		})
+		w.cut = true
+		w.startAll(east)
+		w.Run(cut)
+		w.cut = false
+		w.wantInWest(10)
+		for actor, c := range w.recount(east, 0) {
+			if c.east+c.west-c.both != 1 {
+				t.Fatalf("the east counts event %d as %+v", actor, c)
+			}
+		}
+	}
+}
+
 // The twin is still at an entry of the older history when that returns, and then all that the other one sent arrives.
 func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 	w := newTwins(t, 1)

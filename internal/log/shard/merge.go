@@ -118,8 +118,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 
 // prepareNext reports whether the first entry of the inbox can be merged in this step.
 func (l *leader) prepareNext() (bool, error) {
-	// The twin knew of our entries up to Saw, and would have turned a copy away.
-	return l.reconciler.prepare(l.queue[0], event.Millis(max(l.queue[0].Saw, l.tip.pairing.ShadowFrom)))
+	return l.reconciler.prepare(l.queue[0], l.knownTo(l.queue[0]))
 }
 
 // mergeEntry merges the entry that prepareNext has found ready.
