@@ -22,4 +22,7 @@ An older program neither says nor heeds that, so it holds once the nodes are upg
 **What is left.** If a region starts empty while its twin is empty too, the two are a new cluster, and serve as one. No node has anything that would tell it otherwise, so only a step by which an operator founds a cluster could.
 The real disks lose nothing, but what the new cluster acknowledged is not on them. The simulator's fault leaves this case out, and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo` shows it.
 
+**The simulated operator** abandons a replica that keeps an earlier history while its node runs. The command refuses that, and the runbook says to stop the node first.
+In one of 5,000 seeds that were heavy with overrides, it so abandoned two nodes that had just elected a leader, the region had two, and a read in the twin lacked events. That was not followed further. The operator should stop such nodes.
+
 **Tests.** The simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.
