@@ -178,6 +178,26 @@ func TestARegionThatRanAheadRefusesAndIsCuredByARebuild(t *testing.T) {
 	})
 }
 
+// The rebuild sets the region's commit time back, behind what its reads have vouched for.
+func TestAWatermarkOfARegionThatRanAheadCoversWhatItTakesAfterARebuild(t *testing.T) {
+	bug := known.Bug(t, "LOG-14")
+	withASurge(t, 1, func(r *run, g *region) {
+		replica := func() *server { return g.find(g.plan.Ranges[crowded.Range(r.shape.cluster.Ranges)].Replicas[0]) }
+		g.runAhead(8 * time.Hour)
+		before, _ := r.readCell(replica(), crowded, (r.Now() + 8*3600_000).Second())
+		g.spared = true
+		g.restartWithClocksMoved(-8 * time.Hour)
+		r.watchSurge(8 * time.Second)
+		g.wipe()
+		g.spared = false
+		g.restartWithClocksMoved(0)
+		r.expect(time.Minute, r.unhealthy)
+		if ahead := before.Watermarks[g.id] - r.Now(); ahead > 0 {
+			bug.Errorf("the region takes events %d ms before a watermark that it has given", ahead)
+		}
+	})
+}
+
 // Events that are stamped in the future reach the twin when that time comes.
 func TestARegionThatRanALittleAheadLosesNothingByWaiting(t *testing.T) {
 	withASurge(t, 2, func(r *run, g *region) {

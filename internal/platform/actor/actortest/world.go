@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -26,8 +27,8 @@ type World struct {
 	// Lose, if set, sees each message between nodes and says whether it is lost.
 	Lose func(from, to actor.Addr, msg proto.Message) bool
 
-	now    time.Duration
-	queue  []task // soonest first
+	now    atomic.Int64 // a time.Duration. As on a real node, any goroutine may read the clock.
+	queue  []task       // soonest first
 	actors map[actor.Addr]*Env
 }
 
@@ -60,7 +61,7 @@ func (w *World) Tell(to actor.Addr, msg any) {
 
 // After calls fn once d has passed.
 func (w *World) After(d time.Duration, fn func()) {
-	at := w.now + max(d, 0)
+	at := w.Uptime() + max(d, 0)
 	i := sort.Search(len(w.queue), func(i int) bool { return w.queue[i].at > at })
 	w.queue = slices.Insert(w.queue, i, task{at, fn})
 }
@@ -70,26 +71,27 @@ func (w *World) Run(d time.Duration) { w.RunUntil(d, func() bool { return false 
 
 // RunUntil tests done after every step, and reports whether it came true within limit.
 func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
-	for end := w.now + limit; !done(); {
+	for end := w.Uptime() + limit; !done(); {
 		if len(w.queue) == 0 || w.queue[0].at > end {
-			w.now = end
+			w.now.Store(int64(end))
 			return false
 		}
 		next := w.queue[0]
-		w.queue, w.now = w.queue[1:], next.at
+		w.queue = w.queue[1:]
+		w.now.Store(int64(next.at))
 		next.run()
 	}
 	return true
 }
 
 // TrueTime is the time of day without the Skew.
-func (w *World) TrueTime() event.Millis { return Epoch + event.Millis(w.now.Milliseconds()) }
+func (w *World) TrueTime() event.Millis { return Epoch + event.Millis(w.Uptime().Milliseconds()) }
 
 // Now implements actor.Clock.
 func (w *World) Now() event.Millis { return w.TrueTime() + event.Millis(w.Skew.Milliseconds()) }
 
 // Uptime implements actor.Clock.
-func (w *World) Uptime() time.Duration { return w.now }
+func (w *World) Uptime() time.Duration { return time.Duration(w.now.Load()) }
 
 func (w *World) delay() time.Duration {
 	return time.Duration(w.Rand.Int64N(int64(5 * time.Millisecond)))
