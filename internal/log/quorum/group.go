@@ -97,6 +97,7 @@ type Group struct {
 	election
 	disk
 	timeOfDay
+	rollCall
 }
 
 // peer is what has been heard from one Raft ID.
@@ -187,6 +188,7 @@ func (g *Group) Tick() {
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		g.heard = g.env.Uptime()
 		g.expireSnapshots()
+		g.repeatRollCall()
 		g.reconcile()
 	} else {
 		g.seekAdmission()
@@ -281,6 +283,7 @@ func (g *Group) noteRole() {
 	if leads == g.leading {
 		return
 	}
+	g.rollCall = rollCall{seq: g.rollCall.seq}
 	if g.leading = leads; leads {
 		g.machine.Lead(g.unbroken && status.GetTerm() == g.era)
 	} else {

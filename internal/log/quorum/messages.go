@@ -26,6 +26,8 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 		g.receiveHello(from, body.Hello.GetId())
 	case *quorumpb.Envelope_Dismissal:
 		g.receiveDismissal(body.Dismissal)
+	case *quorumpb.Envelope_RollCall:
+		g.receiveRollCall(from, body.RollCall)
 	case *quorumpb.Envelope_Canvass:
 		g.receiveCanvass(from, body.Canvass)
 	case *quorumpb.Envelope_Pledge:

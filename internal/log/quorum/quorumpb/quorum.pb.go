@@ -96,6 +96,7 @@ type Envelope struct {
 	//	*Envelope_Dismissal
 	//	*Envelope_Canvass
 	//	*Envelope_Pledge
+	//	*Envelope_RollCall
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -225,6 +226,15 @@ func (x *Envelope) GetPledge() *Pledge {
 	return nil
 }
 
+func (x *Envelope) GetRollCall() *RollCall {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_RollCall); ok {
+			return x.RollCall
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -249,6 +259,10 @@ type Envelope_Pledge struct {
 	Pledge *Pledge `protobuf:"bytes,8,opt,name=pledge,proto3,oneof"`
 }
 
+type Envelope_RollCall struct {
+	RollCall *RollCall `protobuf:"bytes,20,opt,name=roll_call,json=rollCall,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Hello) isEnvelope_Body() {}
@@ -258,6 +272,78 @@ func (*Envelope_Dismissal) isEnvelope_Body() {}
 func (*Envelope_Canvass) isEnvelope_Body() {}
 
 func (*Envelope_Pledge) isEnvelope_Body() {}
+
+func (*Envelope_RollCall) isEnvelope_Body() {}
+
+// RollCall asks a voter whether it is still in a leader's term, and comes back if so. From cluster version 3.
+type RollCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Seq   uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The Raft IDs of both.
+	Leader        uint64 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Voter         uint64 `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollCall) Reset() {
+	*x = RollCall{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollCall) ProtoMessage() {}
+
+func (x *RollCall) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
+func (*RollCall) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RollCall) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RollCall) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *RollCall) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *RollCall) GetVoter() uint64 {
+	if x != nil {
+		return x.Voter
+	}
+	return 0
+}
 
 // The latest election that may have broken with the past: see wal.Lineage.
 type Lineage struct {
@@ -273,7 +359,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +371,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +384,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lineage) GetOverrides() uint64 {
@@ -346,7 +432,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +444,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +457,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetId() uint64 {
@@ -394,7 +480,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +492,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +505,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Dismissal) GetId() uint64 {
@@ -461,7 +547,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +559,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +572,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Canvass) GetRound() uint64 {
@@ -556,7 +642,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +654,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +667,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pledge) GetRound() uint64 {
@@ -642,7 +728,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +740,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +753,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roster) GetMembers() []*Member {
@@ -688,7 +774,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +786,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +799,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetId() uint64 {
@@ -741,7 +827,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xd7\x03\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x92\x04\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -754,8 +840,14 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
 	"\acanvass\x18\a \x01(\v2\x19.twinsurge.quorum.CanvassH\x00R\acanvass\x122\n" +
-	"\x06pledge\x18\b \x01(\v2\x18.twinsurge.quorum.PledgeH\x00R\x06pledgeB\x06\n" +
-	"\x04body\"\x8f\x01\n" +
+	"\x06pledge\x18\b \x01(\v2\x18.twinsurge.quorum.PledgeH\x00R\x06pledge\x129\n" +
+	"\troll_call\x18\x14 \x01(\v2\x1a.twinsurge.quorum.RollCallH\x00R\brollCallB\x06\n" +
+	"\x04body\"^\n" +
+	"\bRollCall\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x14\n" +
+	"\x05voter\x18\x04 \x01(\x04R\x05voter\"\x8f\x01\n" +
 	"\aLineage\x12\x1c\n" +
 	"\toverrides\x18\x01 \x01(\x04R\toverrides\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -812,31 +904,33 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(Standing)(0),     // 0: twinsurge.quorum.Standing
 	(*Envelope)(nil),  // 1: twinsurge.quorum.Envelope
-	(*Lineage)(nil),   // 2: twinsurge.quorum.Lineage
-	(*Hello)(nil),     // 3: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 4: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 5: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 6: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 7: twinsurge.quorum.Roster
-	(*Member)(nil),    // 8: twinsurge.quorum.Member
+	(*RollCall)(nil),  // 2: twinsurge.quorum.RollCall
+	(*Lineage)(nil),   // 3: twinsurge.quorum.Lineage
+	(*Hello)(nil),     // 4: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 5: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 6: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 7: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 8: twinsurge.quorum.Roster
+	(*Member)(nil),    // 9: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	2, // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	3, // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
 	0, // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
-	3, // 2: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	4, // 3: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	5, // 4: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	6, // 5: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	8, // 6: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 2: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	5, // 3: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	6, // 4: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	7, // 5: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	2, // 6: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
+	9, // 7: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -850,6 +944,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 		(*Envelope_Dismissal)(nil),
 		(*Envelope_Canvass)(nil),
 		(*Envelope_Pledge)(nil),
+		(*Envelope_RollCall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -857,7 +952,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
