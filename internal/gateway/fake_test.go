@@ -25,6 +25,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -133,7 +134,7 @@ func (w *world) each(fn func(*node)) {
 func (w *world) startNode(t testing.TB, region event.Region, i int, options []func(*Config)) *node {
 	n := &node{world: w, index: i, watermarks: replica.Watermarks{testNow - 100, testNow - 100}}
 	c := Config{Region: region, Node: fmt.Sprintf("%v-%d", region, i), Cluster: &w.cluster, Clock: stillClock{},
-		Log: n, State: n, Prices: n, PeerDial: w.dial, Logger: slog.New(slog.DiscardHandler)}
+		Log: n, State: n, Prices: n, Confirm: func(c *lease.Confirm) { c.Done(lease.Unasked) }, PeerDial: w.dial, Logger: slog.New(slog.DiscardHandler)}
 	for _, option := range options {
 		option(&c)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -38,6 +39,9 @@ type Config struct {
 	Admin apiv1connect.AdminHandler
 	// Pricing serves the calls about caps and the policy.
 	Pricing apiv1connect.PricingHandler
+	// Confirm passes a question to the node's lease.Holder. Witnessed says that the answer may have to cross a link.
+	Confirm   func(*lease.Confirm)
+	Witnessed bool
 	// Ready says why the node can't take events yet, or returns nil.
 	Ready func() error
 	// Rivals returns the times that it may be instead, while Clock is in doubt. It may be nil.

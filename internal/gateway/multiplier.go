@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
@@ -30,6 +31,7 @@ type quote struct {
 
 var (
 	errNoPublisher = refusal.New(refusal.Unavailable, "the cell's multiplier is changing hands, or its publishers are down: try again")
+	errUnconfirmed = refusal.New(refusal.Elsewhere, "the log hasn't confirmed this node's lease")
 	errCutOff      = [2]*refusal.Error{cutOff(event.East), cutOff(event.West)} // by owner
 )
 
@@ -45,7 +47,13 @@ func (g *Gateway) getMultiplier(ctx context.Context, req *apiv1.GetMultiplierReq
 	if refused != nil {
 		return nil, refused
 	}
-	q := g.quoteHere(cell)
+	start := time.Now()
+	q := g.quotesHere(ctx, []event.Cell{cell})[0]
+	if waited := time.Since(start); waited >= wanHedge { // for a log with no leader, which counts toward the one failover that a read is given
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timing.Failover-waited)
+		defer cancel()
+	}
 	if q.refused != nil {
 		q = g.quote(ctx, []event.Cell{cell})[0]
 	}
@@ -63,23 +71,26 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	if err := visitOf(ctx).hold(len(cells) * bytesPerQuote); err != nil {
 		return nil, err
 	}
-	quotes, open := make([]quote, len(cells)), []int(nil)
-	for i, cell := range cells {
-		if quotes[i] = g.quoteHere(cell); quotes[i].refused != nil {
+	if patience := time.Duration(req.PatienceMs) * time.Millisecond; patience > 0 {
+		if g.Witnessed { // even an owner's answer waits for one from another site
+			patience = max(patience, wanHedge)
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	start := time.Now()
+	quotes, open := g.quotesHere(ctx, cells), []int(nil)
+	for i := range quotes {
+		if quotes[i].refused != nil {
 			quotes[i].refused, open = errNoPublisher, append(open, i)
 		}
 	}
 	if len(open) > 0 && !req.Unforwarded {
-		if req.PatienceMs > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, time.Duration(req.PatienceMs)*time.Millisecond)
-			defer cancel()
-		}
-		start := time.Now()
 		g.askOwners(ctx, quotes, open)
 		g.renew(ctx, quotes, time.Since(start))
-		visitOf(ctx).resume(len(cells))
 	}
+	visitOf(ctx).resume(len(cells))
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
 	for i := range quotes {
 		if q := &quotes[i]; q.refused == nil {
@@ -227,18 +238,66 @@ func (g *Gateway) knownCut(ctx context.Context, cells []event.Cell) bool {
 
 func (g *Gateway) askQuotes(to *peer, cells []event.Cell, done func([]quote, error)) {
 	if to == g.self {
-		done(g.quotesHere(cells), nil)
+		go func() { done(g.quotesHere(context.Background(), cells), nil) }()
 		return
 	}
 	to.quotes.Ask(cells, done)
 }
 
-func (g *Gateway) quotesHere(cells []event.Cell) []quote {
-	quotes := make([]quote, len(cells))
+// quotesHere returns this node's own answers, once the logs have confirmed the epochs that they were taken under.
+func (g *Gateway) quotesHere(ctx context.Context, cells []event.Cell) []quote {
+	quotes, shards := make([]quote, len(cells)), []event.Shard(nil)
 	for i, cell := range cells {
-		quotes[i] = g.quoteHere(cell)
+		if quotes[i] = g.quoteHere(cell); quotes[i].refused == nil && !slices.Contains(shards, g.leaseShard(cell)) {
+			shards = append(shards, g.leaseShard(cell))
+		}
+	}
+	if shards == nil {
+		return quotes
+	}
+	start := time.Now()
+	confirmed := g.confirm(ctx, shards)
+	aged := time.Since(start) >= wanHedge
+	for i, cell := range cells {
+		if quotes[i].refused == nil && aged { // by an election, and perhaps into a partial answer
+			quotes[i] = g.quoteHere(cell)
+		}
+		if q := &quotes[i]; q.refused == nil && !confirmed[g.leaseShard(cell)].Covers(cell, q.Epoch) {
+			q.Publication, q.refused = board.Publication{}, errUnconfirmed
+			q.Cell = cell
+		}
 	}
 	return quotes
+}
+
+func (g *Gateway) leaseShard(cell event.Cell) event.Shard {
+	return cell.Range(g.Cluster.Ranges).LeaseShard(g.Cluster.Shards)
+}
+
+// confirm returns, by shard, the answers that come in time.
+func (g *Gateway) confirm(ctx context.Context, shards []event.Shard) []*lease.Confirmed {
+	type answer struct {
+		shard event.Shard
+		*lease.Confirmed
+	}
+	answers, confirmed := make(chan answer, len(shards)), make([]*lease.Confirmed, g.Cluster.Shards)
+	for _, s := range shards {
+		g.Confirm(&lease.Confirm{Shard: s, Done: func(c *lease.Confirmed) { answers <- answer{s, c} }})
+	}
+	releasePermit(ctx)
+	patience := time.NewTimer(lease.InquiryPatience) // a node that is stopping never answers
+	defer patience.Stop()
+	for range shards {
+		select {
+		case a := <-answers:
+			confirmed[a.shard] = a.Confirmed
+		case <-patience.C:
+			return confirmed
+		case <-ctx.Done():
+			return confirmed
+		}
+	}
+	return confirmed
 }
 
 func (g *Gateway) quoteHere(cell event.Cell) quote {

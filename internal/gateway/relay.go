@@ -111,12 +111,12 @@ func (r relay) Read(ctx context.Context, req *connect.Request[relaypb.ReadReques
 	return connect.NewResponse(encodeReadings(r.g.readHere(ctx, client, admission.Relayed, queries, event.Millis(req.Msg.MinWatermarkMs)))), nil
 }
 
-func (r relay) Quote(_ context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
+func (r relay) Quote(ctx context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
 	cells, ok := r.checkCells(req.Msg.Cells)
 	if !ok {
 		return nil, errMalformed
 	}
-	return connect.NewResponse(encodeQuotes(r.g.quotesHere(cells), r.g.Node)), nil
+	return connect.NewResponse(encodeQuotes(r.g.quotesHere(ctx, cells), r.g.Node)), nil
 }
 
 func (r relay) Tail(_ context.Context, req *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error) {

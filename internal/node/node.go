@@ -26,6 +26,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/node/metrics"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/children"
@@ -139,6 +140,8 @@ func (n *node) build() error {
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
 		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Rivals: n.rivalTimes, Starting: n.actors.State.Starting, PeerDial: n.dial,
+		Confirm:     func(c *lease.Confirm) { n.runtime.Post(n.Addr(actor.Lease, 0), c) },
+		Witnessed:   n.Witness != "",
 		PeerGuard:   n.guard.Transport,
 		Credentials: n.credentials, Advertise: n.Advertise, Exposed: n.Insecure, Memory: func() int64 { return n.memory.read().Limit },
 		Logger: n.logger,

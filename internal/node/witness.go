@@ -28,6 +28,7 @@ import (
 const (
 	askPath     = "/twinsurge.witness.Witness/Ask"
 	maxAskBytes = 4 << 20 // room for a term for every zone on earth
+	asksAtOnce  = 16      // of one leader whose prices are being read: see lease.Confirm
 )
 
 // witnessClient carries the asks of a node's leaders.
@@ -39,7 +40,7 @@ type witnessClient struct {
 }
 
 func (n *node) newWitnessClient() *witnessClient {
-	transport := &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), MaxIdleConnsPerHost: 2 * n.Cluster.Shards, IdleConnTimeout: timing.Idle}
+	transport := &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), MaxIdleConnsPerHost: asksAtOnce * n.Cluster.Shards, IdleConnTimeout: timing.Idle}
 	client := connect.NewClient[witnesspb.Ask, witnesspb.Answer](&http.Client{Transport: transport},
 		n.credentials.Scheme()+"://"+n.Witness+askPath, connect.WithReadMaxBytes(maxAskBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &witnessClient{client: client, timeout: witness.Period(n.Cluster.Lease), runtime: n.runtime, logger: n.logger}
@@ -125,7 +126,7 @@ func (w *witnessServer) clientHandler(credentials *security.Credentials) http.Ha
 func (w *witnessServer) answer(_ context.Context, r *connect.Request[witnesspb.Ask]) (*connect.Response[witnesspb.Answer], error) {
 	w.mu.Lock()
 	answer := w.witness.Answer(r.Msg, time.Since(w.started))
-	if answer != nil {
+	if answer != nil && !answer.OnlyZones {
 		w.regions[r.Msg.Region].Asks++
 	}
 	fenced := event.Region(r.Msg.Region).Twin()

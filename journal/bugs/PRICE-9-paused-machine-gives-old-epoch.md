@@ -1,21 +1,31 @@
-# PRICE-9: A paused machine gives an old epoch
+# PRICE-9: A paused machine gave an old epoch
 
-**Open.** Found at 03d6772.
+**How it showed.** A hypervisor paused a holder for longer than its lease, and neither of its clocks moved meanwhile. It then answered under its old epoch, after another node had given a newer one. Seed 47496 at 03d6772.
+A whole region that was paused beside a witness did the same after its twin had taken over.
 
-**How it shows.** A hypervisor pauses a holder for longer than its lease, and neither of its clocks moves meanwhile. It then answers under its old epoch, after another node has given a newer one. Seed 47496 at 03d6772.
+**Cause.** A read was fenced by clocks alone, both for a range's lease and for a region's support.
 
-**Cause.** A read is fenced by clocks alone, both for a range's lease and for a region's support by the witness.
+**Fix.** A gateway takes an answer under the lock as before, and gives it out only if a question that left after the read began finds the epoch still current. No clock is read for that, and nothing is fsynced.
 
-**Tried.** [A patch](PRICE-9-paused-machine-gives-old-epoch.patch) fences the reads of one machine with no clock. Run `make generate` after applying it.
-A gateway takes an answer under the lock as before, and gives it out only once the log's leader has said that the node still has that term. The leader first calls the roll of its voters.
-Readers share one question for each shard, and nothing is fsynced. It starts with cluster version 3. The simulator judges the confirmed reads, in the order in which they were taken.
+- The log's leader calls the roll of its voters, and answers with the node's terms and the zone table.
+- A region that was paused as a whole would agree with itself. So unless the log is exempt from takeovers, its leader also asks the twin and the witness which zones the twin has, and goes by the first to answer.
+  The twin calls its own roll first, and the witness answers only on a settled record. These are the two that give support, so whatever left a region its support leaves it its reads.
+- Readers share questions, and a later answer does for one that was lost. An answer that has waited for an election is taken afresh.
 
-With it `TestAPausedMachineGivesNoOldEpoch` passes. So did the simulator's other scripts, 300 seeds, six of the tests of owners on real processes, and 70 s of `chaos` with kills, freezes and cuts.
-On an idle cluster on a busy machine, the median read in the owning region went from 0.6 to 0.9 ms, and the 90th percentile from about 1 to about 3.5 ms, in 40 reads at each node.
-No price is given while a log has no leader.
+The leases stay as they were: they fence the holder's steps, and say whom to ask. All this starts with cluster version 3.
 
-**Still to do.** The rest of CI has not been run with it, nor a flood, in which a question waits behind the leader's other work. Planted bugs that lengthen a lease will probably no longer show in reads, and need another check.
-The roll call and the gateway's part have no tests of their own, and the documents are not changed.
-For a whole region the question must cross the link, at 80 ms a read. That has not been tried.
+**Cost.** At each node of an idle cluster on a busy machine, with 80 ms to the twin and to the witness, the median read took:
 
-**Shown by** `TestAPausedMachineGivesNoOldEpoch` and `TestAPausedRegionGivesNoOldEpoch` in internal/harness/sim.
+| | before | now | now, with a witness |
+|---|---|---|---|
+| in the owning region | 0.4 to 0.6 ms | 0.8 to 0.9 ms | 83 ms |
+| in the other | 83 ms | 83 ms | 165 ms |
+
+So with a witness a read misses the target of 20 ms, unless the witness is that near. No cheaper way exists: a region that has been paused sees nothing of it until a message comes from outside.
+No price is given while a log has no leader, and the other cells of a request wait with it, for up to a second. A region that loses the link and the witness together stops at once, and not after 3 s.
+It stops too while both are more than a second away and still support it.
+
+**Tests.** `TestAPausedMachineGivesNoOldEpoch`, `TestAPausedRegionGivesNoOldEpoch` and `TestPricesAreConfirmedWhileTheWitnessAndTheLinkFailInTurn` in internal/harness/sim, with three planted bugs.
+The parts have tests in `rollcall_test.go`, `inquiry_test.go` and the gateway's `confirm_test.go`.
+One seed in five judges only confirmed reads, and may pause machines. The others judge every answer that a lease allows, as before, so a lease that is too long still shows.
+For `chaos`, three bugs in leases are planted with the confirmation taken out, since it would hide them.

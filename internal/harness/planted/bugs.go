@@ -13,6 +13,9 @@ type Bug struct {
 	Symptom string
 }
 
+var unconfirmed = Bug{"a read isn't confirmed", "ownership/lease/confirm.go",
+	"!h.view.Allows(confirmVersion)", "true", "went back:"}
+
 // Bugs starts with the seven that any such system should be asked about.
 var Bugs = []Bug{
 	{"ack before fsync", "log/wal/segment.go",
@@ -89,6 +92,12 @@ var Bugs = []Bug{
 		"return b.Yields(e.Cell.Zone(), s) }", "return false }", "price reset:"},
 	{"a publisher that trails keeps its prices", "pricing/publisher/fitness.go",
 		"r.lateAt = p.tickedAt", "", "answers were partial"},
+
+	unconfirmed,
+	{"a bound region confirms its own reads", "log/shard/confirm.go",
+		"check, nodes := l.support.Check(seq)", "l.checks.Answer(seq, new(leasepb.Zones)); check, nodes := l.support.Check(seq)", "went back:"},
+	{"a confirmation leaves out the twin's zones", "ownership/lease/confirm.go",
+		"t.zones.Merge(DecodeZones(twinZones))", "t.zones", "went back:"},
 
 	{"a lease outlasts the region's support", "log/shard/leader.go",
 		"l.shorten(grant)", "", "went back:"},

@@ -13,7 +13,7 @@ import (
 func TestEveryBugHasItsPlace(t *testing.T) {
 	bugs := slices.Concat(Bugs, LogBugs)
 	for _, bug := range ChaosBugs {
-		bugs = append(bugs, bug.Bug)
+		bugs = append(bugs, bug.edits()...)
 	}
 	for _, bug := range bugs {
 		if _, _, err := plant(bug); err != nil {

@@ -1,9 +1,22 @@
 package planted
 
+import "slices"
+
 // A ChaosBug is for `twinsurge chaos` to catch on real processes. Its Symptom is the rule that must be broken.
 type ChaosBug struct {
 	Bug
 	Faults string // the kinds that the run causes; none for a bug that needs none, and that they would hide
+}
+
+// masked names the bugs in leases that the confirmation of each read hides from clients, and that are planted with unconfirmed.
+var masked = []string{"a standby answers too", "a holder never finds its lease over", "an isolated region goes on publishing"}
+
+// edits returns all that is planted for the bug.
+func (b ChaosBug) edits() []Bug {
+	if slices.Contains(masked, b.Name) {
+		return []Bug{b.Bug, unconfirmed}
+	}
+	return []Bug{b.Bug}
 }
 
 // ChaosBugs has one or more for each of the rules on prices, takeovers, caps, the policy and the history.

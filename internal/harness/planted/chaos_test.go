@@ -22,7 +22,7 @@ func TestChaosCatches(t *testing.T) {
 			clusters <- struct{}{}
 			defer func() { <-clusters }()
 			binary := filepath.Join(t.TempDir(), "twinsurge")
-			if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug.Bug), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
+			if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug.edits()...), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
 			sign := strings.Replace(bug.Symptom, string(check.NotLinearizable), string(check.WentBack), 1) // Porcupine speaks only at the end

@@ -31,6 +31,10 @@ var scenarios = map[string]string{
 	"a cell isn't woken by its neighbours":                        "SmoothingAtTheEdgeOfARegion",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 
+	"a read isn't confirmed":                     "APausedMachineGivesNoOldEpoch",
+	"a bound region confirms its own reads":      "APausedRegionGivesNoOldEpoch",
+	"a confirmation leaves out the twin's zones": "APausedRegionGivesNoOldEpoch",
+
 	"a lease outlasts the region's support":         "ASilentRegionIsTakenOverAndGetsItsZonesBack",
 	"support trusts the monotonic clock alone":      "ASilentRegionIsTakenOverAndGetsItsZonesBack",
 	"the witness's support comes without its zones": "TheWitnessTellsARegionThatItWasTakenOver",
@@ -74,18 +78,21 @@ func TestTheLogsTestsCatch(t *testing.T) {
 	}
 }
 
-// overlay returns the file that has the compiler see the bug.
-func overlay(t *testing.T, bug Bug) string {
+// overlay returns the file that has the compiler see the bugs, each in a file of its own.
+func overlay(t *testing.T, bugs ...Bug) string {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	original, source, err := plant(bug)
-	must(err)
-	edited, index := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	must(os.WriteFile(edited, []byte(source), 0o644))
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
+	edits, index := map[string]string{}, filepath.Join(t.TempDir(), "overlay.json")
+	for _, bug := range bugs {
+		original, source, err := plant(bug)
+		must(err)
+		edits[original] = filepath.Join(t.TempDir(), "edited.go")
+		must(os.WriteFile(edits[original], []byte(source), 0o644))
+	}
+	replace, err := json.Marshal(map[string]any{"Replace": edits})
 	must(err)
 	must(os.WriteFile(index, replace, 0o644))
 	return index

@@ -113,6 +113,18 @@ func freeze(g *region, d time.Duration) func() {
 	return done
 }
 
+// pauseWithClocks is what a hypervisor may do: neither of the machine's clocks moves meanwhile.
+func (n *server) pauseWithClocks(d time.Duration) {
+	n.Suspend(d)
+	n.region.run.After(d, func() { n.ClockError -= d })
+	n.region.run.After(d+5*time.Second, func() { n.ClockError += d })
+}
+
+func pauseMachine(g *region, d time.Duration) func() {
+	g.victim().pauseWithClocks(d)
+	return done
+}
+
 func starve(g *region, d time.Duration) func() {
 	g.victim().Starve(d)
 	return done

@@ -62,37 +62,6 @@ func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
 	}
 }
 
-// pauseWithClocks is what a hypervisor may do: neither of the machine's clocks moves meanwhile.
-func (n *server) pauseWithClocks(d time.Duration) {
-	n.Suspend(d)
-	n.region.run.After(d, func() { n.ClockError -= d })
-	n.region.run.After(d+5*time.Second, func() { n.ClockError += d })
-}
-
-func TestAPausedMachineGivesNoOldEpoch(t *testing.T) {
-	showBug(t, "PRICE-9", "went back", calmRegions(3, 1), func(r *run, east, _ *region) {
-		cells, release := east.holdStill()
-		defer release()
-		east.find(east.holders(0)[0]).pauseWithClocks(5 * time.Second)
-		r.askEveryNode(cells[0], 12*time.Second)
-	})
-}
-
-// The region's own log would confirm the lease here, as all its replicas were paused too.
-func TestAPausedRegionGivesNoOldEpoch(t *testing.T) {
-	showBug(t, "PRICE-9", "went back", func(s *shape) {
-		s.wildClocks, s.weather, s.witness, s.cluster.Lease = false, world.Weather{}, true, 2*time.Second
-	}, func(r *run, east, _ *region) {
-		cell, _ := r.border()
-		r.pass(15 * time.Second)
-		for _, n := range east.nodes {
-			n.pauseWithClocks(8 * time.Second)
-		}
-		r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
-		r.askEveryNode(cell, 15*time.Second)
-	})
-}
-
 // The clocks were wrong at one takeover long ago. They are right at the two that know nothing of each other.
 func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 	bug := known.Bug(t, "PRICE-12")

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -33,15 +34,55 @@ func (r *run) readSomething() {
 	n.do(func() { r.readCell(n, cell, end) })
 }
 
+// readPrice holds the leases alone to account, unless clocks can be paused. Then it waits for the log's word, as a gateway always does.
 func (r *run) readPrice(n *server, cell event.Cell) bool {
 	got, err := n.Prices.Multiplier(cell)
-	if err == nil {
-		if r.Reached["multiplier read"]++; r.Reached["log: "+shard.HandingBack] > 0 {
-			r.prices.HandBack()
-		}
-		r.fail(r.prices.Saw(n.id, got, r.Elapsed()))
+	if err != nil {
+		return false
 	}
-	return err == nil
+	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed()}
+	r.priceReads = append(r.priceReads, read)
+	settle := func(given bool) {
+		read.settled, read.given = true, given
+		r.judgePriceReads()
+	}
+	if r.shape.pauses {
+		n.confirm(got, settle)
+	} else {
+		settle(true)
+	}
+	return true
+}
+
+// confirm says whether a gateway would give out an answer that has just been taken.
+func (n *server) confirm(got board.Publication, done func(given bool)) {
+	cluster := &n.region.run.shape.cluster
+	n.Post(n.addr(actor.Lease, 0), &lease.Confirm{Shard: got.Cell.Range(cluster.Ranges).LeaseShard(cluster.Shards),
+		Done: func(c *lease.Confirmed) { done(c.Covers(got.Cell, got.Epoch)) }})
+}
+
+// priceRead is an answer that its node gives out only once the log has confirmed the lease.
+type priceRead struct {
+	n              *server
+	id             string // of that life of the node
+	got            board.Publication
+	at             time.Duration
+	settled, given bool
+}
+
+// judgePriceReads goes in the order in which the answers were taken, so one that was slow to be confirmed is held to no less.
+func (r *run) judgePriceReads() {
+	for ; len(r.priceReads) > 0; r.priceReads = r.priceReads[1:] {
+		switch read := r.priceReads[0]; {
+		case read.given:
+			if r.Reached["multiplier read"]++; r.Reached["log: "+shard.HandingBack] > 0 {
+				r.prices.HandBack()
+			}
+			r.fail(r.prices.Saw(read.id, read.got, read.at))
+		case !read.settled && read.n.Running() && read.n.id == read.id:
+			return
+		}
+	}
 }
 
 // readSteps reads on in one replica of each of the region's logs, so that every publication is judged.

@@ -35,6 +35,7 @@ type shape struct {
 	resend     float64       // the share of sends that repeat old events
 	repeats    bool          // senders say much the same again, and the feed combines it
 	wildClocks bool          // see jumpManyClocks
+	pauses     bool          // see addPauses
 	warm       bool          // the storm waits for the cluster to form
 	longCut    time.Duration // before the storm; it heals in the middle of that
 	stormFor   time.Duration
@@ -93,6 +94,16 @@ func (s *shape) addWitness() {
 	s.witness = true
 	for range (len(s.faults) + len(witnessFaults) - 1) / len(witnessFaults) {
 		s.faults = append(s.faults, witnessFaults...)
+	}
+}
+
+// addPauses stops machines with their clocks, which no lease can notice.
+func (s *shape) addPauses() {
+	s.pauses = true
+	for range 1 + len(s.faults)/8 {
+		if s.wildClocks {
+			s.faults = append(s.faults, fault{"pause a machine", pauseMachine})
+		}
 	}
 }
 

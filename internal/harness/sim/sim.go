@@ -38,15 +38,16 @@ type Result struct {
 // run is one seed's cluster, clients and faults.
 type run struct {
 	*world.World
-	shape     shape
-	regions   [2]*region
-	thirdSite *thirdSite // nil without a witness
-	ledger    *audit.Ledger
-	prices    *audit.Prices
-	clients   clients
-	storm     storm
-	outOfTime bool // see attendClocks
-	err       error
+	shape      shape
+	regions    [2]*region
+	priceReads []*priceRead // those not yet judged
+	thirdSite  *thirdSite   // nil without a witness
+	ledger     *audit.Ledger
+	prices     *audit.Prices
+	clients    clients
+	storm      storm
+	outOfTime  bool // see attendClocks
+	err        error
 }
 
 // Run plays one seed, and describes it to transcript unless that is nil.
@@ -59,6 +60,9 @@ func Run(seed uint64, transcript io.Writer) Result {
 		}
 		if seed%3 == 0 {
 			s.addWitness()
+		}
+		if seed%5 == 4 {
+			s.addPauses()
 		}
 	}, (*run).rage)
 }

@@ -70,6 +70,7 @@ type leader struct {
 
 	ownership *leasepb.Change // gathered for the next entry
 	hearing   lease.Hearing
+	checks    lease.Inquiry[leasepb.Zones]
 	orders    orders
 
 	readers    *feed.Tracker
@@ -99,7 +100,7 @@ func newLeader(s *Shard) *leader {
 	l.draft, l.amendedAt = l.tip.register, l.tip.closed+1
 	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt, inbox: &l.inbox}
 	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
-	l.budgets = newAccountant(s)
+	l.budgets, l.checks = newAccountant(s), l.newChecks()
 	l.renewSupport()
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
@@ -114,8 +115,15 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		l.commitSoon()
 		return
 	}
-	if answer, ok := msg.(*witnesspb.Answer); ok && from == actor.TheWitness {
+	if answer, ok := msg.(*witnesspb.Answer); ok && answer.OnlyZones {
+		l.hearCheck(answer)
+		return
+	} else if ok && from == actor.TheWitness {
 		l.hearWitness(answer)
+		return
+	}
+	if check, ok := msg.(*witnesspb.Ask); ok {
+		l.answerCheck(from, check)
 		return
 	}
 	if from.Region != l.env.Self().Region {
@@ -129,6 +137,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		} else if l.open() && len(l.change().Renewals) < maxRenewalsWaiting {
 			l.ownership.Renewals = append(l.ownership.Renewals, msg)
 		}
+	case *leasepb.Question:
+		l.confirm(from, msg)
 	case *leasepb.Proposal:
 		l.takeProposal(from, msg)
 	case *leasepb.Kept:

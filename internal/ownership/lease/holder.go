@@ -81,6 +81,8 @@ type tenancy struct {
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
+
+	inquiry Inquiry[Confirmed]
 }
 
 type bid struct {
@@ -93,6 +95,7 @@ func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluste
 	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
 		h.shards[s].granted.Store(new(granted))
+		h.shards[s].inquiry = h.newInquiry(event.Shard(s))
 	}
 	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
 	return h
@@ -129,6 +132,12 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 		h.view = msg
 	case Candidacy:
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
+	case *Confirm:
+		h.confirm(msg)
+	case *leasepb.Confirmation:
+		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
+			h.confirmed(from.Shard, msg)
+		}
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
 			h.granted(from, msg)

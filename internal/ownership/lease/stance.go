@@ -14,6 +14,9 @@ import (
 // Stance returns the log's own. It is nil, which is exempt, until it has had a witness.
 func (t *Table) Stance() *leasepb.Stance { return t.stance }
 
+// Exempt reports whether the region needs no support, as only an operator can have it taken over.
+func (t *Table) Exempt() bool { return t.stance.GetMode() == leasepb.Mode_MODE_EXEMPT }
+
 // TwinStance returns the latest that the twin has told.
 func (t *Table) TwinStance() *leasepb.Stance { return t.twinStance }
 

@@ -58,7 +58,7 @@ type Tenure struct {
 	Present event.Millis
 }
 
-// Tenure may be called from any goroutine. It is the fence for reads: call it while the price to be given out can't change.
+// Tenure may be called from any goroutine. With a Confirm it is the fence for reads: call it while the price to be given out can't change.
 func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
 	t := Tenure{granted: h.shards[r.LeaseShard(len(h.shards))].granted.Load()}
 	if held := t.holdings[r]; held.load == load && h.now().before(t.until) {

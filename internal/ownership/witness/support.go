@@ -113,6 +113,11 @@ func (s *Support) AskWitness(committed *lease.Table, now time.Duration) *witness
 		Zones: committed.Zones(), ActedOn: s.committed.answered, WantsFence: s.wouldTakeOver(committed, now), TwinStance: committed.TwinStance()}
 }
 
+// Check returns an ask for the twin's zones alone, which the twin or the witness may answer.
+func (s *Support) Check(seq uint64) *witnesspb.Ask {
+	return &witnesspb.Ask{Ticket: &witnesspb.Ticket{Issuer: s.Nonce, Number: int64(seq)}, Pair: s.Pair, Region: uint32(s.Region), OnlyZones: true}
+}
+
 // WitnessAnswered reports whether the answer gives support. If so, its zones must go in the next entry.
 //
 // It believes an answer only if the ask was made after the last one came. So it acts on them
@@ -193,7 +198,7 @@ func (s *Support) Committed(d Decision) { s.committed = d }
 
 // Left returns how much longer the region may publish, or a period if there is no end to that.
 func (s *Support) Left(committed *lease.Table, now time.Duration) time.Duration {
-	if committed.Stance().GetMode() == leasepb.Mode_MODE_EXEMPT {
+	if committed.Exempt() {
 		return s.Period
 	}
 	ask := s.committed.supported

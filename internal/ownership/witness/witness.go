@@ -74,12 +74,21 @@ func (r *record) vouches(restart int64, told *leasepb.Stance, silent bool) bool 
 	return r.actedOn > restart || silent && bound(later(r.stance, told))
 }
 
+// check tells the twin every zone that the region has taken by now, if that is known. It promises nothing, and so changes nothing.
+func (r *record) check(ask *witnesspb.Ask) *witnesspb.Answer {
+	answer := &witnesspb.Answer{Ask: ask.Ticket, OnlyZones: true}
+	if r.settled() {
+		answer.Zones = r.zones
+	}
+	return answer
+}
+
 // New returns a witness that has heard nobody.
 func New(random *rand.Rand) *Witness { return &Witness{random: random, pairs: map[pairKey]*pair{}} }
 
 // Answer returns the answer to an ask that came at now, by a clock that never jumps. It is nil if there is none.
 func (w *Witness) Answer(ask *witnesspb.Ask, now time.Duration) *witnesspb.Answer {
-	if ask.Region > uint32(event.West) || ask.PeriodMs <= 0 {
+	if ask.Region > uint32(event.West) || ask.PeriodMs <= 0 && !ask.OnlyZones {
 		return nil
 	}
 	p := w.pair(ask.Pair, now)
@@ -87,6 +96,9 @@ func (w *Witness) Answer(ask *witnesspb.Ask, now time.Duration) *witnesspb.Answe
 		return nil
 	}
 	asker, twin := &p.regions[ask.Region], &p.regions[1-ask.Region]
+	if ask.OnlyZones {
+		return twin.check(ask)
+	}
 	asker.heardAt, asker.stance, asker.zones = now, later(asker.stance, ask.Stance), lease.MergeZones(asker.zones, ask.Zones)
 	if ask.ActedOn.GetIssuer() == p.issuer {
 		asker.actedOn = max(asker.actedOn, ask.ActedOn.Number)

@@ -1086,6 +1086,121 @@ func (x *Kept) GetCommitMs() int64 {
 	return 0
 }
 
+// Question asks a shard's leader what a session holds now. From cluster version 3.
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Question) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Question) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+// Confirmation answers it, once a majority has confirmed the leader.
+type Confirmation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question *Question              `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	Holdings []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// With any that the twin may have taken unheard.
+	Zones         *Zones `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Confirmation) GetQuestion() *Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Confirmation) GetHoldings() []*Holding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+func (x *Confirmation) GetZones() *Zones {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
 
 const file_twinsurge_lease_lease_proto_rawDesc = "" +
@@ -1174,7 +1289,14 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\tCommitted\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"#\n" +
 	"\x04Kept\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs*8\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"6\n" +
+	"\bQuestion\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa9\x01\n" +
+	"\fConfirmation\x125\n" +
+	"\bquestion\x18\x01 \x01(\v2\x19.twinsurge.lease.QuestionR\bquestion\x124\n" +
+	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12,\n" +
+	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones*8\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_EXEMPT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1194,22 +1316,24 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
-	(Mode)(0),         // 0: twinsurge.lease.Mode
-	(*Renewal)(nil),   // 1: twinsurge.lease.Renewal
-	(*Bid)(nil),       // 2: twinsurge.lease.Bid
-	(*Grant)(nil),     // 3: twinsurge.lease.Grant
-	(*Holding)(nil),   // 4: twinsurge.lease.Holding
-	(*Zones)(nil),     // 5: twinsurge.lease.Zones
-	(*Change)(nil),    // 6: twinsurge.lease.Change
-	(*Stance)(nil),    // 7: twinsurge.lease.Stance
-	(*Expiry)(nil),    // 8: twinsurge.lease.Expiry
-	(*Table)(nil),     // 9: twinsurge.lease.Table
-	(*Step)(nil),      // 10: twinsurge.lease.Step
-	(*Proposal)(nil),  // 11: twinsurge.lease.Proposal
-	(*Committed)(nil), // 12: twinsurge.lease.Committed
-	(*Kept)(nil),      // 13: twinsurge.lease.Kept
+	(Mode)(0),            // 0: twinsurge.lease.Mode
+	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
+	(*Bid)(nil),          // 2: twinsurge.lease.Bid
+	(*Grant)(nil),        // 3: twinsurge.lease.Grant
+	(*Holding)(nil),      // 4: twinsurge.lease.Holding
+	(*Zones)(nil),        // 5: twinsurge.lease.Zones
+	(*Change)(nil),       // 6: twinsurge.lease.Change
+	(*Stance)(nil),       // 7: twinsurge.lease.Stance
+	(*Expiry)(nil),       // 8: twinsurge.lease.Expiry
+	(*Table)(nil),        // 9: twinsurge.lease.Table
+	(*Step)(nil),         // 10: twinsurge.lease.Step
+	(*Proposal)(nil),     // 11: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 12: twinsurge.lease.Committed
+	(*Kept)(nil),         // 13: twinsurge.lease.Kept
+	(*Question)(nil),     // 14: twinsurge.lease.Question
+	(*Confirmation)(nil), // 15: twinsurge.lease.Confirmation
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -1232,11 +1356,14 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	10, // 17: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
 	5,  // 18: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
 	10, // 19: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 20: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	4,  // 21: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	5,  // 22: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -1251,7 +1378,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

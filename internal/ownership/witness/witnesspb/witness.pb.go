@@ -165,7 +165,10 @@ type Ask struct {
 	// The asker's region has been wholly down, and has had no support since. An earlier witness ignores this and the next.
 	Restarted bool `protobuf:"varint,10,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// As the asker last heard it.
-	TwinStance    *leasepb.Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
+	TwinStance *leasepb.Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
+	// The asker wants no support, but the twin's zones as they are now, for a read. It gives the twin or the witness only
+	// a ticket, the pair and its region. From cluster version 3; an earlier witness refuses it for want of a period.
+	OnlyZones     bool `protobuf:"varint,12,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +280,13 @@ func (x *Ask) GetTwinStance() *leasepb.Stance {
 	return nil
 }
 
+func (x *Ask) GetOnlyZones() bool {
+	if x != nil {
+		return x.OnlyZones
+	}
+	return false
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ask   *Ticket                `protobuf:"bytes,1,opt,name=ask,proto3" json:"ask,omitempty"`
@@ -289,7 +299,9 @@ type Answer struct {
 	// What the witness has heard from the asker's twin.
 	Zones *leasepb.Zones `protobuf:"bytes,5,opt,name=zones,proto3" json:"zones,omitempty"`
 	// The twin has no support from the witness, and gets none until the asker has acted on this answer or a later one.
-	Fenced        bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// As in the ask. Then zones is all that the twin or the witness adds, and the witness leaves it out if it isn't sure.
+	OnlyZones     bool `protobuf:"varint,7,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +378,13 @@ func (x *Answer) GetFenced() bool {
 	return false
 }
 
+func (x *Answer) GetOnlyZones() bool {
+	if x != nil {
+		return x.OnlyZones
+	}
+	return false
+}
+
 var File_twinsurge_witness_witness_proto protoreflect.FileDescriptor
 
 const file_twinsurge_witness_witness_proto_rawDesc = "" +
@@ -378,7 +397,7 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x04Pair\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x10east_incarnation\x18\x02 \x01(\x06R\x0feastIncarnation\x12)\n" +
-	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xc9\x03\n" +
+	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xe8\x03\n" +
 	"\x03Ask\x121\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x06ticket\x12/\n" +
 	"\x06stance\x18\x02 \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x12\x1f\n" +
@@ -394,14 +413,18 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\trestarted\x18\n" +
 	" \x01(\bR\trestarted\x128\n" +
 	"\vtwin_stance\x18\v \x01(\v2\x17.twinsurge.lease.StanceR\n" +
-	"twinStance\"\xf2\x01\n" +
+	"twinStance\x12\x1d\n" +
+	"\n" +
+	"only_zones\x18\f \x01(\bR\tonlyZones\"\x91\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x03ask\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x03ask\x12\x1a\n" +
 	"\bsupports\x18\x02 \x01(\bR\bsupports\x12&\n" +
 	"\x0fstance_since_ms\x18\x03 \x01(\x03R\rstanceSinceMs\x121\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x19.twinsurge.witness.TicketR\x06ticket\x12,\n" +
 	"\x05zones\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
-	"\x06fenced\x18\x06 \x01(\bR\x06fencedBEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
+	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x1d\n" +
+	"\n" +
+	"only_zones\x18\a \x01(\bR\tonlyZonesBEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
 
 var (
 	file_twinsurge_witness_witness_proto_rawDescOnce sync.Once

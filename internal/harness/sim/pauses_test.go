@@ -1,0 +1,77 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+func calmWithPauses(witness bool) func(*shape) {
+	return func(s *shape) { calmRegions(3, 1)(s); s.pauses, s.witness = true, witness }
+}
+
+func TestAPausedMachineGivesNoOldEpoch(t *testing.T) {
+	scenario(t, 3, calmWithPauses(false), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		east.find(east.holders(0)[0]).pauseWithClocks(5 * time.Second)
+		r.askEveryNode(cells[0], 12*time.Second)
+	})
+}
+
+// The region's own log would confirm the lease here, as all its replicas were paused too. It wakes to hear everyone, or one site, or nobody.
+func TestAPausedRegionGivesNoOldEpoch(t *testing.T) {
+	for _, strike := range []func(*region, time.Duration) func(){func(*region, time.Duration) func() { return done }, cutRegions, killWitness, isolate} {
+		scenario(t, 2, calmWithPauses(true), func(r *run, east, _ *region) {
+			cells, release := east.holdStill()
+			defer release()
+			r.awaitWitness()
+			for _, n := range east.nodes {
+				n.pauseWithClocks(8 * time.Second)
+			}
+			r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+			r.askEveryNode(cells[0], 7*time.Second)
+			defer strike(east, 0)()
+			r.askEveryNode(cells[0], 8*time.Second)
+		})
+	}
+}
+
+// expectConfirmed wants the region to give a price throughout d, each within limit.
+func (g *region) expectConfirmed(cell event.Cell, d, limit time.Duration) {
+	r := g.run
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(30 * ms) {
+		n, asked := g.find(g.holders(0)[0]), r.Elapsed()
+		got, err := n.Prices.Multiplier(cell)
+		r.fail(err)
+		n.confirm(got, func(given bool) {
+			if took := r.Elapsed() - asked; !given || took > limit {
+				r.fail(fmt.Errorf("not priced: after %v, the answer was given: %t", took, given))
+			}
+		})
+	}
+}
+
+func TestPricesAreConfirmedWhileTheWitnessAndTheLinkFailInTurn(t *testing.T) {
+	const roundTrip = 150 * ms // with some to spare
+	restart := func(g *region, _ time.Duration) func() { g.run.thirdSite.restart(); return done }
+	scenario(t, 1, calmWithPauses(true), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		for _, pair := range [][2]func(*region, time.Duration) func(){{killWitness, cutRegions}, {restart, cutRegions}, {cutRegions, killWitness}, {cutRegions, restart}} {
+			r.awaitWitness()
+			east.expectConfirmed(cells[0], time.Second, roundTrip)
+			first := pair[0](east, 0)
+			east.expectConfirmed(cells[0], 3*time.Second, roundTrip)
+			second := pair[1](east, 0)
+			east.expectConfirmed(cells[0], 3*time.Second, roundTrip)
+			east.expectConfirmed(cells[0], time.Second, 20*ms) // it is exempt by now
+			first()
+			second()
+		}
+	})
+}
