@@ -956,6 +956,9 @@ components:
                 checkpoint_lost:
                     type: boolean
                     description: This replica has asked the other nodes, and none has a checkpoint that the logs go on from.
+                strayed_ms:
+                    type: string
+                    description: Unless zero, this copy had read entries that a log has lost. It refuses its counts until the regions are found equal after this time.
                 history_bytes:
                     type: string
                     description: 'If it serves: the size of its history of prices, and the time before which that has expired, or zero.'

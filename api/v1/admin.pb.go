@@ -1223,6 +1223,8 @@ type RangeCopy struct {
 	CheckpointWrittenBytes uint64 `protobuf:"varint,10,opt,name=checkpoint_written_bytes,json=checkpointWrittenBytes,proto3" json:"checkpoint_written_bytes,omitempty"`
 	// This replica has asked the other nodes, and none has a checkpoint that the logs go on from.
 	CheckpointLost bool `protobuf:"varint,11,opt,name=checkpoint_lost,json=checkpointLost,proto3" json:"checkpoint_lost,omitempty"`
+	// Unless zero, this copy had read entries that a log has lost. It refuses its counts until the regions are found equal after this time.
+	StrayedMs int64 `protobuf:"varint,12,opt,name=strayed_ms,json=strayedMs,proto3" json:"strayed_ms,omitempty"`
 	// If it serves: the size of its history of prices, and the time before which that has expired, or zero.
 	HistoryBytes     uint64 `protobuf:"varint,50,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	HistoryExpiredMs int64  `protobuf:"varint,51,opt,name=history_expired_ms,json=historyExpiredMs,proto3" json:"history_expired_ms,omitempty"`
@@ -1335,6 +1337,13 @@ func (x *RangeCopy) GetCheckpointLost() bool {
 		return x.CheckpointLost
 	}
 	return false
+}
+
+func (x *RangeCopy) GetStrayedMs() int64 {
+	if x != nil {
+		return x.StrayedMs
+	}
+	return 0
 }
 
 func (x *RangeCopy) GetHistoryBytes() uint64 {
@@ -2226,7 +2235,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\aallowed\x18\x06 \x01(\x03R\aallowed\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
-	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xf7\x03\n" +
+	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\x96\x04\n" +
 	"\tRangeCopy\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2242,7 +2251,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10checkpoint_bytes\x18\t \x01(\x04R\x0fcheckpointBytes\x128\n" +
 	"\x18checkpoint_written_bytes\x18\n" +
 	" \x01(\x04R\x16checkpointWrittenBytes\x12'\n" +
-	"\x0fcheckpoint_lost\x18\v \x01(\bR\x0echeckpointLost\x12#\n" +
+	"\x0fcheckpoint_lost\x18\v \x01(\bR\x0echeckpointLost\x12\x1d\n" +
+	"\n" +
+	"strayed_ms\x18\f \x01(\x03R\tstrayedMs\x12#\n" +
 	"\rhistory_bytes\x182 \x01(\x04R\fhistoryBytes\x12,\n" +
 	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +

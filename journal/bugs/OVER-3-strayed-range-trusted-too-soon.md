@@ -1,7 +1,5 @@
 # OVER-3. A range that had read lost entries was trusted again too soon
 
-**Open.** Four ways are fixed, and two are left.
-
 **How it showed.** Simulator seeds thick with overrides and resends, with four to seven nodes and a late rebuild, failed about 3 times in 1,400. Reads counted an event twice under fresh watermarks,
 or a history lacked publications before its watermark. Scripts then showed four ways, all in the fix of [OVER-1](OVER-1-known-loss-served-whole.md).
 
@@ -14,14 +12,13 @@ or a history lacked publications before its watermark. Scripts then showed four 
 
 **Cost.** `equal_ms` is written from cluster version 3 on, and a checkpoint's positions have one more field, which an older node passes over. A price from a strayed copy has a watermark of 1.
 
-**What is left.**
+**Three more, found in that fix.**
 
-- A copy that has strayed, harmfully or not, refuses its counts for as long as senders give events to both regions across every mark, and status says nothing of it.
-  Meanwhile a move of that range away from a sound copy waits, since the sound one keeps the lease. `TestStatusReportsARangeThatRefusesItsCounts` shows the first.
-- In the last row, the entry that the copy reports is held in memory. If it restarts after its next checkpoint and before the rebuild, its counts clear it, and its history lacks publications before its watermark:
-  `TestARangeThatMissedPricesRemembersThatThroughARestart`. Its region still reads the history from the twin while it can reach it, unless no leader had heard the copy yet.
-  The report of [PRICE-14](PRICE-14-histories-differ-after-override.md) is held in memory too, and a restart before any leader has heard it leaves the histories different in silence. That has no test of its own.
+| cause | fix | test |
+|---|---|---|
+| A strayed copy refused its counts for as long as senders gave events to both regions, and status said nothing. | A copy reports `strayed_ms`. Status names its range, and asks for a rebuild of the overridden region once 15 s of comparisons have not cleared it. | `TestStatusReportsARangeThatRefusesItsCounts` |
+| That it may have missed prices was held in memory. After a restart its counts cleared it, and its history lacked publications before its watermark. | That is stored with its position, and only a rebuild ends it. The log takes its word, as it may have trimmed the place. | `TestARangeThatMissedPricesRemembersThatThroughARestart` |
+| The report of PRICE-14 was held in memory, and sent for 30 s, heard or not. | It is stored with the board, and sent until the log answers, which it does only once any loss is committed. The log records where the override went on from, so the answer doesn't depend on what it has trimmed. | `TestARangeThatKeptLostPricesReportsThemAfterARestart` |
 
-**Tried.** Nothing yet for these two.
-
-**To try.** Have a copy report that it has strayed, so that status can ask for a rebuild. Keep both reports in the checkpoint.
+**Cost.** A field each in a checkpoint's positions, a board, a `Pairing` and a copy's status. After an override, status is degraded until every copy is cleared.
+If the twin is rebuilt from a region with a copy that missed prices, status then asks for that region's rebuild too.

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/digest"
 )
 
 // suspicion is how strong a reason there is to rebuild a region, if the two differ.
@@ -118,6 +119,7 @@ func (a *assessment) checkAgreement() {
 				"that takes ten seconds once both are level, with two replicas of every range")
 		} else if max(ours, theirs) < forgetful {
 			a.checkPrices()
+			a.checkStrayed(ours)
 		}
 		return
 	}
@@ -152,6 +154,35 @@ func (a *assessment) checkPrices() {
 			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds, or has some that its log lost; their counts agree", named, r, r.Twin()), adviseRebuild(r))
 		}
 	}
+}
+
+// clearedWithin is how many milliseconds of comparisons it takes to clear a copy, if they can.
+const clearedWithin = int64(3 * digest.Period)
+
+// checkStrayed finds the copies that refuse their counts, in regions that are not known to differ. Comparisons
+// prove nothing while senders give events to both regions, so the one that was overridden may be rebuilt instead.
+func (a *assessment) checkStrayed(ours suspicion) {
+	var strayed []uint32
+	var overdue bool
+	for _, r := range a.status.Ranges {
+		for _, c := range r.Copies {
+			if c.StrayedMs != 0 {
+				strayed, overdue = append(strayed, r.Range), overdue || a.status.ComparedMs > c.StrayedMs+clearedWithin
+			}
+		}
+	}
+	if strayed == nil {
+		return
+	}
+	advice := "that ends once the regions are found equal, which takes ten seconds in which no sender gives events to both"
+	if overdue && ours != blameless && !a.lacksPrices(a.Region.Twin()) {
+		a.status.NeedsRebuild, advice = true, advice+"; or "+adviseRebuild(a.Region)
+	}
+	a.add(degraded, counted("range", slices.Compact(strayed))+": a copy had read entries that a log has lost, and refuses its counts", advice)
+}
+
+func (a *assessment) lacksPrices(r event.Region) bool {
+	return slices.ContainsFunc(a.status.Shards, func(s *apiv1.ShardStatus) bool { return slices.Contains(s.LackingPrices, r.String()) })
 }
 
 func adviseRebuild(r event.Region) string {

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -370,6 +371,103 @@ func TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts(t *testin
 		}
 		if !east.status().NeedsRebuild {
 			r.fail(errors.New("status asks for no rebuild"))
+		}
+		east.spared = false
+		release()
+	})
+}
+
+func untrimmedRegions(s *shape) { calmRegions(7, 32)(s); s.tuning.TrimSlack = time.Hour }
+
+// As TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing, but the senders go on giving events to both regions.
+func TestStatusReportsARangeThatRefusesItsCounts(t *testing.T) {
+	noSurges := func(s *shape) { untrimmedRegions(s); s.cluster.Price.Max = rule.Par } // a lost price would be reported
+	scenario(t, 1, noSurges, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		send := r.newCrowd([]event.Cell{cell})
+		east.spared, r.clients.closing = true, true
+		log[0].Kill()
+		r.pass(3 * time.Second)
+		send(west)
+		r.pass(time.Second)
+		heal := cutRegions(east, 0)
+		east.goOnFrom(log, log[0])
+		startEmpty(log[1:])
+		r.pass(2 * time.Second)
+		send(east)
+		r.pass(time.Second)
+		heal()
+		release()
+		for i := range 60 {
+			both := r.newCrowdFrom(fmt.Sprint("both-", i), []event.Cell{cell})
+			both(east)
+			both(west)
+			r.pass(time.Second)
+		}
+		err := holders[0].State.Read(cell, r.Now().Second()+1, new(replica.Reading))
+		if status := east.status(); refusal.ReasonOf(err) == refusal.Unsound && !status.NeedsRebuild {
+			r.fail(fmt.Errorf("a minute after the heal the range still refuses its counts, and status asks for no rebuild; its problems are %q", status.Problems))
+		}
+		east.spared = false
+	})
+}
+
+// As TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts, but the replica restarts once more before the heal.
+func TestARangeThatMissedPricesRemembersThatThroughARestart(t *testing.T) {
+	scenario(t, 1, untrimmedRegions, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		east.spared, r.clients.closing = true, true
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(time.Second)
+		holders[1].Freeze(8 * time.Second)
+		log[0].Kill()
+		r.pass(7 * time.Second)
+		heal := cutRegions(east, 0)
+		east.goOnFrom(log, log[0])
+		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
+		east.goOnFrom(log, log[1:]...)
+		startEmpty(log[:1])
+		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
+		holders[1].Kill()
+		holders[1].start()
+		heal()
+		for range 30 {
+			r.pass(time.Second)
+			r.readHistory(holders[1], cell)
+		}
+		east.spared = false
+		release()
+	})
+}
+
+// As TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo, but no leader hears the replicas until they have restarted from later checkpoints.
+func TestARangeThatKeptLostPricesReportsThemAfterARestart(t *testing.T) {
+	scenario(t, 1, calmRegions(7, 32), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		east.spared, r.clients.closing = true, true
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(2 * time.Second)
+		heal := cutRegions(east, 0)
+		log[0].Kill()
+		r.pass(10 * time.Second)
+		r.Network.Lose = func(msg any) bool { _, report := msg.(*leasepb.Kept); return report }
+		east.goOnFrom(log, log[0])
+		startEmpty(log[1:])
+		heal()
+		r.pass(r.shape.checkpointEvery*2 + 40*time.Second)
+		if lacking := east.status().Shards[0].LackingPrices; lacking != nil {
+			r.fail(errors.New("the log has heard of the loss already"))
+		}
+		for _, n := range holders {
+			n.Kill()
+			n.start()
+		}
+		r.Network.Lose = nil
+		if r.pass(10 * time.Second); east.status().Shards[0].LackingPrices == nil {
+			r.fail(errors.New("status says nothing of the prices that only the east's ranges have"))
 		}
 		east.spared = false
 		release()

@@ -27,6 +27,9 @@ type Position struct {
 	Strayed event.Millis
 	// PastHole says that the log may have lacked prices when the range read this entry. It too is the range's to keep.
 	PastHole bool
+	// Missed says that the range has strayed from such an entry. The history that is now
+	// in force may have steps in that hole, which the range will never get.
+	Missed bool
 }
 
 func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }

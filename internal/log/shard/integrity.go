@@ -8,6 +8,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -32,6 +34,9 @@ func (l *leader) recordIntegrity(p *proposal) {
 	}
 	p.Pairing = proto.CloneOf(is)
 	p.Pairing.Unconfirmed, p.Pairing.Abstains = unconfirmed, abstains
+	if overridden {
+		p.Pairing.WentOnFrom = int64(l.tip.closed)
+	}
 	if overridden && !was.Unconfirmed && was.Forgot == shardpb.Loss_LOSS_NONE { // else an earlier hole comes first
 		// Our entries after those that the twin had merged may be of another history than it has.
 		p.Pairing.IntactThrough, p.Pairing.TwinIntactThrough = int64(l.tip.twinSaw), int64(l.tip.twinClosed)
@@ -39,10 +44,20 @@ func (l *leader) recordIntegrity(p *proposal) {
 }
 
 // checkKept notes the loss of a step that a range has in its history. The twin may never have had it, and so can't show that.
-func (l *leader) checkKept(commit event.Millis) {
-	if l.open() && int64(commit) < l.ledger.pairing.GetOverriddenAt() && l.history.lacks(commit) {
+func (l *leader) checkKept(from actor.Addr, kept *leasepb.Kept) {
+	switch lost := kept.Missed || l.gaveUp(kept.CommitMs); {
+	case !l.open() || l.newlyOverridden() || l.ledger.pairing.GetOverriddenAt() != l.tip.pairing.OverriddenAt:
+	case lost && l.ledger.pairing.GetForgot() == shardpb.Loss_LOSS_NONE:
 		l.forgot = max(l.forgot, shardpb.Loss_LOSS_PRICES)
+	case !kept.Missed:
+		l.env.Send(from, kept)
 	}
+}
+
+// gaveUp reports whether an override has lost the entry at a commit time. Of the latest, that is known however far the log is trimmed.
+func (l *leader) gaveUp(commit int64) bool {
+	p := l.ledger.pairing
+	return commit < p.GetOverriddenAt() && (p.GetWentOnFrom() != 0 && commit > p.WentOnFrom || l.history.lacks(event.Millis(commit)))
 }
 
 // twinIsThere reports whether the twin could be given the zones. A new leader goes by what the last one found.

@@ -142,7 +142,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	case *leasepb.Proposal:
 		l.takeProposal(from, msg)
 	case *leasepb.Kept:
-		l.checkKept(event.Millis(msg.CommitMs))
+		l.checkKept(from, msg)
 	case *feedpb.Progress:
 		l.readers.Observe(from.Node, msg, l.ledger.closed, l.env.Uptime())
 	case *digestpb.Samples:

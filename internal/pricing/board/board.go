@@ -26,6 +26,8 @@ type Board struct {
 
 	// Rings is the caller's to keep up. It is here to be saved with the prices.
 	Rings Rings
+	// So is Kept: by region, the commit times of its last steps from before overrides, until its log has said whether it has them.
+	Kept [2][]event.Millis
 
 	zones  zone.Table // the terms that have been claimed
 	claims int

@@ -25,8 +25,8 @@ func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []by
 	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
 	bases := slices.Clone(b.bases)
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, Rings: b.Rings.encode()}
-	for _, l := range b.last {
-		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term})
+	for r, l := range b.last {
+		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, KeptMs: convert[int64](b.Kept[r])})
 	}
 	return func() []byte {
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
@@ -48,7 +48,14 @@ func (b *Board) Restore(saved []byte) error {
 	}
 	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
 	for r, l := range pb.Last {
-		b.last[r] = last{event.Millis(l.CommitMs), l.Term}
+		b.last[r], b.Kept[r] = last{event.Millis(l.CommitMs), l.Term}, convert[event.Millis](l.KeptMs)
 	}
 	return errors.Join(b.Rings.restore(pb.Rings), unpack(pb.Quotes, b.put))
+}
+
+func convert[To, From ~int64](times []From) (out []To) {
+	for _, t := range times {
+		out = append(out, To(t))
+	}
+	return out
 }

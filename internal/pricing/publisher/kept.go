@@ -1,49 +1,48 @@
 package publisher
 
 import (
-	"time"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/timing"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
-// kept is a replica's last step from before an override. If the log lost it before it had crossed the link, the
-// regions' histories differ, and nobody else can tell. The claim that follows an override mends only the boards.
-type kept struct {
-	commit event.Millis
-	until  time.Duration // it is reported from its first tick until then, since no answer comes
-}
+// If the log lost a replica's last step from before an override, and that had not crossed the link, the regions'
+// histories differ, and nobody else can tell. The claim that follows an override mends only the boards.
+// So the replica asks after that step until the log has answered, and its checkpoints keep the question.
 
 // noteOverride comes before a step is applied.
 func (r *priced) noteOverride(s *board.Step) {
 	if last := r.Commit(r.region); s.Region == r.region && last != 0 && lease.Overridden(r.Term(r.region), s.Term) {
-		r.kept = kept{commit: last}
+		r.Kept[r.region] = append(r.Kept[r.region], last)
 	}
 }
 
-func (p *Publisher) reportKept(id event.Range, k *kept) {
-	if k.commit == 0 || !p.view.Allows(3) {
-		return
+// reportKept has the range's log record a loss of prices, if this replica's history is not the log's.
+func (p *Publisher) reportKept(id event.Range, r *priced, locked replica.Locked) {
+	for _, commit := range r.Kept[r.region] {
+		p.tellLog(&leasepb.Kept{Range: uint32(id), CommitMs: int64(commit)})
 	}
-	if k.until == 0 {
-		k.until = p.tickedAt + timing.Restart
-	}
-	if p.askAfter(id, k.commit); p.tickedAt > k.until {
-		*k = kept{}
+	if locked.Missed() {
+		p.tellLog(&leasepb.Kept{Range: uint32(id), Missed: true})
 	}
 }
 
-// askAfter has the range's log record a loss of prices, if it has no entry at that commit time.
-func (p *Publisher) askAfter(id event.Range, commit event.Millis) {
-	if commit == 0 || !p.view.Allows(3) {
+func (p *Publisher) tellLog(kept *leasepb.Kept) {
+	if !p.view.Allows(3) {
 		return
 	}
-	s := id.LeaseShard(p.Cluster.Shards)
+	s := event.Range(kept.Range).LeaseShard(p.Cluster.Shards)
 	for _, node := range p.view.Local.LogNodes(s) {
-		p.env.Send(p.env.Self().Sibling(actor.Log, s).At(node), &leasepb.Kept{CommitMs: int64(commit)})
+		p.env.Send(p.env.Self().Sibling(actor.Log, s).At(node), kept)
 	}
+}
+
+// settleKept takes the log's answer.
+func (r *priced) settleKept(commit event.Millis) {
+	r.Kept[r.region] = slices.DeleteFunc(r.Kept[r.region], func(kept event.Millis) bool { return kept == commit })
 }

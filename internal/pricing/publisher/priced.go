@@ -29,7 +29,6 @@ type priced struct {
 	lateAt time.Duration
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
 	checkedAt event.Millis
-	kept      kept
 	holding
 }
 

@@ -92,6 +92,10 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 		}
 		p.view, p.round = msg, feed.Round(msg.Local)
 		p.Share.Divide(held(msg.Local, p.env.Self().Node))
+	case *leasepb.Kept:
+		if from.Region == p.region {
+			p.with(event.Range(msg.Range), func(r *priced, _ replica.Locked) { r.settleKept(event.Millis(msg.CommitMs)) })
+		}
 	case *leasepb.Committed:
 		if from.Region == p.region {
 			for _, step := range msg.Steps {
@@ -137,8 +141,7 @@ func (p *Publisher) tick() {
 	for id := range event.Range(p.Cluster.Ranges) {
 		p.with(id, func(r *priced, locked replica.Locked) {
 			tenure := p.follow(id, r, locked)
-			p.reportKept(id, &r.kept)
-			p.askAfter(id, locked.Missed())
+			p.reportKept(id, r, locked)
 			if !locked.Retired() {
 				candidacy[id] = lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
 			}

@@ -19,34 +19,40 @@ var errStrayed = refusal.New(refusal.Unsound,
 
 // follow moves the range to the end of a frame.
 func (r *running) follow(frame *feed.Frame, astray bool) {
-	strayed := r.at[frame.Shard].Strayed
+	was, at := r.at[frame.Shard], &r.at[frame.Shard]
 	// A copy that was stopped or behind had no part in the comparisons made meanwhile, so only a later one clears it.
-	away := r.unheard != nil || frame.Head-r.at[frame.Shard].Closed > timing.Partial
+	strayed, away := was.Strayed, r.unheard != nil || frame.Head-was.Closed > timing.Partial
 	if astray || strayed != 0 && away {
 		strayed = max(strayed, frame.Head)
 	}
-	if astray && frame.Shard == r.id.LeaseShard(len(r.at)) && r.at[frame.Shard].PastHole {
-		r.missed = r.at[frame.Shard].Closed
-	}
-	r.at[frame.Shard], r.integrity[frame.Shard] = frame.Through, frame.Integrity
-	r.at[frame.Shard].PastHole = frame.Integrity.MayLackPrices()
+	*at, r.integrity[frame.Shard] = frame.Through, frame.Integrity
+	at.PastHole = frame.Integrity.MayLackPrices()
+	// A region that is rebuilt from this copy can't mend it, and would ask for rebuilds without end.
+	at.Missed = was.Missed && was.Incarnation == at.Incarnation || astray && was.PastHole && frame.Shard == r.leaseShard()
 	if strayed != 0 && !r.agreedAfter(strayed) {
-		r.at[frame.Shard].Strayed = strayed
+		at.Strayed = strayed
 	}
 }
+
+func (r *running) leaseShard() event.Shard { return r.id.LeaseShard(len(r.at)) }
 
 // agreedAfter reports whether the range was found to count what the twin does after that time, and has no resend to fear.
 func (r *running) agreedAfter(t event.Millis) bool {
-	leases := r.integrity[r.id.LeaseShard(len(r.at))]
-	if r.missed != 0 && leases.LacksPrices { // no digest covers those
+	if r.at[r.leaseShard()].Missed { // no digest covers prices
 		return false
 	}
-	return r.unheard == nil && leases.Agreed > t && !slices.ContainsFunc(r.integrity, feed.Integrity.MayLackEvents)
+	return r.unheard == nil && r.integrity[r.leaseShard()].Agreed > t && !slices.ContainsFunc(r.integrity, feed.Integrity.MayLackEvents)
 }
 
-func (r *running) strayed() bool {
-	return slices.ContainsFunc(r.at, func(at feed.Position) bool { return at.Strayed != 0 })
+// strayedAt returns the time after which the regions must be found equal, or zero if the range has not strayed.
+func (r *running) strayedAt() (t event.Millis) {
+	for _, at := range r.at {
+		t = max(t, at.Strayed)
+	}
+	return t
 }
+
+func (r *running) strayed() bool { return r.strayedAt() != 0 }
 
 // vouch returns the range's watermarks, held before any hole of that kind.
 func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w Watermarks, held bool) {
@@ -84,13 +90,10 @@ func (l Locked) PriceWatermarks(here event.Region) (_ Watermarks, held bool) {
 // Strayed reports whether the Windows may count an event twice.
 func (l Locked) Strayed() bool { return l.r.strayed() }
 
-// Missed returns the commit time of a lost entry that the range read past a hole, until the log has recorded a loss of prices.
-// The history that is now in force may have steps in that hole, which the range will never get.
-func (l Locked) Missed() event.Millis {
-	if !l.r.strayed() || l.r.integrity[l.r.id.LeaseShard(len(l.r.at))].LacksPrices {
-		return 0
-	}
-	return l.r.missed
+// Missed reports whether the range may have missed steps, and the log has yet to record a loss of prices.
+func (l Locked) Missed() bool {
+	s := l.r.leaseShard()
+	return l.r.at[s].Missed && !l.r.integrity[s].LacksPrices
 }
 
 // Abstains reports whether no price is to be made from the Windows, which lack events that the twin has.

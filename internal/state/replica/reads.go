@@ -174,6 +174,7 @@ func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 		}
 		if level = loaded && r.serving; level {
 			marks := r.reached(h.region)
+			out.StrayedMs = int64(r.strayedAt())
 			out.Watermarks = &apiv1.Watermarks{East: int64(marks[event.East]), West: int64(marks[event.West])}
 		}
 	}

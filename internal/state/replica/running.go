@@ -42,7 +42,6 @@ type running struct {
 	mu        sync.Mutex
 	at        checkpoint.Positions
 	integrity []feed.Integrity // by shard
-	missed    event.Millis     // see Locked.Missed
 	serving   bool             // from when it is first level
 	retired   bool             // it has moved away, and serves only a little longer
 	applied   uint64           // events since ratedAt

@@ -13,6 +13,8 @@ import (
 type Network struct {
 	Local, Far time.Duration // one way, inside a region and between the two
 	Weather
+	// Lose, if a script sets it, picks messages that never arrive.
+	Lose func(msg any) bool
 
 	cuts []*Cut
 	last map[route]time.Duration // when the latest message arrives
@@ -52,7 +54,7 @@ func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 	case !n.Reaches(source, target):
 		w.Reached["message cut"]++
 		return
-	case w.Chance(n.Loss):
+	case n.Lose != nil && n.Lose(msg) || w.Chance(n.Loss):
 		w.Reached["message lost"]++
 		return
 	}

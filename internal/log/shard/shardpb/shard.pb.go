@@ -531,6 +531,8 @@ type Pairing struct {
 	// The latest override: the era of its lineage, and its first commit time.
 	OverrideEra  uint64 `protobuf:"varint,7,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
 	OverriddenAt int64  `protobuf:"varint,8,opt,name=overridden_at,json=overriddenAt,proto3" json:"overridden_at,omitempty"`
+	// The commit time of the entry that it went on from, or zero if that is not known.
+	WentOnFrom int64 `protobuf:"varint,24,opt,name=went_on_from,json=wentOnFrom,proto3" json:"went_on_from,omitempty"`
 	// The twin's overridden_at, as last heard.
 	TwinOverriddenAt int64 `protobuf:"varint,9,opt,name=twin_overridden_at,json=twinOverriddenAt,proto3" json:"twin_overridden_at,omitempty"`
 	// The worst that this log has lost of its own, and that the twin has; and the reverse, as last heard.
@@ -647,6 +649,13 @@ func (x *Pairing) GetOverrideEra() uint64 {
 func (x *Pairing) GetOverriddenAt() int64 {
 	if x != nil {
 		return x.OverriddenAt
+	}
+	return 0
+}
+
+func (x *Pairing) GetWentOnFrom() int64 {
+	if x != nil {
+		return x.WentOnFrom
 	}
 	return 0
 }
@@ -1969,7 +1978,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa6\a\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xc8\a\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -1979,7 +1988,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\tshadow_to\x18\x05 \x01(\x03R\bshadowTo\x12&\n" +
 	"\x0ftwin_rebuilt_at\x18\x06 \x01(\x03R\rtwinRebuiltAt\x12!\n" +
 	"\foverride_era\x18\a \x01(\x04R\voverrideEra\x12#\n" +
-	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12,\n" +
+	"\roverridden_at\x18\b \x01(\x03R\foverriddenAt\x12 \n" +
+	"\fwent_on_from\x18\x18 \x01(\x03R\n" +
+	"wentOnFrom\x12,\n" +
 	"\x12twin_overridden_at\x18\t \x01(\x03R\x10twinOverriddenAt\x12-\n" +
 	"\x06forgot\x18\n" +
 	" \x01(\x0e2\x15.twinsurge.shard.LossR\x06forgot\x126\n" +

@@ -1042,9 +1042,13 @@ func (x *Committed) GetSteps() []*Step {
 }
 
 // Kept tells a shard's leader of a range's last step from before an override, which the log may have lost.
+// It is sent back once the log has either found that step, or committed that it has lost prices.
 type Kept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitMs      int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	CommitMs int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	Range    uint32                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	// Set instead by a range that is sure to differ from the log: see feed.Position.Missed. That gets no answer.
+	Missed        bool `protobuf:"varint,3,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1088,20 @@ func (x *Kept) GetCommitMs() int64 {
 		return x.CommitMs
 	}
 	return 0
+}
+
+func (x *Kept) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Kept) GetMissed() bool {
+	if x != nil {
+		return x.Missed
+	}
+	return false
 }
 
 // Question asks a shard's leader what a session holds now. From cluster version 3.
@@ -1287,9 +1305,11 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\x12\x19\n" +
 	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"8\n" +
 	"\tCommitted\x12+\n" +
-	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"#\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"Q\n" +
 	"\x04Kept\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"6\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\rR\x05range\x12\x16\n" +
+	"\x06missed\x18\x03 \x01(\bR\x06missed\"6\n" +
 	"\bQuestion\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa9\x01\n" +

@@ -383,9 +383,11 @@ func (x *Rings) GetPolicies() []uint64 {
 }
 
 type Board_Last struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitMs      int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	CommitMs int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// See board.Board.Kept.
+	KeptMs        []int64 `protobuf:"varint,3,rep,packed,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *Board_Last) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Board_Last) GetKeptMs() []int64 {
+	if x != nil {
+		return x.KeptMs
+	}
+	return nil
+}
+
 var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
@@ -458,16 +467,17 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
-	"\breceipts\x18\b \x01(\bR\breceipts\"\xa3\x02\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\"\xbc\x02\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
 	"\rversion_floor\x18\x04 \x01(\x04R\fversionFloor\x12/\n" +
 	"\x06quotes\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\x06quotes\x12,\n" +
-	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x1a7\n" +
+	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x1aP\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"O\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
+	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\"O\n" +
 	"\x05Rings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1a\n" +
