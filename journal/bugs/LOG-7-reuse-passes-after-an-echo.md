@@ -1,16 +1,15 @@
 # LOG-7: A reused identity with the same bounds passes after an echo
 
-**Open.** Found at 03d6772, and fixed but for a log that has had a clash.
-
-**How it shows.** Both regions take the same events, in different batches. A sender then sends other content under the same bounds as its first batch. That is acknowledged as duplicates, where `identity_reused` is promised.
+**How it showed.** Both regions take the same events, in different batches. A sender then sends other content under the same bounds as its first batch. That is acknowledged as duplicates, where `identity_reused` is promised.
 
 **Cause.** In `Sift` of internal/log/dedupe, a record that is only partly covered, and so is judged by its times alone, outranks a whole one whose digest differs.
 
-**Fixed so far.** Two records can be different versions only if the later one came with a clash. The ledger notes the time of the last, and past it the digest decides. Nothing stored has changed.
-`TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho` in internal/log/shard shows that.
+**Fix.** A digest now always outranks times. The first fix let it do so only for records after the log's last clash, and that exception is gone, with the time that the ledger kept for it. Nothing stored has changed.
 
-**What is left.** Records from before a log's last clash, or before its snapshot if it has ever had one, are judged as they were. Refusing there would refuse a true resend of the twin's side of a clash.
+**Cost.** One request changes its answer. After a clash, the twin's version is resent in a batch that covers the whole of ours, and only a part of the twin's. It gets `identity_reused`, where it was a duplicate.
+That is true of it, it is the answer that it got before the heal, and its events go on counting. Either batch is a duplicate in its own bounds, so no plain retry meets this.
 
-**To try.** Mark the records that took part in a clash, which takes a new version of the block of identities.
+The records can't tell that request from a third version, which is owed the refusal and would otherwise be dropped in silence. Marking the records of a clash would not help, since both requests meet the same records.
+It would take digests of both versions, cut at each other's bounds, for senders that have already broken the one rule of identities.
 
-**Shown by** `TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed` in internal/log/shard.
+**Tests.** `TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho`, `TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed` and `TestEitherSideOfAClashCanBeResentAndNoOtherContentPassesInItsBounds` in internal/log/shard.

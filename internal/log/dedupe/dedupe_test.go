@@ -144,7 +144,7 @@ func TestSift(t *testing.T) {
 		"other bounds, a time outside":    {13, otherTime[3:5], []Record{stored(events)}, []Verdict{Reused, New}},
 		"either side of a clash is known": {12, otherActor[2:4], []Record{stored(otherActor), stored(events)}, []Verdict{Duplicate, Duplicate}},
 	} {
-		if got := Sift(c.first, c.events, c.known, 1); !slices.Equal(got, c.want) {
+		if got := Sift(c.first, c.events, c.known); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}

@@ -1,6 +1,7 @@
 package dedupe
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -21,32 +22,24 @@ const (
 // Where it covers a whole record, the digests must match; elsewhere only times
 // can be compared.
 //
-// Records that overlap hold the same events, unless the later one came with a clash. So a digest that
-// differs is proof of a reuse, whatever other records say, if its record or theirs is after lastClash.
-func Sift(firstSeq uint64, events []event.Event, overlaps []Record, lastClash event.Millis) []Verdict {
-	verdicts := make([]Verdict, len(events))
-	var differing []Record
+// A digest that differs is proof that an identity has been given to two events, so no other
+// record's times outrank it. Another's digest does: a batch that either region took is a duplicate.
+func Sift(firstSeq uint64, events []event.Event, overlaps []Record) []Verdict {
+	byDigests, verdicts := make([]Verdict, len(events)), make([]Verdict, len(events))
 	for _, r := range overlaps {
-		if from, to := r.Within(firstSeq, len(events)); r.size() == to-from {
-			verdict := Duplicate
-			if event.Summarize(firstSeq+uint64(from), events[from:to]).Digest != r.Digest {
-				verdict, differing = Reused, append(differing, r)
+		switch from, to := r.Within(firstSeq, len(events)); {
+		case r.size() > to-from:
+			for i := from; i < to; i++ {
+				verdicts[i] = max(verdicts[i], r.JudgeTime(events[i].Time))
 			}
-			raise(verdicts[from:to], verdict)
+		case r.Differs(firstSeq, events):
+			raise(byDigests[from:to], Reused)
+		default:
+			raise(byDigests[from:to], Duplicate)
 		}
 	}
-	for _, r := range overlaps {
-		if from, to := r.Within(firstSeq, len(events)); r.size() > to-from {
-			byTimes := r.judgeTimes(firstSeq, events)
-			for _, d := range differing {
-				for i, to := d.Within(firstSeq, len(events)); i < to && max(r.Stamp, d.Stamp) > lastClash; i++ {
-					byTimes[i] = min(byTimes[i], Reused)
-				}
-			}
-			for i := from; i < to; i++ {
-				verdicts[i] = max(verdicts[i], byTimes[i])
-			}
-		}
+	for i := range verdicts {
+		verdicts[i] = cmp.Or(byDigests[i], verdicts[i])
 	}
 	return verdicts
 }
@@ -57,15 +50,18 @@ func raise(verdicts []Verdict, to Verdict) {
 	}
 }
 
-// judgeTimes calls each event that r covers a duplicate, unless its time is outside r's.
-func (r Record) judgeTimes(firstSeq uint64, events []event.Event) []Verdict {
-	verdicts := make([]Verdict, len(events))
-	for i, to := r.Within(firstSeq, len(events)); i < to; i++ {
-		if verdicts[i] = Duplicate; events[i].Time < r.Earliest || events[i].Time > r.Latest {
-			verdicts[i] = Reused
-		}
+// JudgeTime calls an event that r covers a duplicate, unless its time is outside r's.
+func (r Record) JudgeTime(t event.Millis) Verdict {
+	if t < r.Earliest || t > r.Latest {
+		return Reused
 	}
-	return verdicts
+	return Duplicate
+}
+
+// Differs reports whether a span of the same page covers the whole of r, with other content.
+func (r Record) Differs(firstSeq uint64, events []event.Event) bool {
+	from, to := r.Within(firstSeq, len(events))
+	return r.size() == to-from && event.Summarize(firstSeq+uint64(from), events[from:to]).Digest != r.Digest
 }
 
 func (r Record) size() int { return int(r.Last-r.First) + 1 }

@@ -209,7 +209,7 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := dedupe.Sift(s.FirstSeq, events, overlaps, l.clashedBy(p))
+	verdicts := dedupe.Sift(s.FirstSeq, events, overlaps)
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
@@ -228,7 +228,7 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 		return
 	}
 	// Of the duplicates, ship again those that no other record vouches for.
-	for i, verdict := range dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(overlaps, l.twinMayLack), l.clashedBy(p)) {
+	for i, verdict := range dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(overlaps, l.twinMayLack)) {
 		if verdict == dedupe.Duplicate {
 			verdicts[i] = dedupe.New
 		}
@@ -238,14 +238,6 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 			l.budgets.reship(p, tab, key, new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])))
 		}
 	}
-}
-
-// clashedBy returns a commit time after which no entry, up to p, has a clash.
-func (l *leader) clashedBy(p *proposal) event.Millis {
-	if p.Clashes > 0 {
-		return event.Millis(p.Closed)
-	}
-	return l.tip.clashed
 }
 
 // twinMayLack reports whether this region accepted a span before its latest override. An earlier override

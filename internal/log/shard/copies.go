@@ -52,7 +52,7 @@ func (rc *reconciler) compare(s *event.Span, theirs []event.Event, r dedupe.Reco
 	if errors.Is(err, wal.ErrTrimmed) {
 		// The twin had these events, and lost them with an abandoned replica.
 		// It would have judged the resend by the record alone, so we do.
-		for i, verdict := range dedupe.Sift(s.FirstSeq+uint64(from), theirs[from:to], []dedupe.Record{r}, 0) {
+		for i, verdict := range dedupe.Sift(s.FirstSeq+uint64(from), theirs[from:to], []dedupe.Record{r}) {
 			verdicts[from+i] = max(verdicts[from+i], verdict)
 		}
 		return nil

@@ -113,7 +113,7 @@ func (l *leader) logSpanAgain(p *proposal, s *event.Span, oldest event.Millis) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	passedOver := func(r dedupe.Record) bool { return r.Region == l.ledger.region && r.Stamp <= l.twinPosition() }
 	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), passedOver), l.clashedBy(p))
+	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), passedOver))
 	for i, e := range events {
 		if e.Time < oldest {
 			verdicts[i] = dedupe.Duplicate

@@ -9,17 +9,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
-// A record doesn't say whether it took part in a clash, so after any clash the older ones might have.
-func TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed(t *testing.T) {
-	bug := known.Bug(t, "LOG-7")
-	w := newTwins(t, 1)
-	changed := w.echoInOtherBatches()
-	w.clash()
-	if ack, err := w.answer(east, changed); err == nil {
-		bug.Errorf("other content, with the same bounds as the first batch, is acknowledged: %+v", ack)
-	}
-}
-
 // Its events leave the log for the checkpoints, on the same disk, where they take more room than they did.
 func TestAClientIsChargedForItsEventsInTheCheckpoints(t *testing.T) {
 	bug := known.Bug(t, "SEC-5")

@@ -32,8 +32,7 @@ type frontier struct {
 	verdict                                           *digestpb.Verdict
 	register                                          *register.Register
 
-	twinLast latest       // of what is merged
-	clashed  event.Millis // no later record came with a clash
+	twinLast latest // of what is merged
 }
 
 // latest has the twin's commit times of its last entry with events, and of its last with steps.
@@ -56,9 +55,6 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	f.closed, f.twinClosed = max(f.closed, event.Millis(e.Closed)), event.Millis(e.TwinClosed)
 	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
-	if e.Clashes+e.Seed.GetClashes() > 0 {
-		f.clashed = max(f.closed, f.seeded)
-	}
 	f.register = f.register.Apply(e.Register)
 	for _, m := range e.Merged {
 		f.twinLast.note(event.Millis(m.Closed), len(m.Fresh)+len(m.Echoes), len(m.Steps))
@@ -200,10 +196,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
 		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register),
-		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}, 0}
-	if at.Clashes > 0 { // a snapshot doesn't say when
-		l.clashed = max(l.closed, l.seeded)
-	}
+		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()

@@ -88,16 +88,38 @@ func TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho(t *testing.T) {
 	}
 }
 
-func TestTheTwinsSideOfAClashCanBeResentWithTheBoundsOfOurs(t *testing.T) {
+func TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed(t *testing.T) {
+	w := newTwins(t, 1)
+	changed := w.echoInOtherBatches()
+	w.clash()
+	if ack, err := w.answer(east, changed); refusal.ReasonOf(err) != refusal.IdentityReused {
+		t.Errorf("got %+v, %v", ack, err)
+	}
+}
+
+// The twin's side in the bounds of ours can't be told from a third version. It is refused, as it was before the heal, and still counts.
+func TestEitherSideOfAClashCanBeResentAndNoOtherContentPassesInItsBounds(t *testing.T) {
 	w := newTwins(t, 1)
 	theirs, _ := event.DecodeBlock(nil, span("s", 0, 20).Block)
-	theirs[3].Actor = 99
+	third := slices.Clone(theirs)
+	theirs[3].Actor, third[3].Actor = 20, 99
 	w.cut = true
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.send(west, []event.Span{event.NewSpan("s", 0, theirs)})
 	w.cut = false
 	w.settle()
-	if ack, err := w.answer(east, []event.Span{event.NewSpan("s", 0, theirs[:10])}); err != nil || ack.Duplicates != 10 {
-		t.Errorf("got %+v, %v", ack, err)
+	for _, s := range []event.Span{span("s", 0, 10), event.NewSpan("s", 0, theirs), event.NewSpan("s", 0, theirs[:9]), event.NewSpan("s", 1, theirs[1:10])} {
+		for region := range event.Region(2) {
+			if ack, err := w.answer(region, []event.Span{s}); err != nil || ack.Duplicates != s.Count {
+				t.Errorf("%v answers a resend with %+v, %v", region, ack, err)
+			}
+		}
 	}
+	for _, other := range [][]event.Event{third[:10], theirs[:10]} {
+		if ack, err := w.answer(east, []event.Span{event.NewSpan("s", 0, other)}); refusal.ReasonOf(err) != refusal.IdentityReused {
+			t.Errorf("other content in the bounds of the east's batch got %+v, %v", ack, err)
+		}
+	}
+	w.settle()
+	w.wantEachOnce(21)
 }
