@@ -28,7 +28,7 @@ func Sift(firstSeq uint64, events []event.Event, overlaps []Record) []Verdict {
 	byDigests, verdicts := make([]Verdict, len(events)), make([]Verdict, len(events))
 	for _, r := range overlaps {
 		switch from, to := r.Within(firstSeq, len(events)); {
-		case r.size() > to-from:
+		case r.Size() > to-from:
 			for i := from; i < to; i++ {
 				verdicts[i] = max(verdicts[i], r.JudgeTime(events[i].Time))
 			}
@@ -61,10 +61,11 @@ func (r Record) JudgeTime(t event.Millis) Verdict {
 // Differs reports whether a span of the same page covers the whole of r, with other content.
 func (r Record) Differs(firstSeq uint64, events []event.Event) bool {
 	from, to := r.Within(firstSeq, len(events))
-	return r.size() == to-from && event.Summarize(firstSeq+uint64(from), events[from:to]).Digest != r.Digest
+	return r.Size() == to-from && event.Summarize(firstSeq+uint64(from), events[from:to]).Digest != r.Digest
 }
 
-func (r Record) size() int { return int(r.Last-r.First) + 1 }
+// Size returns how many events r describes.
+func (r Record) Size() int { return int(r.Last-r.First) + 1 }
 
 // Within returns the part [from, to) of a span of the same page that r covers.
 func (r Record) Within(firstSeq uint64, count int) (from, to int) {

@@ -126,20 +126,20 @@ func (l *leader) accept(p *proposal) {
 	if l.mayAccept() {
 		p.Accepted = make([]byte, 0, min(l.waiting.bytes, maxAcceptedPerEntry))
 	}
-	until := l.ledger.dedupe.Work() + l.StepWork
-	for spans, rest := 0, l.waiting.bytes-maxAcceptedPerEntry; l.mayAccept() && l.waiting.bytes > rest && spans < maxSpansPerEntry && l.ledger.dedupe.Work() < until; {
+	until := l.workDone() + l.StepWork
+	for spans, rest := 0, l.waiting.bytes-maxAcceptedPerEntry; l.mayAccept() && l.waiting.bytes > rest && spans < maxSpansPerEntry && l.workDone() < until; {
 		request := l.waiting.pop(l.next())
 		spans += len(request.Spans)
 		if !l.timely(request.Spans, event.Millis(p.Closed)) {
 			request.Done(Ack{}, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
 			continue
 		}
-		accepted, reshipped, work := len(p.Accepted), len(p.Reshipped), l.ledger.dedupe.Work()
+		accepted, reshipped, work := len(p.Accepted), len(p.Reshipped), l.workDone()
 		judged := l.acceptSpans(p, request, until)
 		stored := weighAll(p.Accepted[accepted:]) + weighAll(p.Reshipped[reshipped:])
 		cost := stored + max(judged-stored, 0)/duplicateDiscount
 		l.throttle.spend(cost)
-		l.waiting.clients.Charge(request.Client, int64(max(cost, (l.ledger.dedupe.Work()-work)/workPerByte)), l.throttle.memory())
+		l.waiting.clients.Charge(request.Client, int64(max(cost, (l.workDone()-work)/workPerByte)), l.throttle.memory())
 	}
 	l.heldBack = !l.waiting.empty()
 }
@@ -155,7 +155,7 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 	return true
 }
 
-// acceptSpans judges a request's spans until the dedupe table's work reaches until, and returns
+// acceptSpans judges a request's spans until workDone reaches until, and returns
 // their weight. If any are left, the request waits for another entry, and is answered after the last.
 func (l *leader) acceptSpans(p *proposal, request *Append, until int) (judged int) {
 	at, tab := request.begun, l.budgets.openTab(request.Client)
@@ -165,7 +165,7 @@ func (l *leader) acceptSpans(p *proposal, request *Append, until int) (judged in
 			at.left[i] = i
 		}
 	}
-	for ; len(at.left) > 0 && l.ledger.dedupe.Work() < until; at.left = at.left[1:] {
+	for ; len(at.left) > 0 && l.workDone() < until; at.left = at.left[1:] {
 		i, known := at.left[0], at.Duplicates
 		if l.acceptSpan(p, &request.Spans[i], &tab, &at.pendingAck); at.Duplicates > known {
 			if at.DuplicatesBySpan == nil {
@@ -224,31 +224,10 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 				"use new seqs, or a new source", s.Source, first, first+uint64(to-from-1))
 		}
 	}
-	if !slices.ContainsFunc(overlaps, l.twinMayLack) {
-		return
-	}
-	// Of the duplicates, ship again those that no other record vouches for.
-	for i, verdict := range dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(overlaps, l.twinMayLack)) {
-		if verdict == dedupe.Duplicate {
-			verdicts[i] = dedupe.New
-		}
-	}
-	for from, to := range dedupe.Runs(verdicts) {
-		if verdicts[from] == dedupe.Duplicate {
-			l.budgets.reship(p, tab, key, new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])))
-		}
+	if slices.ContainsFunc(overlaps, l.twinMayLack) {
+		l.shipAgain(p, tab, s, events, overlaps)
 	}
 }
 
-// twinMayLack reports whether this region accepted a span before its latest override. An earlier override
-// may have gone on from a replica that lacked it, and then the twin has merged past it without it.
-// So the ack of a resend doesn't rest on that record: the events are shipped again, and the twin drops those that it has.
-// So they are while the twin's position is in doubt, since its watermark must cover the ack.
-func (l *leader) twinMayLack(r dedupe.Record) bool {
-	since := event.Millis(l.tip.pairing.GetOverriddenAt())
-	if l.newlyOverridden() {
-		since = l.tip.closed + 1
-	}
-	after, until := l.doubt()
-	return r.Region == l.ledger.region && (r.Stamp < since || after < r.Stamp && r.Stamp < until)
-}
+// workDone rises with all that is looked up or read to judge requests.
+func (l *leader) workDone() int { return l.ledger.dedupe.Work() - l.reconciler.work }

@@ -107,6 +107,8 @@ type tab struct {
 	used, limit usage
 	refused     error // why some events were left out
 	cuts        int   // spans that were made for that
+
+	identitiesFree int64 // for all clients
 }
 
 func (a *accountant) openTab(client admission.Client) tab {
@@ -115,6 +117,7 @@ func (a *accountant) openTab(client admission.Client) tab {
 		held := a.holding(store, client)
 		return store.Allowance(rooms[store], held) - held
 	}
+	t.identitiesFree = rooms[budget.Identities].Free
 	recent, earlier := a.recent.usage[client], a.earlier.usage[client]
 	t.limit.charged = budget.Amounts{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk)}
 	t.limit.events = left(budget.Windows)/a.leaders()/a.maxEventBytes() - recent.events - earlier.events
@@ -150,11 +153,9 @@ func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 	}
 }
 
-// reship adds a span of stored events to an entry, for the twin alone. Its new record keeps it from being sent a third time.
+// reship adds a span of stored events to an entry, for the twin alone.
 func (a *accountant) reship(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
-	if t.allowsSpan() {
-		p.Reshipped = a.record(p.Reshipped, t, key, s, event.Millis(p.Closed))
-	}
+	p.Reshipped = a.record(p.Reshipped, t, key, s, event.Millis(p.Closed))
 }
 
 // record appends a span to an entry's spans, remembers its identities, and charges the tab for both.
@@ -177,6 +178,11 @@ func (t *tab) allowsSpan() bool {
 		return true
 	}
 	return false
+}
+
+// allowsRepeat is allowsSpan for a batch that is logged again. That is owed whatever the client holds, while there is any room at all.
+func (t *tab) allowsRepeat() bool {
+	return t.used.charged[budget.Identities] < t.identitiesFree || t.allowsSpan()
 }
 
 func (a *accountant) closeTab(t *tab, at event.Millis) {

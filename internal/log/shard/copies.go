@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -43,18 +44,19 @@ type ownCopy struct {
 	events []event.Event // once unpacked
 }
 
+// copyOf names the span that a record describes, given another of the same page.
+func copyOf(s *event.Span, r dedupe.Record) copyID {
+	return copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), r.Size(), r.Digest}
+}
+
 // compare raises the verdicts of the twin's events that one of our records covers.
-func (rc *reconciler) compare(s *event.Span, theirs []event.Event, r dedupe.Record, verdicts []dedupe.Verdict) error {
+func (rc *reconciler) compare(s *twinSpan, r dedupe.Record, verdicts []dedupe.Verdict) error {
+	theirs, id := s.events, copyOf(&s.Span, r)
 	from, to := r.Within(s.FirstSeq, len(theirs))
-	id := copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), int(r.Last-r.First) + 1, r.Digest}
 	rc.work -= to - from
 	ours, err := rc.ownEvents(id, r.Region)
 	if errors.Is(err, wal.ErrTrimmed) {
-		// The twin had these events, and lost them with an abandoned replica.
-		// It would have judged the resend by the record alone, so we do.
-		for i, verdict := range dedupe.Sift(s.FirstSeq+uint64(from), theirs[from:to], []dedupe.Record{r}) {
-			verdicts[from+i] = max(verdicts[from+i], verdict)
-		}
+		s.compareWithRecord(r, verdicts)
 		return nil
 	}
 	if err != nil {
@@ -68,6 +70,22 @@ func (rc *reconciler) compare(s *event.Span, theirs []event.Event, r dedupe.Reco
 		}
 	}
 	return nil
+}
+
+// compareWithRecord is for events that the twin had, and lost with an abandoned replica, after we trimmed our copy.
+// A digest doesn't say which events of a batch were changed, and those that were not must count once.
+// So only those count again that are sure to be others, and the clash is reported in any case.
+func (s *twinSpan) compareWithRecord(r dedupe.Record, verdicts []dedupe.Verdict) {
+	from, to := r.Within(s.FirstSeq, s.Count)
+	differs := r.Differs(s.FirstSeq, s.events)
+	for i := from; i < to; i++ {
+		verdict := r.JudgeTime(s.events[i].Time)
+		if differs && r.Size() == 1 {
+			verdict = dedupe.Reused
+		}
+		verdicts[i] = max(verdicts[i], verdict)
+	}
+	s.unclear = s.unclear || differs && !slices.Contains(verdicts[from:to], dedupe.Reused)
 }
 
 // ownEvents reads a span of our log that a region accepted.
@@ -120,7 +138,7 @@ func (rc *reconciler) coming(events int) seqSet {
 		set.add(s)
 		return nil
 	}
-	for _, e := range rc.inbox.queue[1:] {
+	for _, e := range rc.inbox.queue[min(1, len(rc.inbox.queue)):] {
 		if eachSpan(e.Spans, add) != nil || eachSpan(e.Reshipped, add) != nil {
 			break
 		}

@@ -108,10 +108,11 @@ func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, 
 	return after, nil
 }
 
-// logSpanAgain leaves out what the twin is known to have or will be sent anyway, and what is so old that it may have forgotten having it.
+// logSpanAgain leaves out what the twin will be sent anyway, and what is so old that it may have forgotten having it.
+// That the twin took the same identities is no reason to: it has yet to count our copy, which may be another version.
 func (l *leader) logSpanAgain(p *proposal, s *event.Span, oldest event.Millis) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
-	passedOver := func(r dedupe.Record) bool { return r.Region == l.ledger.region && r.Stamp <= l.twinPosition() }
+	passedOver := func(r dedupe.Record) bool { return r.Region != l.ledger.region || r.Stamp <= l.twinPosition() }
 	events, _ := event.DecodeBlock(nil, s.Block)
 	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), passedOver))
 	for i, e := range events {

@@ -9,6 +9,14 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
+// The twin has only the first batch's digest, which doesn't say which event differs.
+func TestAChangedEventCountsThoughTheTwinHasTrimmedItsFirstVersion(t *testing.T) {
+	bug := known.Bug(t, "ROW-8")
+	if counts := newTwins(t, 1, trimsAtOnce).reuseWhatTheWestTrimmed(east, changedSpan(0, 10, 4, otherActor)); counts[99] != (taken{east: 1}) {
+		bug.Errorf("the east acknowledged a changed event, which the west counts as %+v", counts[99])
+	}
+}
+
 // Its events leave the log for the checkpoints, on the same disk, where they take more room than they did.
 func TestAClientIsChargedForItsEventsInTheCheckpoints(t *testing.T) {
 	bug := known.Bug(t, "SEC-5")

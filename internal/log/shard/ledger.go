@@ -119,9 +119,7 @@ func (l *ledger) remember(spans []byte, accepted event.Region, stamp event.Milli
 
 func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp event.Millis) {
 	l.dedupe.Add(key, dedupe.RecordOf(s, accepted, stamp))
-	if accepted == l.region {
-		l.accepted += uint64(s.Count)
-	} else {
+	if accepted != l.region {
 		l.merged += uint64(s.Count)
 	}
 }
@@ -134,6 +132,10 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		l.forgetEvents()
 	}
 	l.pricing = e.Pricing
+	_ = eachSpan(e.Accepted, func(s *event.Span) error {
+		l.accepted += uint64(s.Count)
+		return nil
+	})
 	if e.Seed != nil {
 		l.clashes, l.lastClash = e.Seed.Clashes, e.Seed.LastClash
 	}

@@ -33,6 +33,9 @@ func (rc *reconciler) forget() { rc.own, rc.study = copies{}, nil }
 func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged) {
 	for i := range rc.study.spans {
 		s := &rc.study.spans[i]
+		if s.unclear {
+			p.noteClash(&s.Span, 1, 0, s.Count-1)
+		}
 		if s.repeated == nil {
 			rc.settle(p, merged, s.key, &s.Span, s.events, s.contested)
 			continue
@@ -75,14 +78,18 @@ func (rc *reconciler) settle(p *proposal, merged *shardpb.Merged, key dedupe.Key
 
 // noteClashes reports the events of a span whose identities were acknowledged with other content too.
 func (p *proposal) noteClashes(s *event.Span, verdicts []dedupe.Verdict) {
-	last := -1
+	clashes, last := uint64(0), -1
 	for i, verdict := range verdicts {
 		if verdict == dedupe.Reused {
-			p.Clashes, last = p.Clashes+1, i
+			clashes, last = clashes+1, i
 		}
 	}
-	if last >= 0 {
-		first := slices.Index(verdicts, dedupe.Reused)
-		p.LastClash = fmt.Sprintf("source %q, seq %d to %d", s.Source, s.FirstSeq+uint64(first), s.FirstSeq+uint64(last))
+	if clashes > 0 {
+		p.noteClash(s, clashes, slices.Index(verdicts, dedupe.Reused), last)
 	}
+}
+
+func (p *proposal) noteClash(s *event.Span, events uint64, first, last int) {
+	p.Clashes += events
+	p.LastClash = fmt.Sprintf("source %q, seq %d to %d", s.Source, s.FirstSeq+uint64(first), s.FirstSeq+uint64(last))
 }

@@ -38,6 +38,8 @@ type twinSpan struct {
 	repeated []dedupe.Verdict
 	// The verdicts by what we accepted.
 	contested []dedupe.Verdict
+	// unclear says that some of its events clash, and that nothing shows which.
+	unclear bool
 }
 
 // match is a record of ours that shares seqs with a span of the twin's.
@@ -81,7 +83,7 @@ func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (read
 		if rc.fromTwin(m.Record) {
 			verdicts = m.span.repeated
 		}
-		if err := rc.compare(&m.span.Span, m.span.events, m.Record, verdicts); err != nil {
+		if err := rc.compare(m.span, m.Record, verdicts); err != nil {
 			return false, err
 		}
 	}
@@ -100,6 +102,9 @@ func compareMatches(a, b match) int {
 func (rc *reconciler) fromTwin(r dedupe.Record) bool { return r.Region != rc.ledger.region }
 
 func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
+	if s.reshipped { // the twin accepted it before it knew any
+		known = 0
+	}
 	before := rc.ledger.dedupe.Work()
 	overlaps := rc.ledger.dedupe.Overlaps(s.key, &s.Span)
 	rc.work -= rc.ledger.dedupe.Work() - before
