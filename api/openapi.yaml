@@ -819,6 +819,11 @@ components:
                     description: |-
                         What else its target was worked out from, if its rule has a target or smoothing: the variables
                          that the target reads, own_target unless that failed, and with smoothing neighbours_target.
+                reaffirmed_ms:
+                    type: string
+                    description: |-
+                        Only in the history, and left out of a publication. A takeover has overruled the cell's later
+                         publications, and at this time the owner put on record what it gives in their place.
         NodeStatus:
             type: object
             properties:

@@ -1574,7 +1574,10 @@ type Multiplier struct {
 	Product string `protobuf:"bytes,15,opt,name=product,proto3" json:"product,omitempty"`
 	// What else its target was worked out from, if its rule has a target or smoothing: the variables
 	// that the target reads, own_target unless that failed, and with smoothing neighbours_target.
-	Inputs        map[string]float64 `protobuf:"bytes,16,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Inputs map[string]float64 `protobuf:"bytes,16,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Only in the history, and left out of a publication. A takeover has overruled the cell's later
+	// publications, and at this time the owner put on record what it gives in their place.
+	ReaffirmedMs  *int64 `protobuf:"varint,17,opt,name=reaffirmed_ms,json=reaffirmedMs,proto3,oneof" json:"reaffirmed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1722,13 @@ func (x *Multiplier) GetInputs() map[string]float64 {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *Multiplier) GetReaffirmedMs() int64 {
+	if x != nil && x.ReaffirmedMs != nil {
+		return *x.ReaffirmedMs
+	}
+	return 0
 }
 
 type SendStreamRequest struct {
@@ -2717,7 +2727,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xaa\x04\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xe6\x04\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -2739,10 +2749,12 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x0epolicy_version\x18\r \x01(\x04R\rpolicyVersion\x12\x10\n" +
 	"\x03cap\x18\x0e \x01(\tR\x03cap\x12\x18\n" +
 	"\aproduct\x18\x0f \x01(\tR\aproduct\x12<\n" +
-	"\x06inputs\x18\x10 \x03(\v2$.twinsurge.v1.Multiplier.InputsEntryR\x06inputs\x1a9\n" +
+	"\x06inputs\x18\x10 \x03(\v2$.twinsurge.v1.Multiplier.InputsEntryR\x06inputs\x12(\n" +
+	"\rreaffirmed_ms\x18\x11 \x01(\x03H\x00R\freaffirmedMs\x88\x01\x01\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +
+	"\x0e_reaffirmed_ms\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -2944,6 +2956,7 @@ func file_twinsurge_v1_surge_proto_init() {
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[12].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[21].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),

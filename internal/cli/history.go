@@ -91,6 +91,9 @@ func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
 	t := newTable(cmd.OutOrStdout(), "PUBLISHED", "MULTIPLIER", "DEMAND", "SUPPLY", "POLICY", "CAP", "OWNER", "VERSION", "INPUTS")
 	for _, m := range list.Publications {
 		published := either(m.PublishedMs == 0, "never", time.UnixMilli(m.PublishedMs).Format("2006-01-02T15:04:05.000Z07:00"))
+		if m.ReaffirmedMs != nil {
+			published += ", in force after a takeover"
+		}
 		t.row(published, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version,
 			describeInputs(m.Inputs))
 	}

@@ -286,5 +286,9 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 
 // recorded returns a publication as it was when it was made, and so the same from either region.
 func (g *Gateway) recorded(r *history.Record) *apiv1.Multiplier {
-	return g.message(&quote{Publication: r.Publication, region: r.Region, node: r.Node}, r.Since())
+	m := g.message(&quote{Publication: r.Publication, region: r.Region, node: r.Node}, r.Since())
+	if r.Reaffirmed {
+		m.ReaffirmedMs = new(int64(r.Commit))
+	}
+	return m
 }

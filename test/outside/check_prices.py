@@ -105,8 +105,8 @@ def check_history(record, tally, name):
     for row in record.answered["history"]:
         if row["cell"] == name:
             listed = [price_of(row, m) for m in row["body"]["publications"]]
-            inside = all(row["from_ms"] <= p.published <= row["to_ms"] for p in listed)
-            tally.check("history_order", inside and all(a.published <= b.published for a, b in zip(listed, listed[1:])), row["t1"], name, row["node"], [p.published for p in listed])
+            times = [int(m.get("reaffirmed_ms", 0)) or int(m["published_ms"]) for m in row["body"]["publications"]]
+            tally.check("history_order", all(row["from_ms"] <= t <= row["to_ms"] for t in times) and times == sorted(times), row["t1"], name, row["node"], times)
             if not row["body"]["partial"]:
                 have = set(map(identity, listed))
                 missing = [p for p in kept if row["from_ms"] <= p.published <= row["to_ms"] and p.t1 < row["t0"] and identity(p) not in have]

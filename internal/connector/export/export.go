@@ -43,11 +43,12 @@ type row struct {
 	PolicyVersion uint64             `parquet:"policy_version,dict"`
 	Cap           string             `parquet:"cap,optional,dict"`
 	Inputs        map[string]float64 `parquet:"inputs"`
+	ReaffirmedMs  int64              `parquet:"reaffirmed_ms,optional"`
 }
 
 func rowOf(m *apiv1.Multiplier) row {
 	return row{m.Cell, m.Product, m.PublishedMs, m.Multiplier, m.Previous, m.Demand, m.Supply, m.Epoch, m.Version,
-		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap, m.Inputs}
+		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap, m.Inputs, m.GetReaffirmedMs()}
 }
 
 // Export is the publications from one time to another, both included.
@@ -114,7 +115,7 @@ func (e *Export) copyRange(ctx context.Context, r uint32) error {
 func (e *Export) add(page *apiv1.ScanHistoryResponse, done, complete bool) error {
 	rows := make([]row, 0, len(page.Records))
 	for _, r := range page.Records {
-		if !r.Restated { // the publication itself is there too
+		if !r.Restated || r.Multiplier.ReaffirmedMs != nil { // else the publication itself is there too, and nothing has overruled it
 			rows = append(rows, rowOf(r.Multiplier))
 		}
 	}

@@ -134,37 +134,6 @@ func TestACapThatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 	})
 }
 
-// The surge's publications don't cross the link before the takeover, and its riders have left the windows by the heal.
-func TestTheHistoryEndsASurgeThatATakeoverEnded(t *testing.T) {
-	showBug(t, "PRICE-4", "the last publication", calmRegions(3, 1), func(r *run, _, _ *region) {
-		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
-		home := r.regions[r.shape.cluster.Home(quiet.Zone())]
-		_, release := home.holdStill()
-		defer release()
-		heal := cutRegions(home, 0)
-		r.crowdAt(home, quiet, event.RideRequest, r.Now()-895_000)
-		r.pass(2 * time.Second)
-		for _, n := range home.nodes {
-			n.Kill()
-		}
-		home.twin().insist(takeOverOrder, func() {})
-		r.pass(10 * time.Second)
-		heal()
-		for _, n := range home.nodes {
-			n.start()
-		}
-		r.pass(30 * time.Second)
-		price := home.twin().awaitPrice(quiet)
-		for _, n := range r.nodes() {
-			if v, _, err := n.Prices.PriceHistory(0); err == nil {
-				if listed, _ := v.Between(quiet, 1, r.Now(), 1000); len(listed) > 0 && listed[len(listed)-1].Value != price.Value {
-					r.fail(fmt.Errorf("the last publication at %s is %v, and the price is %v", n.Name, listed[len(listed)-1].Value, price.Value))
-				}
-			}
-		}
-	})
-}
-
 // The other eight paths between the regions work.
 func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
 	showBug(t, "PROM-4", "the watermark is", calmRegions(3, 1), func(r *run, east, west *region) {

@@ -2,6 +2,7 @@
 package board
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -33,6 +34,8 @@ type Board struct {
 	claims int
 	last   [2]last // by region
 	floor  uint64  // above the version of every quote that was forgotten
+
+	overruled map[event.Cell]numbers // see Contradicted
 
 	edition int
 }
@@ -105,6 +108,7 @@ func (b *Board) Apply(s *Step) {
 		b.edition++
 	}
 	if s.Claims() {
+		defer b.overruleAll(b.yielding(s))
 		b.forget(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
 		b.zones, b.claims = b.zones.Merge(s.Claim), b.claims+1
 	}
@@ -119,7 +123,15 @@ func (b *Board) Apply(s *Step) {
 			}
 			if q.ZoneTerm >= term {
 				b.put(q)
+				b.settle(q)
+			} else {
+				b.overrule(q.numbers)
 			}
+		}
+	}
+	for i := range s.Reaffirmed {
+		if q := &s.Reaffirmed[i]; q.ZoneTerm >= b.ZoneTerm(q.Cell.Zone()) {
+			delete(b.overruled, q.Cell)
 		}
 	}
 }
@@ -145,6 +157,7 @@ func (b *Board) put(q *Dated) {
 // of every cell without one. No step that was made from this Board may still be on its way into the
 // log, or it would bring a cell's version down again.
 func (b *Board) Forget(before event.Millis) {
+	maps.DeleteFunc(b.overruled, func(_ event.Cell, q numbers) bool { return q.Published < before })
 	b.forget(func(e *entry) bool {
 		rested := e.Value == rule.Par && e.Published < before
 		if rested {

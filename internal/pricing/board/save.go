@@ -24,7 +24,7 @@ func (b *Board) Edition() int { return b.edition }
 func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []byte) {
 	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
 	bases := slices.Clone(b.bases)
-	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, Rings: b.Rings.encode()}
+	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, Rings: b.Rings.encode(), Overruled: packList(b.listOverruled())}
 	for r, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, KeptMs: convert[int64](b.Kept[r])})
 	}
@@ -50,7 +50,8 @@ func (b *Board) Restore(saved []byte) error {
 	for r, l := range pb.Last {
 		b.last[r], b.Kept[r] = last{event.Millis(l.CommitMs), l.Term}, convert[event.Millis](l.KeptMs)
 	}
-	return errors.Join(b.Rings.restore(pb.Rings), unpack(pb.Quotes, b.put))
+	clear(b.overruled)
+	return errors.Join(b.Rings.restore(pb.Rings), unpack(pb.Quotes, b.put), unpack(pb.Overruled, func(q *Dated) { b.noteOverruled(q.numbers) }))
 }
 
 func convert[To, From ~int64](times []From) (out []To) {

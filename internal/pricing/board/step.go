@@ -35,6 +35,8 @@ type Step struct {
 	// Carried takes the place of Restated for a zone that is leaving, or that Claim covers only as one of a
 	// home's though it is the twin's. Watermark says nothing of those, so they are never given out.
 	Carried []Dated
+	// Reaffirmed has the quotes in force of cells that were Contradicted. They change no price, and are for the history alone.
+	Reaffirmed []Dated
 }
 
 // Dated is a quote with the term that its zone had, and its receipt.
@@ -59,7 +61,7 @@ func (s *Step) Publication(q *Dated) Publication {
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
 func (s *Step) Body() []byte {
 	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
-		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried)}
+		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried), Reaffirmed: packList(s.Reaffirmed)}
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
 	}
@@ -91,5 +93,6 @@ func (s *Step) Parse(in *leasepb.Step) error {
 	return errors.Join(
 		unpack(pb.Published, func(q *Dated) { s.Published = append(s.Published, *q) }),
 		unpack(pb.Restated, func(q *Dated) { s.Restated = append(s.Restated, *q) }),
-		unpack(pb.Carried, func(q *Dated) { s.Carried = append(s.Carried, *q) }))
+		unpack(pb.Carried, func(q *Dated) { s.Carried = append(s.Carried, *q) }),
+		unpack(pb.Reaffirmed, func(q *Dated) { s.Reaffirmed = append(s.Reaffirmed, *q) }))
 }

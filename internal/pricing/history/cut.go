@@ -149,6 +149,9 @@ func (c *Cut) fold(to int) error {
 	for i := range to {
 		base.join(c.segments[i].extent)
 		if err := c.segments[i].each(c.disk, anyCell, func(r *Record) {
+			if r.Reaffirmed {
+				return
+			}
 			highest := made
 			if r.Restated {
 				highest = restated

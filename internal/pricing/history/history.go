@@ -30,13 +30,15 @@ type Record struct {
 	Commit event.Millis // in Region's log
 	// Restated marks an earlier publication that a zone's new owner took up under its own epoch.
 	Restated bool
+	// Reaffirmed marks a restated one, or the lack of any, that follows publications which a takeover overruled.
+	Reaffirmed bool
 }
 
 // A claim is kept as Records too, one for each entry of its zone.Table, under a name that no cell has.
 // It ends a publication that it doesn't restate, as when a takeover missed a cell's first.
 func claimOn(zone event.Cell) event.Cell { return zone + 2 }
 
-func (r *Record) isClaim() bool { return r.Restated && r.Version == 0 }
+func (r *Record) isClaim() bool { return r.Restated && !r.Reaffirmed && r.Version == 0 }
 
 // Since returns when it came into force.
 func (r *Record) Since() event.Millis {
@@ -131,7 +133,7 @@ func Load(pieces []window.Piece, disk window.Disk, keep event.Millis, share *Sha
 
 // Add takes a step that is new to the range, in both its forms. It keeps raw.
 func (h *History) Add(raw *leasepb.Step, step *board.Step) {
-	if len(step.Published)+len(step.Restated) == 0 && !step.Claims() {
+	if len(step.Published)+len(step.Restated)+len(step.Reaffirmed) == 0 && !step.Claims() {
 		return
 	}
 	e := extent{from: step.Commit, to: step.Commit}

@@ -75,7 +75,7 @@ func (g *rig) add(raw *leasepb.Step) {
 	g.must(step.Parse(raw))
 	g.Add(raw, &step)
 	for i := range step.Published {
-		g.all = append(g.all, Record{step.Publication(&step.Published[i]), step.Region, step.Node, step.Commit, false})
+		g.all = append(g.all, Record{step.Publication(&step.Published[i]), step.Region, step.Node, step.Commit, false, false})
 	}
 }
 

@@ -33,7 +33,7 @@ type origin struct {
 	commit, watermark, published event.Millis
 	node                         uint32
 	region                       event.Region
-	restated                     bool
+	restated, reaffirmed         bool
 	receipts                     bool // each row ends with one
 }
 
@@ -76,7 +76,7 @@ func newWriter() *writer {
 
 func (w *writer) placeOf(r *Record) int64 {
 	o := origin{Basis: r.Basis, epoch: r.Epoch, commit: r.Commit, watermark: r.Watermark, node: w.last.node, region: r.Region, restated: r.Restated,
-		receipts: r.Receipt != ""}
+		reaffirmed: r.Reaffirmed, receipts: r.Receipt != ""}
 	if len(w.nodes) == 0 || w.nodes[o.node] != r.Node {
 		if !slices.Contains(w.nodes, r.Node) {
 			w.nodes = append(w.nodes, r.Node)
@@ -174,6 +174,11 @@ func (w *writer) finish() []byte {
 		differing, size = differing|uint64(w.cells[i].cell^w.cells[0].cell), size+len(w.cells[i].rows)+8
 	}
 	index := &historypb.Index{Origins: packOrigins(w.origins), Nodes: w.nodes, Shift: uint32(bits.TrailingZeros64(differing)) % 64}
+	for place, o := range w.origins {
+		if o.reaffirmed {
+			index.Reaffirmed = append(index.Reaffirmed, uint32(place))
+		}
+	}
 	blocks, start := make([]byte, 0, size), 0
 	slices.Sort(order)
 	for i, cell := range order {
@@ -227,6 +232,7 @@ func unpackOrigins(index *historypb.Index) (origins []origin, _ error) {
 		if int(o.node) >= len(index.Nodes) {
 			return nil, errMalformed
 		}
+		_, o.reaffirmed = slices.BinarySearch(index.Reaffirmed, uint32(len(origins)))
 		origins = append(origins, o)
 	}
 	return origins, in.err
@@ -264,10 +270,10 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 		}
 		r.Region, r.Node, r.Commit = step.Region, step.Node, step.Commit
 		eachClaimed(&step, only, fn)
-		for i, list := range [...][]board.Dated{step.Restated, step.Published} {
+		for i, list := range [...][]board.Dated{step.Restated, step.Published, step.Reaffirmed} {
 			for j := range list {
 				if q := &list[j]; only == anyCell || q.Cell == only {
-					r.Publication, r.Restated = step.Publication(q), i == 0
+					r.Publication, r.Restated, r.Reaffirmed = step.Publication(q), i != 1, i == 2
 					fn(&r)
 				}
 			}
@@ -351,7 +357,7 @@ func eachRow(rows []byte, origins []origin, nodes []string, r *Record, fn func(*
 		}
 		o := &origins[place]
 		r.Basis, r.Epoch, r.Watermark, r.Published = o.Basis, o.epoch, o.watermark, o.published
-		r.Region, r.Node, r.Commit, r.Restated = o.region, nodes[o.node], o.commit, o.restated
+		r.Region, r.Node, r.Commit, r.Restated, r.Reaffirmed = o.region, nodes[o.node], o.commit, o.restated, o.reaffirmed
 		r.Previous, r.Value, r.Version = r.Value, rule.Tenths(in.unsigned()), r.Version+1
 		r.Demand, r.Supply = r.Demand+uint64(in.signed()), r.Supply+uint64(in.signed())
 		if head&flagBreak != 0 {

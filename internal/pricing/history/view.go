@@ -69,14 +69,14 @@ func (v View) parts(after Cursor) (parts []part) {
 	return append(parts, part{recent, func(only event.Cell, fn func(*Record)) error { return eachInSteps(steps, only, fn) }})
 }
 
-// Between returns a cell's publications from one time to another, both included, the oldest first.
+// Between returns a cell's publications from one time to another, both included, the oldest first. Reaffirmed ones are among them.
 func (v View) Between(cell event.Cell, from, to event.Millis, limit int) (found []Record, _ error) {
 	for _, p := range v.parts(Cursor{}) {
 		if p.to < from || p.from > to {
 			continue
 		}
 		if err := p.each(cell, func(r *Record) {
-			if !r.Restated && from <= r.Published && r.Published <= to && len(found) <= limit {
+			if (!r.Restated || r.Reaffirmed) && from <= r.Since() && r.Since() <= to && len(found) <= limit {
 				found = append(found, *r)
 			}
 		}); err != nil {
@@ -87,9 +87,20 @@ func (v View) Between(cell event.Cell, from, to event.Millis, limit int) (found 
 		return nil, ErrTooMany
 	}
 	slices.SortFunc(found, func(a, b Record) int {
-		return cmp.Or(cmp.Compare(a.Published, b.Published), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
+		return cmp.Or(cmp.Compare(a.Since(), b.Since()), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
 	})
-	return found, nil
+	return withoutNeedless(found), nil
+}
+
+// withoutNeedless drops a reaffirmed record that comes after the publication which followed it, as that is dated before its commit.
+func withoutNeedless(sorted []Record) []Record {
+	var highest Record
+	return slices.DeleteFunc(sorted, func(r Record) bool {
+		if r.outranks(&highest) {
+			highest = r
+		}
+		return r.Reaffirmed && highest.Epoch.ZoneTerm() == r.Epoch.ZoneTerm() && highest.outranks(&r)
+	})
 }
 
 // At returns the publication that was in force for a cell at a time from Start on, if it had one. A restated one is given
@@ -98,6 +109,9 @@ func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, e
 	var made, restated Record    // the highest of each kind, since the regions add them in different orders
 	var known, claimed zone.Term // the highest under which the cell has a record, and its zone a claim
 	err := v.eachUpTo(t, cell, func(r *Record) {
+		if r.Reaffirmed { // the claim before it has said as much
+			return
+		}
 		highest := &made
 		if r.Restated {
 			highest = &restated

@@ -55,9 +55,11 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
+	} else if p.view.Allows(3) {
+		p.reaffirm(s, r, tenure)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
-	if len(s.Published)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
+	if len(s.Published)+len(s.Reaffirmed)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
 		r.checked, r.checkedAt = lookAt(books, locked.Watermark()), s.Watermark
 		return
 	}
@@ -281,4 +283,15 @@ func (p *Publisher) restate(s *board.Step, r *priced, owned func(zone event.Cell
 	}
 	slices.SortFunc(s.Restated, byCell)
 	slices.SortFunc(s.Carried, byCell)
+}
+
+// reaffirm puts on record the prices of the cells whose history would otherwise end on a publication that was overruled.
+func (p *Publisher) reaffirm(s *board.Step, r *priced, tenure lease.Tenure) {
+	for _, cell := range r.Contradicted() {
+		zoneTerm, owned := p.owns(cell.Zone(), tenure)
+		q := board.Dated{Quote: r.Quote(cell), ZoneTerm: zoneTerm, Receipt: r.Receipt(cell)}
+		if _, moved := slices.BinarySearchFunc(s.Published, q, byCell); owned && !moved && r.ZoneTerm(cell.Zone()) == zoneTerm {
+			s.Reaffirmed = append(s.Reaffirmed, q)
+		}
+	}
 }

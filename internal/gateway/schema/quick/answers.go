@@ -54,7 +54,11 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	b = strconv.AppendUint(append(b, `,"policy_version":"`...), m.PolicyVersion, 10)
 	b = append(append(b, `","cap":"`...), m.Cap...)
 	b = append(append(b, `","product":"`...), m.Product...)
-	return append(appendInputsJSON(append(b, `","inputs":`...), m.Inputs), '}')
+	b = appendInputsJSON(append(b, `","inputs":`...), m.Inputs)
+	if m.ReaffirmedMs != nil {
+		b = append(strconv.AppendInt(append(b, `,"reaffirmed_ms":"`...), *m.ReaffirmedMs, 10), '"')
+	}
+	return append(b, '}')
 }
 
 // appendInputsJSON takes names that need no escapes, and finite numbers.

@@ -41,8 +41,10 @@ type Step struct {
 	// the latest policy, and the watermark of the quotes that name it.
 	PolicyVersion     uint64 `protobuf:"varint,8,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	PolicyWatermarkMs int64  `protobuf:"varint,9,opt,name=policy_watermark_ms,json=policyWatermarkMs,proto3" json:"policy_watermark_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 3: see board.Step.Reaffirmed.
+	Reaffirmed    []*Quotes `protobuf:"bytes,10,rep,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -136,6 +138,13 @@ func (x *Step) GetPolicyWatermarkMs() int64 {
 		return x.PolicyWatermarkMs
 	}
 	return 0
+}
+
+func (x *Step) GetReaffirmed() []*Quotes {
+	if x != nil {
+		return x.Reaffirmed
+	}
+	return nil
 }
 
 // Quotes that have these fields in common.
@@ -247,10 +256,12 @@ type Board struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Zones *leasepb.Zones         `protobuf:"bytes,1,opt,name=zones,proto3" json:"zones,omitempty"`
 	// Each region's last step, east first.
-	Last          []*Board_Last `protobuf:"bytes,2,rep,name=last,proto3" json:"last,omitempty"`
-	VersionFloor  uint64        `protobuf:"varint,4,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
-	Quotes        []*Quotes     `protobuf:"bytes,5,rep,name=quotes,proto3" json:"quotes,omitempty"`
-	Rings         *Rings        `protobuf:"bytes,6,opt,name=rings,proto3" json:"rings,omitempty"`
+	Last         []*Board_Last `protobuf:"bytes,2,rep,name=last,proto3" json:"last,omitempty"`
+	VersionFloor uint64        `protobuf:"varint,4,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
+	Quotes       []*Quotes     `protobuf:"bytes,5,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	Rings        *Rings        `protobuf:"bytes,6,opt,name=rings,proto3" json:"rings,omitempty"`
+	// See board.Board.Contradicted.
+	Overruled     []*Quotes `protobuf:"bytes,7,rep,name=overruled,proto3" json:"overruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +327,13 @@ func (x *Board) GetQuotes() []*Quotes {
 func (x *Board) GetRings() *Rings {
 	if x != nil {
 		return x.Rings
+	}
+	return nil
+}
+
+func (x *Board) GetOverruled() []*Quotes {
+	if x != nil {
+		return x.Overruled
 	}
 	return nil
 }
@@ -447,7 +465,7 @@ var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xf9\x02\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xb2\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
@@ -457,7 +475,11 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x121\n" +
 	"\acarried\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\acarried\x12%\n" +
 	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12.\n" +
-	"\x13policy_watermark_ms\x18\t \x01(\x03R\x11policyWatermarkMs\"\xf1\x01\n" +
+	"\x13policy_watermark_ms\x18\t \x01(\x03R\x11policyWatermarkMs\x127\n" +
+	"\n" +
+	"reaffirmed\x18\n" +
+	" \x03(\v2\x17.twinsurge.board.QuotesR\n" +
+	"reaffirmed\"\xf1\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
@@ -467,13 +489,14 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
-	"\breceipts\x18\b \x01(\bR\breceipts\"\xbc\x02\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\"\xf3\x02\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
 	"\rversion_floor\x18\x04 \x01(\x04R\fversionFloor\x12/\n" +
 	"\x06quotes\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\x06quotes\x12,\n" +
-	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x1aP\n" +
+	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x125\n" +
+	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x1aP\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -505,19 +528,21 @@ var file_twinsurge_board_board_proto_goTypes = []any{
 	(*leasepb.Zones)(nil), // 5: twinsurge.lease.Zones
 }
 var file_twinsurge_board_board_proto_depIdxs = []int32{
-	1, // 0: twinsurge.board.Step.published:type_name -> twinsurge.board.Quotes
-	5, // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
-	1, // 2: twinsurge.board.Step.restated:type_name -> twinsurge.board.Quotes
-	1, // 3: twinsurge.board.Step.carried:type_name -> twinsurge.board.Quotes
-	5, // 4: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
-	4, // 5: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
-	1, // 6: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
-	3, // 7: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: twinsurge.board.Step.published:type_name -> twinsurge.board.Quotes
+	5,  // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
+	1,  // 2: twinsurge.board.Step.restated:type_name -> twinsurge.board.Quotes
+	1,  // 3: twinsurge.board.Step.carried:type_name -> twinsurge.board.Quotes
+	1,  // 4: twinsurge.board.Step.reaffirmed:type_name -> twinsurge.board.Quotes
+	5,  // 5: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
+	4,  // 6: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
+	1,  // 7: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
+	3,  // 8: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
+	1,  // 9: twinsurge.board.Board.overruled:type_name -> twinsurge.board.Quotes
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_board_board_proto_init() }

@@ -77,7 +77,9 @@ type Index struct {
 	FirstCells []uint64 `protobuf:"fixed64,3,rep,packed,name=first_cells,json=firstCells,proto3" json:"first_cells,omitempty"`
 	Ends       []uint32 `protobuf:"varint,4,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	// How many low bits all the cells share.
-	Shift         uint32 `protobuf:"varint,5,opt,name=shift,proto3" json:"shift,omitempty"`
+	Shift uint32 `protobuf:"varint,5,opt,name=shift,proto3" json:"shift,omitempty"`
+	// The places of the origins whose records are reaffirmed. From cluster version 3.
+	Reaffirmed    []uint32 `protobuf:"varint,6,rep,packed,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,20 +149,30 @@ func (x *Index) GetShift() uint32 {
 	return 0
 }
 
+func (x *Index) GetReaffirmed() []uint32 {
+	if x != nil {
+		return x.Reaffirmed
+	}
+	return nil
+}
+
 var File_twinsurge_history_history_proto protoreflect.FileDescriptor
 
 const file_twinsurge_history_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1ftwinsurge/history/history.proto\x12\x11twinsurge.history\x1a\x1btwinsurge/lease/lease.proto\"4\n" +
 	"\x05Steps\x12+\n" +
-	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x82\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa2\x01\n" +
 	"\x05Index\x12\x18\n" +
 	"\aorigins\x18\x01 \x01(\fR\aorigins\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1f\n" +
 	"\vfirst_cells\x18\x03 \x03(\x06R\n" +
 	"firstCells\x12\x12\n" +
 	"\x04ends\x18\x04 \x03(\rR\x04ends\x12\x14\n" +
-	"\x05shift\x18\x05 \x01(\rR\x05shiftBCZAgithub.com/twinsurge/twinsurge/internal/pricing/history/historypbb\x06proto3"
+	"\x05shift\x18\x05 \x01(\rR\x05shift\x12\x1e\n" +
+	"\n" +
+	"reaffirmed\x18\x06 \x03(\rR\n" +
+	"reaffirmedBCZAgithub.com/twinsurge/twinsurge/internal/pricing/history/historypbb\x06proto3"
 
 var (
 	file_twinsurge_history_history_proto_rawDescOnce sync.Once
