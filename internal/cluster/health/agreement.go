@@ -130,7 +130,7 @@ func (a *assessment) checkAgreement() {
 		if theirs > ours {
 			lost = lost.Twin()
 		}
-		advice := adviseRebuild(lost)
+		advice := a.adviseRebuild(lost)
 		if max(ours, theirs) == forgetful {
 			advice = fmt.Sprintf("%[1]s can't price its zones rightly, so give them to %[2]s with `twinsurge zone move %[1]s --to %[2]s`, "+
 				"and any that it was given with `twinsurge zone move %[2]s --to %[2]s`; then %[3]s", lost, lost.Twin(), advice)
@@ -151,7 +151,7 @@ func (a *assessment) checkPrices() {
 	for _, r := range []event.Region{a.Region, a.Region.Twin()} {
 		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return slices.Contains(s.LackingPrices, r.String()) }); shards != nil {
 			a.status.NeedsRebuild = a.status.NeedsRebuild || r == a.Region
-			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds, or has some that its log lost; their counts agree", named, r, r.Twin()), adviseRebuild(r))
+			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds, or has some that its log lost; their counts agree", named, r, r.Twin()), a.adviseRebuild(r))
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (a *assessment) checkStrayed(ours suspicion) {
 	}
 	advice := "that ends once the regions are found equal, which takes ten seconds in which no sender gives events to both"
 	if overdue && ours != blameless && !a.lacksPrices(a.Region.Twin()) {
-		a.status.NeedsRebuild, advice = true, advice+"; or "+adviseRebuild(a.Region)
+		a.status.NeedsRebuild, advice = true, advice+"; or "+a.adviseRebuild(a.Region)
 	}
 	a.add(degraded, counted("range", slices.Compact(strayed))+": a copy had read entries that a log has lost, and refuses its counts", advice)
 }
@@ -185,6 +185,10 @@ func (a *assessment) lacksPrices(r event.Region) bool {
 	return slices.ContainsFunc(a.status.Shards, func(s *apiv1.ShardStatus) bool { return slices.Contains(s.LackingPrices, r.String()) })
 }
 
-func adviseRebuild(r event.Region) string {
-	return fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
+func (a *assessment) adviseRebuild(r event.Region) string {
+	advice := fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
+	if a.lacksPrices(r.Twin()) {
+		advice += fmt.Sprintf(". THAT DROPS the prices which %s has lost and only %s holds, so first save any that you need with `twinsurge history` at a node of %[2]s", r.Twin(), r)
+	}
+	return advice
 }

@@ -160,6 +160,8 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{differs: true, needsRebuild: true, says: "nothing shows which"},
 		{ours: 5, compared: 6, lackingPrices: east, needsRebuild: true, says: "region rebuild east"},
 		{theirs: 5, compared: 6, lackingPrices: west, says: "region rebuild west"},
+		{ours: 5, theirs: 4, compared: 6, lackingPrices: both, needsRebuild: true, says: "DROPS the prices which west has lost and only east holds"},
+		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "DROPS the prices which east has lost and only west holds"},
 		{ours: 4, theirs: 6, compared: 5, lackingPrices: east, says: "not been compared"},
 		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "region rebuild west"},
 		{ours: 5, theirs: 4, differs: true, lackingPrices: east, origins: west, says: "region rebuild west"},
