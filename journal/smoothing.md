@@ -86,7 +86,7 @@ A range now takes it back as soon as smoothing is off, so such a node waits as o
 `TestASteadySurgeIsSmoothedRightlyThroughALongStorm` keeps every own target constant, so that any other mean is wrong. It caught the lapse by the clock in 6 seeds of 12, and found no wrong mean in 24 with both fixes. It did not find the sleeper, which has a script.
 Its seed 10 fails with `price reset`, before that fix and after. Both regions there take over by mistake in a cut, and the west lacks a publication that never crossed the link, which the contract allows. The checker's excuse ends 4 s after the order, while the living east goes on answering. The checker has not been changed.
 
-What is left: while no policy smooths, nothing lapses. So if an override loses a withdrawal, that target stands for the first three rounds of the next smoothing policy.
+Lapsing alone left a target whose withdrawal an override had lost standing for three rounds. [Row 12](bugs/ROW-12-override-loses-a-withdrawal.md) has how that was ended, by having each range retract everything after an override, with one search for many ranges.
 
 ## What it costs
 

@@ -35,6 +35,14 @@ func Neighbours(c event.Cell) func(yield func(event.Cell, Side) bool) {
 	}
 }
 
+// Around returns c's neighbours by Side, with c itself at the Centre. A pentagon has zero at one.
+func Around(c event.Cell) (cells [1 + Sides]event.Cell) {
+	ring, _ := ringOf(c)
+	cells[Centre] = c
+	copy(cells[1:], ring[:])
+	return cells
+}
+
 // Count returns how many neighbours c has: five for the twelve pentagons, and else six.
 func Count(c event.Cell) int {
 	if c.InPentagon() && c.Parent(0).Parent(c.Resolution()) == c.For(0) {

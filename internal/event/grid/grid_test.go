@@ -27,7 +27,7 @@ func TestNeighboursAreTheLibrarysAndEachHasASideOfItsOwn(t *testing.T) {
 		got, sides := []h3.Cell{cell}, map[Side]bool{}
 		for n := range Neighbours(c) {
 			got = append(got, h3.Cell(n.For(0)))
-			if side := maps.Collect(Neighbours(n))[c]; n.Product() == product && side >= 1 && side <= Sides {
+			if side := maps.Collect(Neighbours(n))[c]; n.Product() == product && side >= 1 && side <= Sides && Around(c)[side] == n {
 				sides[side] = true
 			}
 		}

@@ -651,3 +651,59 @@ func TestSmoothingMakesNoPricePartialInARemoval(t *testing.T) {
 		}
 	}
 }
+
+// The surging cell's replicas run on, and have seen it withdrawn. Those of its neighbour were down, and the log then lost that.
+func TestAWithdrawalThatAnOverrideLostIsMadeAgain(t *testing.T) {
+	for name, meanwhile := range map[string]float64{"while smoothing is off": 0, "while it stays on": 0.5} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 1, func(s *shape) { calmRegions(7, 32)(s); quietly(s) }, func(r *run, east, _ *region) {
+				cells, release := east.holdStill()
+				defer release()
+				surging, silent := east.neighboursApart(cells)
+				east.smooth()
+				r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
+				r.pass(15 * time.Second)
+				east.expectPrice(silent, 13)
+
+				// The policy reaches every log, but no step is made by it until the neighbour's replicas are down.
+				for _, name := range east.replicasOf(surging) {
+					east.find(name).Stall(actor.Prices, 4*time.Second)
+				}
+				east.acknowledge(policyOrder(2, &apiv1.Rule{Smoothing: &meanwhile, Target: new("1.0")}))
+				r.pass(time.Second)
+				for _, name := range east.replicasOf(silent) {
+					east.find(name).Kill()
+				}
+				east.spared = true // a rebuild would empty every ring
+				defer func() { east.spared = false }()
+				heal := cutRegions(east, 0) // so that the twin has nothing that the log loses
+				r.pass(time.Second)
+				east.abandonBehind(140 * time.Second)
+				heal()
+				for _, name := range east.replicasOf(silent) {
+					east.find(name).start()
+				}
+				r.pass(10 * time.Second)
+				east.acknowledge(policyOrder(3, &apiv1.Rule{Smoothing: new(0.5), Target: new("1.0")}))
+				r.pass(5 * time.Second)
+				east.expectPrice(silent, 10)
+			})
+		})
+	}
+}
+
+func (g *region) replicasOf(cell event.Cell) []string { return g.plan.Ranges[g.rangeOf(cell)].Replicas }
+
+// neighboursApart returns two cells side by side, whose ranges share no node with each other or with the log.
+func (g *region) neighboursApart(cells []event.Cell) (a, b event.Cell) {
+	for _, a := range cells {
+		for _, b := range around(a, 1) {
+			nodes := slices.Concat(g.replicasOf(a), g.replicasOf(b), g.plan.LogNodes(0))
+			if slices.Sort(nodes); len(slices.Compact(nodes)) == 7 && slices.Contains(cells, b) {
+				return a, b
+			}
+		}
+	}
+	g.run.fail(fmt.Errorf("this plan doesn't suit the test: %v", g.plan.Ranges))
+	panic(errFailed)
+}

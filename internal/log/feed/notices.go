@@ -18,18 +18,29 @@ type Notice struct {
 
 const noticeBytes = 11
 
-// everySide marks a Notice that is for every range. Its Cell is then a policy's version, and its Word a range.
-const everySide = grid.Sides + 1
+// These sides mark a Notice that is for every range. Its Word is then the range that it comes from.
+const (
+	completeSide = grid.Sides + 1 + iota // its Cell is a policy's version
+	retractSide
+)
 
 // Complete is the Notice by which a range tells all others that it has said everything that a policy calls for.
 // With the policy zero, it takes that back.
 func Complete(r event.Range, policy uint64) Notice {
-	return Notice{event.Cell(policy), everySide, uint16(r)}
+	return Notice{event.Cell(policy), completeSide, uint16(r)}
 }
 
 // Completes returns the arguments of Complete, if that made n.
 func (n Notice) Completes() (r event.Range, policy uint64, ok bool) {
-	return event.Range(n.Word), uint64(n.Cell), n.Side == everySide
+	return event.Range(n.Word), uint64(n.Cell), n.Side == completeSide
+}
+
+// Retract is the Notice by which a range takes back every word about its cells. It needs cluster version 3.
+func Retract(r event.Range) Notice { return Notice{Side: retractSide, Word: uint16(r)} }
+
+// Retracts returns the argument of Retract, if that made n.
+func (n Notice) Retracts() (r event.Range, ok bool) {
+	return event.Range(n.Word), n.Side == retractSide
 }
 
 // Append packs n.
@@ -79,7 +90,7 @@ func (s *Server) address(entry *split, only []bool) {
 			continue
 		}
 		for n := range Notices(step.Notices).All {
-			if n.Side == everySide {
+			if n.Side > grid.Sides {
 				for r := range event.Range(s.cluster.Ranges) {
 					give(r, n)
 				}

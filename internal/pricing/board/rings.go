@@ -14,8 +14,9 @@ import (
 // Rings holds the own targets that one region's log has announced for a range's cells and for their neighbours.
 // Only a cell that is off par, or beside one that is, takes any memory beyond the next Age.
 //
-// A target is announced when it changes, and again whenever its range says that it is Complete. One that is
-// left out three times lapses, so whatever an operator's override has lost is put right in time. Silence lapses nothing.
+// A target is announced when it changes, and again whenever its range says that it is Complete. An operator's override may lose
+// announcements, so a range then retracts all of its own and makes them anew. Before cluster version 3 it can't, and there is only
+// the slower way: a target that is left out three times lapses. Silence lapses nothing.
 type Rings struct {
 	region event.Region
 	table[ringEntry]
@@ -96,6 +97,23 @@ func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, i
 	was = e.Ring
 	e.Ring[int(side)%len(was)] = announced(target-rule.Par) % oneAge
 	return was, e.Ring
+}
+
+// Retract drops the targets of the neighbours that match, and returns the cells that have lost one.
+func (t *Rings) Retract(match func(neighbour event.Cell) bool) (stirred []event.Cell) {
+	for i := range t.entries {
+		e := &t.entries[i]
+		was, around := e.Ring, grid.Around(e.cell)
+		for side := 1; side < len(was); side++ {
+			if was[side] != 0 && match(around[side]) {
+				e.Ring[side] = 0
+			}
+		}
+		if e.Ring != was {
+			stirred = append(stirred, e.cell)
+		}
+	}
+	return stirred
 }
 
 // Complete notes that one of so many ranges has announced all its targets under a policy.

@@ -16,9 +16,13 @@ import (
 // Hear implements replica.Prices.
 func (r *priced) Hear(notices feed.Notices) {
 	r.Rings.Prefetch(notices.Len(), func(i int) event.Cell { return notices.At(i).Cell })
-	for n := range notices.All {
+	retractedAt := r.retract(notices)
+	for i := range notices.Len() {
+		n := notices.At(i)
 		if from, policy, ok := n.Completes(); ok {
 			r.Rings.Complete(from, r.ranges, policy)
+			continue
+		} else if n.Side > grid.Sides || len(retractedAt) > 0 && i < retractedAt[grid.Around(n.Cell)[n.Side].Range(r.ranges)] {
 			continue
 		}
 		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))
@@ -35,14 +39,48 @@ func (r *priced) Hear(notices feed.Notices) {
 	}
 }
 
+// retract carries out all the retractions among some notices, and returns the place of each range's last.
+// They come together, and each by itself would take a search of all the rings.
+func (r *priced) retract(notices feed.Notices) (at map[event.Range]int) {
+	for i := range notices.Len() {
+		if from, ok := notices.At(i).Retracts(); ok {
+			if at == nil {
+				at = map[event.Range]int{}
+			}
+			at[from] = i
+		}
+	}
+	if at != nil {
+		r.stir(r.Rings.Retract(func(neighbour event.Cell) bool { _, ok := at[neighbour.Range(r.ranges)]; return ok }))
+	}
+	return at
+}
+
+// stir has the holder look at some cells, unless it has yet to look at them all.
+func (r *priced) stir(cells []event.Cell) {
+	if r.premises.book != nil {
+		r.stirred = append(r.stirred, cells...)
+	}
+}
+
+// announceAfresh begins a step's notices after an override. That may have lost any announcement, for some
+// ranges and not for others, and a target that this range no longer has is one that it would never speak of again.
+func (p *Publisher) announceAfresh(id event.Range, r *priced) {
+	p.notices = feed.Retract(id).Append(p.notices)
+	for cell := range r.Rings.Announced {
+		ring := r.Rings.Of(cell)
+		said, _ := ring.Own()
+		p.notices = feed.Notice{Cell: cell, Word: uint16(said)}.Append(p.notices)
+	}
+}
+
 // claimed reports whether a cell's zone is this region's. The step that makes it so looks at every cell.
 func (r *priced) claimed(cell event.Cell) bool { return r.ZoneTerm(cell.Zone()).Owner() == r.region }
 
 // ageRings has the holder repeat its announcements, and look at the cells that have lost one.
 func (r *priced) ageRings() {
-	if stirred := r.Rings.Age(); r.premises.book != nil {
-		r.stirred, r.declared = append(r.stirred, stirred...), false
-	}
+	r.stir(r.Rings.Age())
+	r.declared = false
 }
 
 // announcing reports whether any own target may have to be announced, or withdrawn.

@@ -45,6 +45,9 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
+	if p.notices = p.notices[:0]; s.Afresh && p.view.Allows(3) {
+		p.announceAfresh(id, r)
+	}
 	policy, declaring := r.mustDeclare(id)
 	if declaring {
 		r.stirred = slices.AppendSeq(r.stirred, r.Rings.Announced)
@@ -137,7 +140,6 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
 	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
-	p.notices = p.notices[:0]
 	r.changes(windows, func(changes []window.Change) {
 		aims := p.aim(r, windows, changes, tenure)
 		cell := func(i int) event.Cell { return aims[i].Cell }
