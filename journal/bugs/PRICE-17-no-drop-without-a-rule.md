@@ -1,14 +1,17 @@
-# PRICE-17: A cap doesn't bring down a price that has no rule to go by
+# PRICE-17: A cap didn't bring down a price that had no rule to go by
 
-**Open.** Found while [PRICE-3](PRICE-3-lowered-max-waits-for-smoothing.md) was checked.
+Found while [PRICE-3](PRICE-3-lowered-max-waits-for-smoothing.md) was checked.
 
-**How it shows.** A policy first smooths a cell while a neighbour's range has no holder, and then the cell's own holder is one that has just started. Reads of the cell are refused until that range is back.
-A cap is set meanwhile, and no drop is published, so the last that streams gave stays above it.
+**How it showed.** A policy first smoothed a cell while a neighbour's range had no holder, and then the cell's own holder was one that had just started. Reads of the cell were refused until that range was back.
+A cap was set meanwhile, and no drop was published, so the last that streams gave stayed above it.
 
-**Cause.** A cell that waits drops to a cap under its earlier rule, which a node that has just started doesn't know.
+**Cause.** A cell that waits goes by its earlier rule, and a node knew only the policies that it had seen in force.
 
-**Tried.** [The drop under the new policy](PRICE-17-no-drop-without-a-rule.patch), as for a lowered `max`, makes the drop. It has no `neighbours_target`, which `chaos` and test/outside rightly ask of every drop to a cap, so both would have to be weakened.
+**Fix.** The register keeps earlier policies, and a node that lacks one indexes it from there (`books.recall`). It then prices as a holder that had run all along: reads are answered, and a cap drops the price under the earlier rule.
 
-**To try.** Have the node index the earlier policy too, which the register keeps. That would also end the refusals.
+The rule can't be recalled if over 64 policies, or 1 MiB of them, have smoothed the cell since that range went down. Nor is it for a range that has just been loaded from the twin's checkpoint, whose prices have left it behind.
+Reads are then refused as before, but the drop is made all the same, under the latest policy and with no `neighbours_target`, as for a lowered `max`. The judges in `chaos` and test/outside were not changed, and would report such a drop.
 
-**Shown by** `TestACapBringsDownAPriceThatHasNoRuleToGoBy` in internal/harness/sim.
+**Cost.** A node that starts during such a wait compiles the earlier policies' targets once, in its publisher's tick.
+
+**Tests**, in the simulator: `TestACapBringsDownAPriceThatHasNoRuleToGoBy` and `TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted`.

@@ -29,7 +29,7 @@ The oldest price in a removal on slow disks, with smoothing coming and going, ov
 | After | 1.17 s | 1.36 s | 1.60 s | 0 |
 | With policies that don't smooth, and so move no price | 0.75 s | 0.89 s | 1.22 s | 0 |
 
-**What is left.** If a neighbour's range has no holder for over 3 s just as smoothing begins, the cell keeps its old rule and is partial, and a holder that has started since refuses it: [PRICE-18](PRICE-18-smoothing-begins-beside-a-range-that-is-down.md).
+**What is left.** If a neighbour's range has no holder for over 3 s just as smoothing begins, the cell keeps its old rule and is partial: [PRICE-18](PRICE-18-smoothing-begins-beside-a-range-that-is-down.md).
 With both of that range's replicas down, nothing can do better without announcing always: no node has the neighbour's windows.
 
 **Cost.** Such a put takes 1.5 s longer. A step's body has two more fields, from cluster version 3; before that, streams and the history give the range's held watermark as they did.

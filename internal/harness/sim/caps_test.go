@@ -220,3 +220,31 @@ func TestALoweredMaxDoesNotWaitForSmoothing(t *testing.T) {
 		})
 	}
 }
+
+// Its holder has just started, and so has gone by no rule but the one that waits. Streams were given the surge.
+func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
+	for name, policies := range map[string]uint64{"the earlier rule is recalled": 1, "it is too long ago for that": 70} {
+		t.Run(name, func(t *testing.T) {
+			steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+				cell, _, mend := east.withARangeDown(cells)
+				defer mend()
+				r.crowd(east, cell, event.RideRequest)
+				r.pass(12 * time.Second)
+				for i := range policies {
+					east.acknowledge(policyOrder(1+i, &apiv1.Rule{Smoothing: new(0.5)}))
+				}
+				for _, name := range east.replicasOf(cell) {
+					east.find(name).Kill()
+					east.find(name).start()
+				}
+				r.pass(10 * time.Second)
+				began := r.Now()
+				east.acknowledge(capOrder(1.5))
+				r.pass(timing.Fresh)
+				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Cap != 0xff || (made[0].Policy == 0) != (policies == 1) {
+					r.fail(fmt.Errorf("streams got %+v, and not the drop to the cap", made))
+				}
+			})
+		})
+	}
+}

@@ -564,6 +564,30 @@ func TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo(t *testing.T) {
 	})
 }
 
+// That holder used to refuse it. The rule is neither the default nor that of the policy just before.
+func TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted(t *testing.T) {
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDown(cells)
+		east.acknowledge(policyOrder(1, &apiv1.Rule{Target: new("4.0")}))
+		east.acknowledge(policyOrder(2, &apiv1.Rule{Smoothing: new(0.4)}))
+		commit := east.holderOf(cell).policyCommit()
+		east.acknowledge(policyOrder(3, &apiv1.Rule{Smoothing: new(0.5)}))
+		for _, name := range east.replicasOf(cell) {
+			east.find(name).Kill()
+			east.find(name).start()
+		}
+		r.pass(10 * time.Second)
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(15 * time.Second)
+		if got, given := east.priceNow(cell); !given || got.Value != 40 || got.Watermark >= commit {
+			r.fail(fmt.Errorf("got %+v, and not 4.0 as of before %d", got, commit))
+		}
+		mend()
+		r.pass(30 * time.Second)
+		east.expectPrice(cell, 30)
+	})
+}
+
 func TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins(t *testing.T) {
 	for name, restarted := range map[string]bool{"at its holder": false, "at a new holder": true} {
 		t.Run(name, func(t *testing.T) {

@@ -59,10 +59,12 @@ func (r *Ring) Neighbours(cell event.Cell) rule.Mean {
 }
 
 // KeepFor empties Rings that are another region's, as they are in a checkpoint that a rebuild has fetched.
-func (t *Rings) KeepFor(region event.Region) {
+// It then returns the CompleteForAll that they had.
+func (t *Rings) KeepFor(region event.Region) (complete uint64) {
 	if t.region != region {
-		*t = Rings{region: region}
+		complete, *t = t.least, Rings{region: region}
 	}
+	return complete
 }
 
 // Len returns the number of cells that have a Ring.

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,7 +22,7 @@ type books struct {
 	heard   rule.Heard // of the latest
 	earlier []edition  // those that a smoothing policy has replaced, the oldest first. It is never changed in place
 	// unready is set for a range whose rings are complete only for a policy from before all of these, as on a node that
-	// has just started. A smoothed cell may then have no rule to fall back on, and is not priced.
+	// has just started. Unless that can be recalled, a smoothed cell may have no rule to fall back on, and is not priced.
 	unready bool
 	// complete has, by range, the policy that one range's rings are complete for. It is nil if no cell can be waiting.
 	complete []uint64
@@ -54,6 +55,25 @@ func (b books) neededBy(r *priced) books {
 		b.complete = r.Rings.CompleteByRange()
 	}
 	return b
+}
+
+// recall adds the earlier editions that the node has missed, back to a version or to one that smooths nothing.
+func (b *books) recall(version uint64) {
+	for _, s := range b.Past[min(len(b.Past), 1):] {
+		i, known := slices.BinarySearchFunc(b.earlier, s.Version, func(e edition, v uint64) int { return cmp.Compare(e.Version, v) })
+		if s.Version < version {
+			return
+		} else if !known {
+			book := b.Recall(s.Version)
+			if book == nil {
+				return
+			}
+			b.earlier = slices.Insert(slices.Clone(b.earlier), i, edition{Book: book})
+		}
+		if !b.earlier[i].Smooths {
+			return
+		}
+	}
 }
 
 func (b *books) mayWait() bool { return len(b.earlier) > 0 || b.unready }

@@ -151,6 +151,9 @@ func (p *Publisher) tick() {
 			if (p.ticks+int(id))%forgetTicks == forgetTicks/2 {
 				r.ageRings()
 			}
+			if books.neededBy(r).unready {
+				books.recall(max(r.Rings.CompleteForAll(), r.twinComplete))
+			}
 			own := books.neededBy(r)
 			needed = max(needed, len(own.earlier))
 			p.draft(id, r, locked, tenure, &own, &drafts[id.LeaseShard(len(drafts))])

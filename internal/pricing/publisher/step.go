@@ -187,12 +187,14 @@ func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbour
 }
 
 // approachUnsmoothed moves a price that waits for its neighbours by its earlier rule, if it has one.
-// The latest rule's max needs no neighbours, and binds at once.
+// The latest rule's max needs no neighbours, and binds at once. So does a cap, even if the register has dropped the earlier rule.
 func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim, books *books, now event.Millis) {
-	if q := r.Quote(a.Cell); q.Value > a.terms.Ceiling && a.terms.Cap == 0 {
+	earlier, terms := books.of(a.Cell)
+	if q := r.Quote(a.Cell); q.Value > a.terms.Ceiling && (a.terms.Cap == 0 || earlier.Book == nil) {
 		next, _ := q.Toward(a.terms.Ceiling, a.terms, now)
+		next.Cap = a.terms.Cap
 		s.Published = append(s.Published, a.explain(next, windows, rule.Unheard))
-	} else if earlier, terms := books.of(a.Cell); earlier.Book != nil {
+	} else if earlier.Book != nil {
 		in := inputs(terms.Rule, windows, a.Change)
 		approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, rule.Unheard, a.terms.Ceiling, now)
 	}

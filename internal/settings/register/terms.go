@@ -3,6 +3,7 @@ package register
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -180,9 +181,19 @@ func (r *Register) bookBy(at event.Millis, cluster *settings.Cluster, compile co
 	inForce := r.Caps(at)
 	book, err := index(r.Policy(), inForce, cluster, compile)
 	if err == nil {
-		book.Past = r.past()
+		book.Past, book.Recall = r.past(), func(version uint64) *rule.Book { return r.recall(version, cluster) }
 	}
 	return book, err
+}
+
+// recall indexes a policy that is kept, or for any other version the default.
+func (r *Register) recall(version uint64, cluster *settings.Cluster) *rule.Book {
+	policy := new(apiv1.Policy)
+	if i := slices.IndexFunc(r.Policies(), func(p *apiv1.Policy) bool { return p.Version == version }); i >= 0 {
+		policy = r.policies[i]
+	}
+	book, _ := index(policy, nil, cluster, formula.CompileStored)
+	return book
 }
 
 // past goes back to the beginning, unless there are many policies or mergePolicies may have dropped some.

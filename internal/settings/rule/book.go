@@ -59,6 +59,8 @@ type Book struct {
 	Reads   Set    // by any rule's Formula
 	Smooths bool   // some rule has Smoothing
 	Past    Past
+	// Recall indexes one of the Past's policies, without caps. It returns nil if this node can't price by it.
+	Recall func(version uint64) *Book
 
 	rules []Rule   // the policy's, and then the default
 	caps  []uint64 // their IDs, after a zero for none
