@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -679,6 +680,53 @@ func TestAReplicaThatHasJustStartedDoesNotDisownAZone(t *testing.T) {
 			if _, err := n.Prices.Multiplier(cells[0]); refusal.ReasonOf(err) == refusal.NotOwner {
 				r.fail(fmt.Errorf("%s disowns a cell that its region prices", n.Name))
 			}
+		}
+	})
+}
+
+// worstAges reads a cell for a while, and returns the most by which a price that was given was older than its
+// holder's windows, the oldest such price, the oldest windows, and the longest time for which none was given.
+func (g *region) worstAges(cell event.Cell, d time.Duration) (lag, price, windows, wait event.Millis) {
+	r := g.run
+	for end, last := r.Elapsed()+d, r.Now(); r.Elapsed() < end; r.pass(5 * ms) {
+		for _, n := range g.nodes {
+			var read replica.Reading
+			if got, err := n.Prices.Multiplier(cell); err == nil && n.State.Read(cell, r.Now().Second()+1, &read) == nil {
+				lag, last = max(lag, read.Watermarks.Least()-got.Watermark), r.Now()
+				price, windows = max(price, last-got.Watermark), max(windows, last-read.Watermarks.Least())
+			}
+		}
+		wait = max(wait, r.Now()-last)
+	}
+	return lag, price, windows, wait
+}
+
+// climbSlowly has a cell's price move at every tick for minutes.
+func (g *region) climbSlowly(cell event.Cell) {
+	g.acknowledge(policyOrder(1, &apiv1.Rule{Step: new(0.4), Max: new(50.0)}))
+	g.run.crowdOf(1000, g, cell, event.RideRequest, g.run.Now())
+	g.run.pass(2 * time.Second)
+}
+
+// The new holder used to give it as its predecessor had last checked it, up to a second behind the windows.
+func TestAMovingPriceKeepsUpWithItsWindowsAsItsLeaseChangesHands(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 1)(s); s.disk = 25 * ms }, func(r *run, east *region, cells []event.Cell) {
+		east.climbSlowly(cells[0])
+		for range 8 {
+			east.swapReplicas(0)
+			if lag, _, _, wait := east.worstAges(cells[0], 3030*ms); lag >= 550 || wait >= 750 {
+				r.fail(fmt.Errorf("a price was %d ms behind its windows, and none was given for %d ms", lag, wait))
+			}
+		}
+	})
+}
+
+// A slow link ages the windows, as busy cores would, and slow disks keep each step in flight for longer than a tick.
+func TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 1)(s); s.disk, s.far = 100*ms, 850*ms }, func(r *run, east *region, cells []event.Cell) {
+		east.climbSlowly(cells[0])
+		if _, price, windows, wait := east.worstAges(cells[0], 20*time.Second); price >= timing.Partial || wait >= 750 {
+			r.fail(fmt.Errorf("a price was %d ms old and windows %d ms, and none was given for %d ms", price, windows, wait))
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Every exported method in this file may be called from any goroutine.
@@ -67,12 +68,23 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
 	case out.Value == min(terms.Goal(out.Value, target), ceiling):
-	case out.Value <= ceiling && (inTerm || span(out.Watermark-checkedAt) < 2*lateBy):
+	case out.Value <= ceiling && !p.worthAWait(r, checkedAt, out.Watermark, inTerm):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease
 	}
 	return out, nil
+}
+
+// worthAWait reports whether a price that is about to move should be given only after its next step. Until then it is
+// as old as its last check, which is older than the windows by a tick and a commit, and at a new holder by the handover too.
+// A reader gets its turn between one step and the next, and is never kept waiting for windows that are no fresher.
+func (p *Publisher) worthAWait(r *priced, checked, windows event.Millis, inTerm bool) bool {
+	if !inTerm && span(windows-checked) >= lateBy {
+		return true
+	}
+	partial := p.env.Now() + timing.Lagging - timing.Partial // by the time that the answer has reached its reader
+	return (r.inFlight() || !inTerm) && checked <= partial && partial < windows && windows-checked < timing.Partial
 }
 
 // Term returns the term under which this node holds a range's lease, or zero.
