@@ -12,9 +12,11 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -247,4 +249,16 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A node of version 2 has fewer limits, and passes it on. The leader used to drop it without a word.
+func TestAPolicyThatOnlyTheLeaderFindsTooLargeIsRefusedAsInvalid(t *testing.T) {
+	steered(t, calmRegions(3, 1), func(r *run, east *region, _ []event.Cell) {
+		command := &shard.Command{Order: policyOrder(1, slices.Repeat([]*apiv1.Rule{{}}, 10_001)...), Timeout: orderTimeout, Done: r.fail}
+		east.nodes[0].Post(east.nodes[0].addr(actor.Orders, 0), command)
+		r.pass(2 * orderTimeout)
+		if command.Reply.GetReason() != string(refusal.Invalid) {
+			r.fail(fmt.Errorf("the reply was %v", command.Reply))
+		}
+	})
 }

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -40,10 +42,16 @@ func (l *leader) petition(from actor.Addr, order *shardpb.Order) {
 	const most = 1024
 	if objection := l.objection(order); objection != "" {
 		l.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: objection})
-	} else if len(l.petitions) < most && !slices.ContainsFunc(l.petitions, func(p *petition) bool { return p.order.Id == order.Id }) &&
-		register.Screen(order.GetRegister(), l.Cluster) == nil {
-		l.petitions = append(l.petitions, &petition{from: from, order: order, came: l.now()})
+		return
+	} else if len(l.petitions) >= most || slices.ContainsFunc(l.petitions, func(p *petition) bool { return p.order.Id == order.Id }) {
+		return
 	}
+	if err := register.Screen(order.GetRegister(), l.Cluster); err != nil { // a node of an earlier release has let it by
+		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
+		l.env.Send(from, &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply})
+		return
+	}
+	l.petitions = append(l.petitions, &petition{from: from, order: order, came: l.now()})
 }
 
 // amend carries the petitions out in an entry, and answers once that is committed. A policy
