@@ -1,6 +1,31 @@
 # PROM-10: Policies that smoothed made multipliers partial in a rescale
 
-The same as [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md), and fixed with it.
+It had two causes. The first, the wait for the neighbours, is [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md).
 
-Smoothing still takes part of the 2 s. In [the check at 814baf6](../runs/promises.md), multipliers in a rescale were at most 1.56 s old on quiet cores, where windows were 0.49 s.
-On cores that were 98% busy they were up to 2.9 s old, and so partial, where windows were up to 2.3 s. What is left of the difference has not been traced.
+**How it showed after that.** In [the check at 814baf6](../runs/promises.md), multipliers in a rescale were up to 1.56 s old on quiet cores, where windows were 0.49 s, and up to 2.9 s on busy ones.
+
+**Cause.** Not smoothing itself. Those policies keep prices moving, where others leave them at rest, and a price that is off its target has the watermark of its last check.
+A build that logged every answer over 450 ms behind its windows, in `rescale_with_policies`, gave these:
+
+| | behind the windows, at most |
+|---|---|
+| A new holder, before its first step: the predecessor's last check, the handover, a tick and a commit | 0.88 s, and the code allowed 1 s |
+| A holder with a step in flight: a tick, a round of the feed and a commit | 0.64 s |
+
+**Fix.** Such a read now waits for the step (`worthAWait`). At a new holder it does so from 0.5 s behind the windows. At any holder it does so if the answer would be within 0.25 s of partial while the windows are not,
+and then only while a step is in flight, so that readers get their turn however slow commits are.
+
+In the simulator, for a price that moves at every tick, with a slow link to age the windows:
+
+| disks | oldest windows | oldest price before | after | longest wait |
+|---|---|---|---|---|
+| 30 ms | 1.54 s | 1.79 s | 1.75 s | 0.04 s |
+| 60 ms | 1.75 s | 2.01 s | 1.90 s | 0.16 s |
+| 100 ms | 1.55 s | 2.14 s | 1.90 s | 0.24 s |
+| 100 ms | 1.75 s | 2.44 s | 2.15 s | 0.40 s |
+
+A price must be durable before it is given, so one that moves is always older than its inputs by a commit. Where those two add up to 2 s, as in the last row, it is partial and says so.
+
+**Cost.** Those waits, of a commit or at a new holder a tick more, in place of an older answer.
+
+**Tests**, in the simulator: `TestAMovingPriceKeepsUpWithItsWindowsAsItsLeaseChangesHands` and `TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh`.
