@@ -154,6 +154,27 @@ func TestDataOfVersionOneUpgradesAndCannotGoBack(t *testing.T) {
 	c.verify(l)
 }
 
+// Version 1 stored no prices, so every one used to start again from 1.0.
+func TestASurgeOutlastsTheUpgradeFromVersionOne(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionOne)}
+	c.launch("--zone-home", zone+"=east")
+	c.crowd(cells[0])
+	c.priceWhen(cells[0], "the price has risen", func(p steeredPrice) bool { return p.Multiplier >= 3 })
+	c.crashAll()
+	c.binary = ""
+	c.launch()
+	var h priceHistory
+	eventually(t, "the cell publishes", func() error {
+		h = c.priceHistory(east, cells[0], "")
+		return unless(len(h.Publications) > 0, "it hasn't")
+	})
+	if first := h.Publications[0].Multiplier; first < 3 {
+		t.Errorf("the price was 3.0 or more before the upgrade, and is %v after it", first)
+	}
+}
+
 func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {
 	t.Parallel()
 	c, l := startCluster(t, "--checkpoint-every", "1s"), new(ledger)

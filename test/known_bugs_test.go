@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 // The tests in this file show bugs that are still open: see journal/bugs/README.md.
@@ -54,26 +52,5 @@ func (p *pipeline) priceTable(topic string) func() map[string]multiplier {
 			table[string(r.Key)] = m
 		}
 		return table
-	}
-}
-
-func TestASurgeOutlastsTheUpgradeFromVersionOne(t *testing.T) {
-	bug := known.Bug(t, "OVER-2")
-	long(t)
-	t.Parallel()
-	c := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionOne)}
-	c.launch("--zone-home", zone+"=east")
-	c.crowd(cells[0])
-	c.priceWhen(cells[0], "the price has risen", func(p steeredPrice) bool { return p.Multiplier >= 3 })
-	c.crashAll()
-	c.binary = ""
-	c.launch()
-	var h priceHistory
-	eventually(t, "the cell publishes", func() error {
-		h = c.priceHistory(east, cells[0], "")
-		return unless(len(h.Publications) > 0, "it hasn't")
-	})
-	if first := h.Publications[0].Multiplier; first < 3 {
-		bug.Errorf("the price was 3.0 or more before the upgrade, and is %v after it", first)
 	}
 }

@@ -243,6 +243,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		next.until = until
 	}
 	next.Leader, next.Stamp, next.StampedAt, next.asked = from.Node, stamp, h.env.Uptime(), t.asked[g.Seq%checksPerLease]
+	next.FromVersionOne = g.FromVersionOne
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	news := next.Digest != last.Digest
 	for _, given := range g.Holdings {

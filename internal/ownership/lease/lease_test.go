@@ -250,3 +250,23 @@ func TestTheRangeTermStaysOutOfTheZoneTerm(t *testing.T) {
 		}
 	}
 }
+
+// The log's entries may be trimmed before or after the upgrade.
+func TestATableRemembersThatVersionOnePriced(t *testing.T) {
+	cluster := &settings.Cluster{Shards: 1, Ranges: 1}
+	for name, c := range map[string]struct {
+		snapshot *leasepb.Table
+		priced   int64
+		want     bool
+	}{
+		"by an entry":   {nil, 1, true},
+		"by a snapshot": {&leasepb.Table{Floors: [][]byte{{}}}, 0, true},
+		"it never did":  {nil, 0, false},
+	} {
+		table := NewTable(event.East, cluster, c.snapshot)
+		table.Apply(&leasepb.Change{Renewals: []*leasepb.Renewal{{Session: 1, Seq: 1, Bids: []*leasepb.Bid{{Load: 1, Priced: c.priced}}}}}, 0)
+		if _, grant := NewTable(event.East, cluster, table.Snapshot()).Grant(1); grant.FromVersionOne != c.want {
+			t.Errorf("%s: got %v", name, grant)
+		}
+	}
+}

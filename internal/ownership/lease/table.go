@@ -60,6 +60,8 @@ type Table struct {
 
 	stance, twinStance *leasepb.Stance
 	borrowed           bool // the zones at home in the twin are here until it is back
+
+	fromVersionOne bool // which gave prices, and stored none
 }
 
 type session struct {
@@ -80,6 +82,7 @@ func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.
 		}
 	}
 	t.stance, t.twinStance, t.borrowed = snapshot.GetStance(), snapshot.GetTwinStance(), snapshot.GetBorrowed()
+	t.fromVersionOne = snapshot.GetFromVersionOne() || len(snapshot.GetFloors()) > 0
 	t.setZones(DecodeZones(snapshot.GetZones()), DecodeZones(snapshot.GetLeaving()))
 	return t
 }
@@ -87,7 +90,7 @@ func NewTable(region event.Region, cluster *settings.Cluster, snapshot *leasepb.
 // Snapshot captures the table. The result shares nothing that will change.
 func (t *Table) Snapshot() *leasepb.Table {
 	snapshot := &leasepb.Table{LastTerm: t.lastTerm, Zones: t.Zones(), Leaving: EncodeZones(t.leaving),
-		Stance: t.stance, TwinStance: t.twinStance, Borrowed: t.borrowed}
+		Stance: t.stance, TwinStance: t.twinStance, Borrowed: t.borrowed, FromVersionOne: t.fromVersionOne}
 	for _, s := range t.sortedSessions() {
 		snapshot.Sessions = append(snapshot.Sessions, s.Renewal)
 	}
@@ -159,6 +162,7 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 		}
 	}
 	for _, r := range c.Renewals {
+		t.fromVersionOne = t.fromVersionOne || slices.ContainsFunc(r.Bids, func(b *leasepb.Bid) bool { return b.Priced != 0 })
 		if s := t.sessions[r.Session]; s == nil || r.Seq > s.Seq {
 			reshuffle = reshuffle || s == nil || !slices.EqualFunc(s.Bids, r.Bids, sameBid)
 			t.sessions[r.Session] = &session{r, seen}
@@ -312,7 +316,7 @@ func (t *Table) Expired(now, since time.Duration) (expired []*leasepb.Expiry) {
 // in an Epoch, which a log can reach by losing entries with no order that could be refused.
 func (t *Table) Grant(id uint64) (node string, grant *leasepb.Grant) {
 	s := t.sessions[id]
-	grant = &leasepb.Grant{Session: id, Seq: s.Seq, ZonesDigest: t.digest}
+	grant = &leasepb.Grant{Session: id, Seq: s.Seq, ZonesDigest: t.digest, FromVersionOne: t.fromVersionOne}
 	if s.ZonesSeen != t.digest {
 		grant.Zones, grant.Leaving = t.Zones(), EncodeZones(t.leaving)
 	}

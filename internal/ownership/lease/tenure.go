@@ -36,6 +36,8 @@ type granted struct {
 	Digest     uint64       // of both tables
 	ZonesSince event.Millis // the Stamp of the first grant with that Digest
 
+	FromVersionOne bool // the log goes back to that, which gave prices and stored none
+
 	asked    moment // when the renewal that it answers was sent
 	until    moment
 	holdings map[event.Range]holding

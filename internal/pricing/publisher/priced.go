@@ -43,6 +43,9 @@ type holding struct {
 	checked  look // the last that found nothing to change, or whose step was committed
 	drafted  look // the first that was made into the step in flight
 	declared bool // it has proposed a feed.Complete since the rings last aged
+	// resuming is set for a range's first step after version 1, which stored no prices. They
+	// start at their targets, where it had brought them or was bringing them, as they did when it restarted.
+	resuming bool
 
 	// settled has, by slot, an own target for which the cell needs no step, or unsettled.
 	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.

@@ -26,7 +26,8 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	} else if p.mayLackACap(books, tenure) { // streams would give the step out
 		return
 	}
-	if p.clockAhead(tenure) {
+	r.resuming = tenure.FromVersionOne && r.Commit(p.region) == 0
+	if p.clockAhead(tenure) || r.resuming && locked.At().Least() < tenure.Since {
 		return
 	}
 	s := &p.step
@@ -62,7 +63,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		p.reaffirm(s, r, tenure)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
-	if len(s.Published)+len(s.Reaffirmed)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil {
+	if len(s.Published)+len(s.Reaffirmed)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil && !r.resuming {
 		r.checked, r.checkedAt = lookAt(books, locked.Watermark()), s.Watermark
 		return
 	}
@@ -178,6 +179,9 @@ func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbour
 		return false
 	}
 	if next, moved := q.Toward(goal, a.terms, now); moved {
+		if r.resuming && q.Published == 0 {
+			next.Value, next.Previous = goal, goal
+		}
 		if next.Value == a.terms.Ceiling && (heldBy != 0 || q.Value > next.Value) {
 			next.Cap = a.terms.Cap
 		}

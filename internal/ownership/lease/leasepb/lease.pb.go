@@ -166,7 +166,9 @@ type Bid struct {
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	Load  uint64                 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
 	// Lower is better: the node's fitness, and then its place among the range's replicas.
-	Rank          uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	// Only version 1 set this, for a range that it had priced.
+	Priced        int64 `protobuf:"varint,4,opt,name=priced,proto3" json:"priced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Bid) GetRank() uint32 {
 	return 0
 }
 
+func (x *Bid) GetPriced() int64 {
+	if x != nil {
+		return x.Priced
+	}
+	return 0
+}
+
 // Grant answers a committed Renewal. One with no seq grants nothing, and only asks to be heard.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -239,9 +248,11 @@ type Grant struct {
 	// Publish nothing: the twin may have taken over.
 	Muted bool `protobuf:"varint,9,opt,name=muted,proto3" json:"muted,omitempty"`
 	// How much less than a whole lease this is good for, since the region's support ends sooner.
-	ShortMs       uint32 `protobuf:"varint,10,opt,name=short_ms,json=shortMs,proto3" json:"short_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShortMs uint32 `protobuf:"varint,10,opt,name=short_ms,json=shortMs,proto3" json:"short_ms,omitempty"`
+	// As in the Table.
+	FromVersionOne bool `protobuf:"varint,11,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -342,6 +353,13 @@ func (x *Grant) GetShortMs() uint32 {
 		return x.ShortMs
 	}
 	return 0
+}
+
+func (x *Grant) GetFromVersionOne() bool {
+	if x != nil {
+		return x.FromVersionOne
+	}
+	return false
 }
 
 type Holding struct {
@@ -719,17 +737,21 @@ func (x *Expiry) GetSeq() uint64 {
 }
 
 type Table struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []*Renewal             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	Holdings      []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Zones         *Zones                 `protobuf:"bytes,4,opt,name=zones,proto3" json:"zones,omitempty"`
-	Leaving       *Zones                 `protobuf:"bytes,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Stance        *Stance                `protobuf:"bytes,7,opt,name=stance,proto3" json:"stance,omitempty"`
-	TwinStance    *Stance                `protobuf:"bytes,8,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
-	Borrowed      bool                   `protobuf:"varint,9,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*Renewal             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Holdings []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	LastTerm uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Zones    *Zones                 `protobuf:"bytes,4,opt,name=zones,proto3" json:"zones,omitempty"`
+	Leaving  *Zones                 `protobuf:"bytes,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// Only version 1 set this, for each range that it had priced.
+	Floors     [][]byte `protobuf:"bytes,6,rep,name=floors,proto3" json:"floors,omitempty"`
+	Stance     *Stance  `protobuf:"bytes,7,opt,name=stance,proto3" json:"stance,omitempty"`
+	TwinStance *Stance  `protobuf:"bytes,8,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
+	Borrowed   bool     `protobuf:"varint,9,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
+	// The log goes back to version 1, which gave prices and stored none.
+	FromVersionOne bool `protobuf:"varint,12,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -797,6 +819,13 @@ func (x *Table) GetLeaving() *Zones {
 	return nil
 }
 
+func (x *Table) GetFloors() [][]byte {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
 func (x *Table) GetStance() *Stance {
 	if x != nil {
 		return x.Stance
@@ -814,6 +843,13 @@ func (x *Table) GetTwinStance() *Stance {
 func (x *Table) GetBorrowed() bool {
 	if x != nil {
 		return x.Borrowed
+	}
+	return false
+}
+
+func (x *Table) GetFromVersionOne() bool {
+	if x != nil {
+		return x.FromVersionOne
 	}
 	return false
 }
@@ -1232,11 +1268,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\x12\x19\n" +
 	"\x05heard\x18\x06 \x01(\x03H\x00R\x05heard\x88\x01\x01B\b\n" +
-	"\x06_heard\"I\n" +
+	"\x06_heard\"g\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
-	"\x04rank\x18\x03 \x01(\rR\x04rankJ\x04\b\x04\x10\a\"\xc9\x02\n" +
+	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
+	"\x06priced\x18\x04 \x01(\x03R\x06pricedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf3\x02\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -1248,7 +1285,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\aleaving\x18\b \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12\x14\n" +
 	"\x05muted\x18\t \x01(\bR\x05muted\x12\x19\n" +
 	"\bshort_ms\x18\n" +
-	" \x01(\rR\ashortMs\"}\n" +
+	" \x01(\rR\ashortMs\x12(\n" +
+	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\"}\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
@@ -1278,17 +1316,19 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xfd\x02\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb9\x03\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12,\n" +
 	"\x05zones\x18\x04 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x120\n" +
-	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12/\n" +
+	"\aleaving\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\aleaving\x12\x16\n" +
+	"\x06floors\x18\x06 \x03(\fR\x06floors\x12/\n" +
 	"\x06stance\x18\a \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x128\n" +
 	"\vtwin_stance\x18\b \x01(\v2\x17.twinsurge.lease.StanceR\n" +
 	"twinStance\x12\x1a\n" +
-	"\bborrowed\x18\t \x01(\bR\bborrowedJ\x04\b\x06\x10\a\"\xdb\x01\n" +
+	"\bborrowed\x18\t \x01(\bR\bborrowed\x12(\n" +
+	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\"\xdb\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
