@@ -1,13 +1,14 @@
-# LOG-6: A sender can plant log records in its events
+# LOG-6: A sender could plant log records in its events
 
-**Open.** Found at 03d6772.
+**How it showed.** A sender's actors spelled three records with good checksums, and the write of their entry was torn on one replica. At each later unanimous election the log waited for entries that never existed. No event was lost.
 
-**How it shows.** A sender's actors spell three records with good checksums, and the write of their entry is torn on one replica. At each later unanimous election the log waits for entries that never existed. No event is lost.
+**Cause.** `lastCommitted` in internal/log/wal searched inside a broken record for whole ones, and believed them.
 
-**Cause.** `lastCommitted` in internal/log/wal searches inside a broken record for whole ones, and believes them.
+**Fix.** `internal/log/wal/seal.go`. Each write has a state record with a secret that never leaves the disk, and past damage the search goes on only from such a record.
+To pass over a broken entry by its length would not do: a torn write can lose its start and keep its end.
 
-**Tried.** Nothing yet.
+**Cost.** 89 bytes in each write, and an empty file in each log's directory. An older program reads the record as a state, so no version is needed.
+Segments that such a program wrote are searched as before, until they are trimmed. A replica that took a false floor under it needs an empty disk.
+Four tests that count or pick a log's files now pass over the empty one.
 
-**To try.** Seed the checksums with a random number in each segment's head. Short of a new format, pass over a broken entry by its length.
-
-**Shown by** `TestATornEntryIsNotSearchedForRecords` in internal/log/wal.
+**Tests.** `TestATornEntryIsNotSearchedForRecords` and `TestDamageIsFoundInALogThatHadNoSecret` in internal/log/wal.

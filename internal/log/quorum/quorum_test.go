@@ -285,10 +285,7 @@ func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 		w.Run(timing.Beat)
 	}
 	d := w.leader()
-	files := func() int {
-		names, _ := d.disk.List("/log/0")
-		return len(names)
-	}
+	files := d.files
 	w.Run(time.Second)
 	before := files()
 	if !d.Trim(d.Mark(), func(io.Writer) error { return nil }, func() {}) {
@@ -302,6 +299,12 @@ func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 	if w.Run(2 * timing.Heartbeat); files() > 3 {
 		t.Fatalf("%d files are left on a disk that is low", files())
 	}
+}
+
+// files counts the log's files, but for the empty one whose name is its secret.
+func (d *diary) files() int {
+	names, _ := d.disk.List("/log/0")
+	return len(slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "secret-") }))
 }
 
 // A retired replica is closed and never opened again, so its segments used to stay for good.
@@ -321,8 +324,8 @@ func TestARetiredReplicaLeavesNoSegments(t *testing.T) {
 	}
 	w.c.Stop(io.EOF)
 	w.Run(time.Second)
-	if names, _ := w.c.disk.List("/log/0"); len(names) > 2 {
-		t.Fatalf("it retired with %d files", len(names))
+	if w.c.files() > 2 {
+		t.Fatalf("it retired with %d files", w.c.files())
 	}
 }
 

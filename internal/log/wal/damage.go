@@ -1,8 +1,6 @@
 package wal
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +34,7 @@ func (l *Log) assessDamage(snapshotLost, segmentLost bool) error {
 	if err != nil {
 		return err
 	}
+	l.seal = findSeal(names)
 	doubtful := l.doubtfulSegments(names)
 	floor, err := l.salvage(doubtful)
 	if err != nil {
@@ -87,7 +86,7 @@ func (l *Log) salvage(newestFirst []string) (floor ID, _ error) {
 		if err != nil {
 			return floor, err
 		}
-		if committed, ok := lastCommitted(segment, l.base); ok {
+		if committed, ok := lastCommitted(segment, l.base, l.seal.secretOf(name)); ok {
 			if floor.Before(committed) {
 				floor = committed
 			}
@@ -113,17 +112,12 @@ func garbled(segment []byte) bool {
 
 // lastCommitted reads every record of a segment that it can find, and returns the highest
 // commit index in them. Where that entry is unreadable, the term is an earlier one's.
-func lastCommitted(segment []byte, committed ID) (_ ID, found bool) {
-	stateLength := le.AppendUint32(nil, uint32(binary.Size(State{})))
+func lastCommitted(segment []byte, committed ID, secret uint64) (_ ID, found bool) {
 	var run []ID // of entries since the last gap, in which any before it may have been replaced
 	for rest := segment[min(len(segment), len(segmentMagic)):]; len(rest) > 0; {
 		kind, body, after := parseRecord(rest)
 		if kind == 0 {
-			skip := bytes.Index(rest[1:], stateLength)
-			if skip < 0 {
-				break
-			}
-			run, after = nil, rest[1+skip:]
+			run, after = nil, nextState(rest, secret)
 		} else if e, ok := parseEntry(kind, body); ok {
 			run = append(slices.DeleteFunc(run, func(id ID) bool { return id.Index >= e.Index }), e.ID)
 		} else if s, ok := parseState(kind, body); ok {

@@ -54,7 +54,10 @@ func Open(disk vfs.FS, dir string, limits Limits) (_ *Log, snapshot []byte, err 
 	if err := l.removeAllBut(keep); err != nil {
 		return nil, nil, err
 	}
-	return l, snapshot, l.rewriteLast()
+	if err := l.rewriteLast(); err != nil {
+		return nil, nil, err
+	}
+	return l, snapshot, l.needSeal()
 }
 
 func (l *Log) makeDir() error {
@@ -132,6 +135,7 @@ func (l *Log) removeAllBut(keep []string) error {
 		return err
 	}
 	slices.Sort(names)
+	keep = append(keep, l.seal.name())
 	for _, name := range names {
 		if strings.HasSuffix(name, astraySuffix) {
 			l.astray.Store(true)

@@ -46,9 +46,9 @@ type segment struct {
 	file vfs.File // for reading; nil once closed
 }
 
-func (l *Log) segmentPath(number uint64) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", number, segmentSuffix))
-}
+func segmentName(number uint64) string { return fmt.Sprintf("%016x%s", number, segmentSuffix) }
+
+func (l *Log) segmentPath(number uint64) string { return l.fs.PathJoin(l.dir, segmentName(number)) }
 
 func (s *segment) close() {
 	s.mu.Lock()
@@ -158,6 +158,7 @@ func (l *Log) sync(s State) error {
 		return err
 	}
 	t := l.tail
+	t.record(kindState, sealedState{s, l.seal.secret}, nil)
 	t.record(kindState, s, nil)
 	full := t.size.Load() >= l.limits.SegmentBytes
 	if full {

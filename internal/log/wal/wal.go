@@ -68,6 +68,7 @@ type Log struct {
 	fs     vfs.FS
 	dir    string
 	limits Limits
+	seal   seal
 
 	damaged atomic.Bool // files are set aside: see damage.go
 	astray  atomic.Bool // and see astray.go

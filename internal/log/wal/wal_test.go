@@ -134,8 +134,7 @@ func TestDamageLeavesAnOlderLogThatGoesOn(t *testing.T) {
 		l, _ := open(t, disk)
 		workload(l, r, func(ID) {})
 		l.Close()
-		names := must(disk.List(dir))
-		slices.Sort(names)
+		names := logFiles(disk)
 		path := disk.PathJoin(dir, names[r.IntN(len(names))])
 		data := must(l.readFile(path))
 		if at := r.IntN(len(data)); seed%3 == 0 {
@@ -164,6 +163,11 @@ func TestDamageLeavesAnOlderLogThatGoesOn(t *testing.T) {
 	if shortened < 100 {
 		t.Fatalf("the damage mattered only %d times", shortened)
 	}
+}
+
+// logFiles leaves out the secret's, which is only a name.
+func logFiles(disk vfs.FS) []string {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(must(disk.List(dir)))), func(name string) bool { return findSeal([]string{name}) != seal{} })
 }
 
 // committedLog has entries up to 12, each committed by the next write, and a snapshot of the first two.
@@ -215,7 +219,7 @@ func TestUnreadableFilesAreKeptUntilEntriesComeAgain(t *testing.T) {
 			t.Fatalf("the floor is %v, and of %q it kept %q", l.State().Floor, names, kept)
 		}
 		l.Append(0, Entry{ID: ID{4, 1}})
-		if err := l.Flush()(); err != nil || l.Damaged() || len(must(disk.List(dir))) != 1 {
+		if err := l.Flush()(); err != nil || l.Damaged() || len(logFiles(disk)) != 1 {
 			t.Fatalf("after an entry it holds %q, with error %v", must(disk.List(dir)), err)
 		}
 	}
