@@ -1429,6 +1429,9 @@ components:
                 events_ahead:
                     type: boolean
                     description: The log is ahead, and holds events that the other region is not known to have. From the leader only.
+                detour_to:
+                    type: string
+                    description: The other region's leader, if this one can reach it only by way of other replicas. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object

@@ -721,7 +721,9 @@ type ShardStatus struct {
 	// How far the other region's log is past this one. Its entries wait until then. From the leader only.
 	TwinAheadMs int64 `protobuf:"varint,92,opt,name=twin_ahead_ms,json=twinAheadMs,proto3" json:"twin_ahead_ms,omitempty"`
 	// The log is ahead, and holds events that the other region is not known to have. From the leader only.
-	EventsAhead   bool `protobuf:"varint,93,opt,name=events_ahead,json=eventsAhead,proto3" json:"events_ahead,omitempty"`
+	EventsAhead bool `protobuf:"varint,93,opt,name=events_ahead,json=eventsAhead,proto3" json:"events_ahead,omitempty"`
+	// The other region's leader, if this one can reach it only by way of other replicas. From the leader only.
+	DetourTo      string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,13 @@ func (x *ShardStatus) GetEventsAhead() bool {
 		return x.EventsAhead
 	}
 	return false
+}
+
+func (x *ShardStatus) GetDetourTo() string {
+	if x != nil {
+		return x.DetourTo
+	}
+	return ""
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -2174,7 +2183,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x8a\f\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa8\f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2225,7 +2234,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fclocks_ahead_ms\x18Z \x01(\x03R\rclocksAheadMs\x12\"\n" +
 	"\rtime_ahead_ms\x18[ \x01(\x03R\vtimeAheadMs\x12\"\n" +
 	"\rtwin_ahead_ms\x18\\ \x01(\x03R\vtwinAheadMs\x12!\n" +
-	"\fevents_ahead\x18] \x01(\bR\veventsAhead\"\xa1\x01\n" +
+	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12\x1c\n" +
+	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

@@ -1,13 +1,19 @@
-# PROM-4: One broken path between two nodes cuts the regions off from each other
+# PROM-4: One broken path between two nodes cut the regions off from each other
 
-**Open.** Found at 03d6772.
+**How it showed.** One node of each region couldn't reach the other, and the other eight paths worked. Every read of both regions was partial, and the backlog grew, until the path was mended. Status named neither node.
 
-**How it shows.** One node of each region can't reach the other, and the other eight paths work. Every read of both regions is partial, and the backlog grows, until the path is mended. Status names neither node.
+**Cause.** A log shipped only from its leader straight to the twin's leader.
 
-**Cause.** A log ships only from its leader to the twin's leader, and nothing moves the leadership or relays.
+**Fix.** `internal/log/shard/detour.go`. A leader that isn't heard also probes by way of its followers and the twin's. If those probes keep coming and nothing comes directly, the twin's leader answers the way that they came,
+and both go on so until a knock between them is answered. Status names the two nodes, in a notice.
 
-**Tried.** Nothing yet.
+To hand the leadership over was rejected. It stalls both logs, the plan would hand it back, and two leaders that move at once can land on another broken pair.
 
-**To try.** A leader that hears nothing from the twin, while a follower does, should hand over to it.
+**Cost.** A new message, from cluster version 3. In a cut a leader sends twice as many probes. A detour takes up to two more hops within the regions.
+It needs one pair of the log's replicas that can reach each other in both directions.
 
-**Shown by** `TestOneBrokenPathDoesNotCutTheRegionsOff` in internal/harness/sim. On real processes, the scenario `one_node_loses_link:1` of test/promises.
+**Two tests were replaced**, since the new probes gave their seeds another story, which showed a flaw in each.
+`TestABacklogDrainsOnMachinesThatOthersKeepBusy` read a steady 1.30 as 1.24 in one story of twelve, also without this fix, when its last sample fell just before a commit. It now measures eight seconds against the same limits.
+`TestALateGreetingFromAnEarlierRebuildIsNotAdopted` could take a greeting that has no pairing yet, which no leader sends.
+
+**Test.** `TestOneBrokenPathDoesNotCutTheRegionsOff` in internal/harness/sim, with four kinds of break. On real processes, the scenario `one_node_loses_link` of test/promises.

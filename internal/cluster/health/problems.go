@@ -40,6 +40,7 @@ func (a *assessment) findProblems() {
 		return
 	}
 	a.checkStrangers()
+	a.checkDetours()
 	a.checkDisputes()
 	if a.Plan == nil {
 		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
@@ -259,6 +260,14 @@ func (a *assessment) checkLag() {
 	case a.status.LagMs >= partialAfterMs:
 		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
 			"if it does not catch up, add nodes")
+	}
+}
+
+// checkDetours names two nodes that can't reach each other. Nothing is late for it.
+func (a *assessment) checkDetours() {
+	if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.DetourTo != "" }); shards != nil {
+		a.add(notice, fmt.Sprintf("%s: %s and %s can't reach each other, so other nodes carry their events", named, shards[0].Node, shards[0].DetourTo),
+			"mend the route or the firewall between their ports for the other region")
 	}
 }
 

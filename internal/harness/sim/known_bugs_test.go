@@ -17,7 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
@@ -131,21 +130,6 @@ func TestACapThatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 			r.fail(errors.New("the west acknowledged a cap that the east, from which it must be rebuilt, will never have"))
 		}
 		west.spared = false
-	})
-}
-
-// The other eight paths between the regions work.
-func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
-	showBug(t, "PROM-4", "the watermark is", calmRegions(3, 1), func(r *run, east, west *region) {
-		r.pass(15 * time.Second)
-		a, b := east.leader().Machine, west.leader().Machine
-		defer r.Network.Sever(func(from, to *world.Machine) bool { return from == a && to == b || from == b && to == a })()
-		r.pass(30 * time.Second)
-		for _, n := range r.nodes() {
-			if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()+1); ok && r.Now()-read.Watermarks.Least() >= timing.Partial {
-				r.fail(fmt.Errorf("at %s the watermark is %d ms old", n.Name, r.Now()-read.Watermarks.Least()))
-			}
-		}
 	})
 }
 

@@ -73,8 +73,15 @@ func TestABacklogWaitsForRangesThatLagAndThenGoesOn(t *testing.T) {
 	}
 }
 
+// A sample that falls just before a commit is 0.06 off, so this takes the mean of four in a row.
 func TestABacklogDrainsOnMachinesThatOthersKeepBusy(t *testing.T) {
-	if speed := healed(t, time.Minute).drainBeside(10*time.Second, func(float64) (float64, event.Millis) { return 1, 0 }); speed < 1.25 || speed > 2 {
+	w, speed := healed(t, time.Minute), 0.0
+	busy := func(float64) (float64, event.Millis) { return 1, 0 }
+	w.drainBeside(2*time.Second, busy)
+	for range 4 {
+		speed += w.drainBeside(2*time.Second, busy) / 4
+	}
+	if speed < 1.25 || speed > 2 {
 		t.Errorf("it drains at %.2f", speed)
 	}
 }

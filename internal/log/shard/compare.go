@@ -25,7 +25,7 @@ func (l *leader) hearSamples(region event.Region, msg *digestpb.Samples) {
 	rebuilt := max(l.tip.pairing.ShadowTo, l.tip.pairing.TwinRebuiltAt) // earlier marks may be of the life before
 	l.judge.Hear(region, msg, event.Millis(rebuilt))
 	if region == l.ledger.region && l.sender.Node != "" {
-		l.env.Send(l.sender, &shardpb.Comparison{Greeting: l.greeting(), Samples: msg})
+		l.sendToTwin(l.sender, &shardpb.Comparison{Greeting: l.greeting(), Samples: msg})
 	}
 }
 

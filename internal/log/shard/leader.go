@@ -60,6 +60,7 @@ type leader struct {
 	twin
 	drain
 	registrar
+	detours detours
 
 	// Each of these decides one thing about an entry, and can't see the leader.
 	budgets    accountant
@@ -127,6 +128,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		return
 	}
 	if from.Region != l.env.Self().Region {
+		l.heardDirectly(msg)
 		l.receiveFromTwin(from, msg)
 		return
 	}
@@ -380,6 +382,9 @@ func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.DrainLeftMs = l.backlog.timeLeft().Milliseconds()
 	status.Budgets = l.budgets.describe()
 	l.describeSupport(status)
+	if l.linked() && l.detours.way.to == l.target {
+		status.DetourTo = l.target
+	}
 	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {
 		status.Refusing = err.Error()
 	}

@@ -8,7 +8,7 @@
 // reconcile.go counts once what both regions took, and steps.go fences prices.
 // support.go deals with the witness, and time.go with wrong clocks.
 // integrity.go tells the ranges what an override may have lost.
-// ship.go carries entries to the twin, over connections that warmup.go keeps ready.
+// ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go sees that the twin passes over none of them.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
@@ -156,8 +156,10 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 	case *shardpb.Knock:
 		if !msg.Back {
 			s.knockBack(from, msg)
-		} else {
-			s.hearTime(from, msg)
+			return
+		}
+		if s.hearTime(from, msg); s.replica != nil && s.leader != nil {
+			s.leader.detours.knockedBack(from.Node)
 		}
 		return
 	case *Append:
@@ -174,6 +176,8 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 		s.group.Receive(from.Node, e)
 	} else if order, ok := msg.(*shardpb.Order); ok && local && order.GetAbandon() != nil && s.leader == nil {
 		s.abandon(from, order)
+	} else if detour, ok := msg.(*shardpb.Detour); ok {
+		s.carry(from, detour)
 	} else if s.leader != nil {
 		s.leader.receive(from, msg)
 	}

@@ -97,7 +97,7 @@ func TestALateGreetingFromAnEarlierRebuildIsNotAdopted(t *testing.T) {
 		w.wipe(west)
 		w.await("the west to be refused", time.Minute, func() bool {
 			for _, n := range w.nodes[west] {
-				if n.replica != nil && n.leader != nil && n.leader.discord == disowned {
+				if n.replica != nil && n.leader != nil && n.leader.discord == disowned && n.ledger.pairing != nil { // none is sent before that
 					greeting = n.leader.greeting()
 				}
 			}

@@ -1371,6 +1371,103 @@ func (x *Comparison) GetSamples() *digestpb.Samples {
 	return nil
 }
 
+// Detour carries a message from one leader to the other by way of their followers. From cluster version 3.
+type Detour struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader that sends it.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// It crosses from this node of the sender's region to that one of the other. Either may be a leader.
+	Near string `protobuf:"bytes,2,opt,name=near,proto3" json:"near,omitempty"`
+	Far  string `protobuf:"bytes,3,opt,name=far,proto3" json:"far,omitempty"`
+	// `far` has passed it on to its leader.
+	Crossed bool `protobuf:"varint,4,opt,name=crossed,proto3" json:"crossed,omitempty"`
+	// One of these.
+	Shipment      *Shipment   `protobuf:"bytes,5,opt,name=shipment,proto3" json:"shipment,omitempty"`
+	Receipt       *Receipt    `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Comparison    *Comparison `protobuf:"bytes,7,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Detour) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Detour) GetNear() string {
+	if x != nil {
+		return x.Near
+	}
+	return ""
+}
+
+func (x *Detour) GetFar() string {
+	if x != nil {
+		return x.Far
+	}
+	return ""
+}
+
+func (x *Detour) GetCrossed() bool {
+	if x != nil {
+		return x.Crossed
+	}
+	return false
+}
+
+func (x *Detour) GetShipment() *Shipment {
+	if x != nil {
+		return x.Shipment
+	}
+	return nil
+}
+
+func (x *Detour) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Detour) GetComparison() *Comparison {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
 // Knock keeps a connection between twins open. It is knocked back, because the
 // twin may not have heard of a new replica yet.
 type Knock struct {
@@ -1391,7 +1488,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1500,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1513,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Knock) GetBack() bool {
@@ -1477,7 +1574,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1586,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1599,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -1628,7 +1725,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1737,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1750,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1819,7 +1916,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1928,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1941,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -1876,7 +1973,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1985,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1998,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2068,7 +2165,17 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\x84\x01\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\x84\x02\n" +
+	"\x06Detour\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x12\n" +
+	"\x04near\x18\x02 \x01(\tR\x04near\x12\x10\n" +
+	"\x03far\x18\x03 \x01(\tR\x03far\x12\x18\n" +
+	"\acrossed\x18\x04 \x01(\bR\acrossed\x125\n" +
+	"\bshipment\x18\x05 \x01(\v2\x19.twinsurge.shard.ShipmentR\bshipment\x122\n" +
+	"\areceipt\x18\x06 \x01(\v2\x18.twinsurge.shard.ReceiptR\areceipt\x12;\n" +
+	"\n" +
+	"comparison\x18\a \x01(\v2\x1b.twinsurge.shard.ComparisonR\n" +
+	"comparison\"\x84\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
@@ -2142,7 +2249,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(Loss)(0),                  // 1: twinsurge.shard.Loss
@@ -2157,61 +2264,65 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Seed)(nil),               // 10: twinsurge.shard.Seed
 	(*Receipt)(nil),            // 11: twinsurge.shard.Receipt
 	(*Comparison)(nil),         // 12: twinsurge.shard.Comparison
-	(*Knock)(nil),              // 13: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 14: twinsurge.shard.Ledger
-	(*Order)(nil),              // 15: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 16: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 17: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 18: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 19: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 20: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 21: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 22: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 23: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 24: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 25: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 26: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 27: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 28: twinsurge.register.Reply
+	(*Detour)(nil),             // 13: twinsurge.shard.Detour
+	(*Knock)(nil),              // 14: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 15: twinsurge.shard.Ledger
+	(*Order)(nil),              // 16: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 17: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 18: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 19: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 20: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 21: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 22: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 23: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 24: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 25: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 26: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 27: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 28: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 29: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	6,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	18, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	19, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	10, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	19, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	20, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	21, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	20, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	21, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	22, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	20, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	21, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 10: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 11: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	6,  // 12: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	22, // 13: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	23, // 14: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	24, // 15: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	23, // 13: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	24, // 14: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	25, // 15: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
 	7,  // 16: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
 	9,  // 17: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
 	10, // 18: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	21, // 19: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	20, // 20: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	22, // 19: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	21, // 20: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
 	7,  // 21: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
 	7,  // 22: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	25, // 23: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	6,  // 24: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	26, // 25: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	19, // 26: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	21, // 27: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	4,  // 28: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	16, // 29: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	27, // 30: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	28, // 31: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 23: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	8,  // 24: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	11, // 25: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	12, // 26: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	6,  // 27: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	27, // 28: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	20, // 29: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	22, // 30: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	4,  // 31: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	17, // 32: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	28, // 33: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	29, // 34: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -2219,7 +2330,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[13].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[14].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -2235,7 +2346,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
