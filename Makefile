@@ -1,9 +1,10 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build demo test test-all race lint links generate proto reference console
+.PHONY: build demo test-packages test test-all race lint links generate proto reference console
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
-PACKAGES = $$(go list ./... | grep -v '/twinsurge/test$$')
+# The two longest packages are spread over processes. The simulator has no tests under the race detector.
+PACKAGES = $$(go list ./... | grep -vE '/twinsurge/(test|internal/harness/sim|internal/log/shard)$$')
 
 build:
 	go build -trimpath -o bin/twinsurge ./cmd/twinsurge
@@ -11,18 +12,22 @@ build:
 demo: build
 	bin/twinsurge demo
 
-test:
+test-packages:
 	go test $(PACKAGES)
+	scripts/test-apart ./internal/log/shard
+	scripts/test-apart ./internal/harness/sim
+
+test: test-packages
 	go test -count=1 -short ./test
 
 # The same, and the longer end-to-end tests.
-test-all:
-	go test $(PACKAGES)
+test-all: test-packages
 	go test -count=1 -timeout 20m ./test
 
 # All of them, with the race detector in the tests and in the nodes that they start.
 race:
 	go test -race -timeout 20m $(PACKAGES)
+	scripts/test-apart ./internal/log/shard -race
 	go test -race -count=1 -timeout 40m ./test
 
 lint:

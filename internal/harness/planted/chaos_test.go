@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,27 +16,33 @@ import (
 )
 
 func TestChaosCatches(t *testing.T) {
+	t.Parallel()
 	clusters := make(chan struct{}, 4) // each is six processes under load
+	var runs sync.WaitGroup            // not t.Parallel, with which those that wait would keep the simulator's from starting
+	defer runs.Wait()
 	for _, bug := range ChaosBugs {
-		t.Run(bug.Name, func(t *testing.T) {
-			t.Parallel()
-			clusters <- struct{}{}
+		clusters <- struct{}{}
+		runs.Go(func() {
 			defer func() { <-clusters }()
-			binary := filepath.Join(t.TempDir(), "twinsurge")
-			if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug.edits()...), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
-				t.Fatalf("%v\n%s", err, out)
-			}
-			sign := strings.Replace(bug.Symptom, string(check.NotLinearizable), string(check.WentBack), 1) // Porcupine speaks only at the end
-			ctx, enough := context.WithCancel(t.Context())
-			defer enough()
-			report, err := chaos.Run(ctx, chaos.Config{Duration: 2 * time.Minute, Seed: 1, EventsPerSecond: 1000,
-				Faults: strings.Fields(bug.Faults), Calm: bug.Faults == "", Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + sign, enough}})
-			if err != nil || report.ByRule[check.Rule(bug.Symptom)] == 0 {
-				t.Fatalf("not caught: %v, %v", report.ByRule, err)
-			}
-			t.Log(report.ByRule)
+			t.Run(bug.Name, func(t *testing.T) { catchByChaos(t, bug) })
 		})
 	}
+}
+
+func catchByChaos(t *testing.T, bug ChaosBug) {
+	binary := filepath.Join(t.TempDir(), "twinsurge")
+	if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug.edits()...), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	sign := strings.Replace(bug.Symptom, string(check.NotLinearizable), string(check.WentBack), 1) // Porcupine speaks only at the end
+	ctx, enough := context.WithCancel(t.Context())
+	defer enough()
+	report, err := chaos.Run(ctx, chaos.Config{Duration: 2 * time.Minute, Seed: 1, EventsPerSecond: 1000,
+		Faults: strings.Fields(bug.Faults), Calm: bug.Faults == "", Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + sign, enough}})
+	if err != nil || report.ByRule[check.Rule(bug.Symptom)] == 0 {
+		t.Fatalf("not caught: %v, %v", report.ByRule, err)
+	}
+	t.Log(report.ByRule)
 }
 
 // tripwire ends a run's faults once its progress has those words.

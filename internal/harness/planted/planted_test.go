@@ -47,12 +47,14 @@ var scenarios = map[string]string{
 	"zones go home with no hold-down":               "ZonesStayWithTheSurvivorWhileTheirHomeFlaps",
 }
 
+// It runs beside TestChaosCatches, and gives way to it, as its own clock is simulated.
 func TestSimulatorCatches(t *testing.T) {
+	t.Parallel()
 	for _, bug := range Bugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			symptom := `seed \d+: .*?` + bug.Symptom + `.*`
-			cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
+			cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
 				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", bug.Symptom)
 			cmd.Env = append(os.Environ(), "GOGC=800")
 			out, _ := cmd.CombinedOutput()
