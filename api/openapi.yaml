@@ -1331,6 +1331,9 @@ components:
                 pairing:
                     type: string
                     description: '"pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding" or "twin_lost".'
+                superseded:
+                    type: boolean
+                    description: The log is refused as it is from before a rebuild. It gives the other region what it holds, and must then start over. From the leader only.
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.

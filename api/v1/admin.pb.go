@@ -671,6 +671,8 @@ type ShardStatus struct {
 	LastClash string `protobuf:"bytes,15,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	// "pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding" or "twin_lost".
 	Pairing string `protobuf:"bytes,16,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	// The log is refused as it is from before a rebuild. It gives the other region what it holds, and must then start over. From the leader only.
+	Superseded bool `protobuf:"varint,48,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
 	// Why events are being refused, if they are.
@@ -875,6 +877,13 @@ func (x *ShardStatus) GetPairing() string {
 		return x.Pairing
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 func (x *ShardStatus) GetPricingMuted() bool {
@@ -2183,7 +2192,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa8\f\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xc8\f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2205,7 +2214,10 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10identity_clashes\x18\x0e \x01(\x04R\x0fidentityClashes\x12\x1d\n" +
 	"\n" +
 	"last_clash\x18\x0f \x01(\tR\tlastClash\x12\x18\n" +
-	"\apairing\x18\x10 \x01(\tR\apairing\x12#\n" +
+	"\apairing\x18\x10 \x01(\tR\apairing\x12\x1e\n" +
+	"\n" +
+	"superseded\x180 \x01(\bR\n" +
+	"superseded\x12#\n" +
 	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12\x1a\n" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +

@@ -102,7 +102,7 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 // refilled, since no range could go on from both the twin's checkpoints and an old log.
 func Emptied(status *apiv1.Status) bool {
 	return !slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool {
-		return s.Pairing != "refused" && s.Pairing != "pairing" && s.Pairing != "rebuilding"
+		return s.Superseded || s.Pairing != "refused" && s.Pairing != "pairing" && s.Pairing != "rebuilding"
 	})
 }
 

@@ -1,21 +1,22 @@
 # PROM-2: a restored region repeated its terms, so one later disk corrupted it
 
-**Open.** Fixed but for a log that once had an election with its clocks ahead.
-
 **How it showed.** Both regions were restored as the guide says. Later one node started on its disk from between the backup and the restore. It was taken as a voter, and reads counted more than was ever sent.
 
 **Cause.** The restart after the backup and the restore held the same unanimous election, and so got the same term. Two histories had the same terms and indexes.
 
-**Fix.** Every unanimous election takes its era from the time of day, as an override's did. A replica that finds a leader of a later era with other entries where it has applied its own sets its log aside, and starts again from nothing.
+**Fix.** Every unanimous election takes its era from the time of day, and a random term within that era. An era that is ahead of the clocks, as all are for a while after one start with wrong ones, takes a small random step too.
+So two elections get the same term by a chance of 1 in 8 million at worst, which is when the clocks read the same hundredth of a second at both.
+
+`internal/log/quorum/ancestry.go`: each replica remembers where its last 256 terms began, also in its snapshot, and shows that in every message but Raft's. Two that have applied other entries at one index ignore each other.
+That holds whichever has the higher term, and however far the log is trimmed. The first fix compared entries only as a leader sent them. It missed a disk with later terms, and let a snapshot overwrite one without a trace.
+
+Nothing on the disks says whether a restore was meant. But the guide's ends with a rebuild of the twin, which the log records. So a replica gives way only to a history with a later rebuild or override than its own.
+Otherwise both wait, and status names them. After a mistaken restore the real disks can thus come back one at a time; each used to set its log aside.
+Files that are set aside are no longer deleted on a low disk, or replaced by the next.
+
 A log that is not known to have lost entries refuses a checkpoint whose position it has gone by without an entry there.
 
-**What is left.** The two histories are told apart only if the clocks at the two elections differ, and have not been far ahead at an earlier one.
-One start with clocks that are ahead is enough, though the log's time doesn't follow them: until that time comes, each era is only one more than the last.
-`TestADiskFromBeforeARestoreIsToldApartThoughClocksWereOnceAhead` shows that.
+**Cost.** A field in a snapshot's roster and one between replicas, which an older program passes over. A disk from after the backup that returns before the twin's rebuild has begun waits until then.
+`*.astray` files take room until an operator deletes them. After an override, and until the rebuild, such a checkpoint is loaded, and vouches for nothing.
 
-**To try.** Add a random step to an era that the clocks don't set. Nothing has been tried yet.
-
-**Cost.** If a region is put on a backup by mistake, and its real disks are brought back one at a time, each sets its log aside: bring them back together.
-After an override, and until the rebuild, such a checkpoint is loaded, and vouches for nothing.
-
-**Test.** `TestADiskFromBeforeARestoreIsNotTakenForTheLog` in internal/log/shard, and `TestACheckpointFromBeforeARestoreIsNotLoaded` in the simulator.
+**Tests.** `internal/log/shard/restore_test.go`, `TestALogThatAnOverrideGaveUpIsKeptOnAFullDisk` beside it, and `TestACheckpointFromBeforeARestoreIsNotLoaded` in the simulator.

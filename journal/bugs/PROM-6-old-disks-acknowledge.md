@@ -1,14 +1,21 @@
-# PROM-6: The disks from before a rebuild acknowledge events and caps
+# PROM-6: the disks from before a rebuild acknowledged events and caps, which were then lost
 
-**Open.** Found at 03d6772.
+**How it showed.** A region was rebuilt, and later all its nodes started on the old disks. They acknowledged events until they heard the twin, and caps even after that. The rebuild that status asked for needed empty disks, and dropped both.
 
-**How it shows.** A region is rebuilt, and later all its nodes start on the old disks. They acknowledge events until they hear the twin, and caps even while status says that the twin refuses them. The rebuild that status asks for drops both.
+**Cause.** Until such a log hears the twin, this is a restart in a cut, in which it must take events. Nothing shipped them afterwards.
 
-**Cause.** Orders for caps and the policy don't look at the log's pairing. A rebuild of a refused log needs empty disks, and ships nothing first.
+**Fix.** `internal/log/shard/salvage.go`. A log that its twin refuses takes no more events, caps or policies. If the twin's greeting shows a later rebuild than any that the log knows of, it is *superseded*:
+it sends the twin its register, and all its events that were never confirmed, without being asked. The twin merges them as that region's, and its identities drop those that it has, so the sending can begin again at any time.
+`region rebuild` now works on these disks. A superseded log counts as drained only once the twin has committed it all.
 
-**Fixed in part.** A log that its twin has refused now takes no caps, liftings or policies: `TestARegionThatItsTwinRefusesAcknowledgesNoCap`.
-Until it hears the twin it can't know, and to refuse everything then would stop every region that restarts in a cut.
+- The twin's position in the region's log doesn't move, so no watermark passes what the later log acknowledged and never shipped.
+- If the later log comes back instead, it lacks these events. The twin records that, as it does after an override, and status asks for a rebuild.
+- The old disks lack what the later log acknowledged, so their own watermark [is held](LOG-13-forgotten-override-in-a-cut.md).
+- The twin forgets identities by that position, so a cut of any length loses nothing.
 
-**To try.** The rebuild should ship what such logs took since they started. The twin would have to take `Reshipped` spans from an incarnation that it has replaced.
+The twin leaves out events that are past `--max-age` at that position, since it may have had them and forgotten. Those were only on disks that were lost for longer than that, while the region ran on others.
+Prices that the old disks published are not sent.
 
-**Shown by** `TestACapThatDisksFromBeforeARebuildAcknowledgedIsKept` in internal/harness/sim. On real processes, the scenario `old_disks_after_rebuild` of test/promises.
+**Cost.** Two fields between twins, which an older program passes over; the rebuild then waits for the upgrade. One shipment is on its way at a time, which is about 1 MB a second for each shard.
+
+**Tests.** `internal/log/shard/salvage_test.go`; `TestWhatDisksFromBeforeARebuildAcknowledgedIsKept` and `TestARegionThatItsTwinRefusesAcknowledgesNoCap` in the simulator. On real processes, `old_disks_after_rebuild` of test/promises.

@@ -13,7 +13,7 @@ Otherwise the two ignore each other, and status names both sides. A log that nev
 
 **Cost.** If abandoned nodes return while the node that went on alone has no leadership, as just after its restart, the log now waits for an operator. It used to delete their logs and go on.
 Every message between replicas has two more fields. An older program passes over them and sends none, so during an upgrade an abandoned replica waits until its leader is upgraded.
-A replica that has moved away keeps any `*.astray` files until they are deleted by hand.
+`*.astray` files stay until they are deleted by hand.
 
 **Two of three.** The simulator then found that two replicas on empty disks backed a third that was behind, and that their own logs were set aside when the volumes returned.
 A pledge now says that its replica is empty. If most voters are, the log waits for a disk, or for `region abandon --lost-entries`. So a log that really loses two disks at once now needs an operator, where it used to go on and might lose events.

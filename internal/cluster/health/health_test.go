@@ -87,7 +87,7 @@ func TestProblems(t *testing.T) {
 				r.Shards[0].WaitingFor = []string{"a"}
 			}
 		}},
-		{"degraded", "one on c, and one that was founded or overridden later on a, b", "its own, latest disk", func(f *Facts) {
+		{"degraded", "one on c, and one that was restored, founded or overridden later on a, b", "its own, latest disk", func(f *Facts) {
 			f.Reports["c"].Shards[0].EarlierHistoryOn, f.Reports["c"].Shards[0].LaterHistoryOn = []string{"c"}, []string{"a", "b"}
 		}},
 		{"unavailable", "two histories", "its own, latest disk", func(f *Facts) {

@@ -101,7 +101,7 @@ func (a *assessment) checkHistories() {
 	if slices.ContainsFunc(split, func(s *apiv1.ShardStatus) bool { return !led(s) }) {
 		severity = unavailable
 	}
-	a.add(severity, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was founded or overridden later on %s",
+	a.add(severity, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was restored, founded or overridden later on %s",
 		named, list(split[0].EarlierHistoryOn), list(split[0].LaterHistoryOn)),
 		"before anything else, give each node its own, latest disk: look for a volume that isn't mounted, or one that was once replaced; "+
 			"to go on without one side, stop its nodes and start them on empty directories, and keep the old ones")
@@ -223,7 +223,7 @@ func (a *assessment) checkNodes() {
 			fmt.Sprintf("start again, or remove for good; after %v a silent node's share goes to the others, unless too few are left", a.ReplaceAfter))
 	}
 	if full != nil {
-		a.add(degraded, "low on disk: "+list(full), "free some space or add nodes: a full disk refuses new events, and copies wait for room")
+		a.add(degraded, "low on disk: "+list(full), "free some space, as by moving any log/*/*.astray elsewhere, or add nodes: a full disk refuses new events, and copies wait for room")
 	}
 }
 

@@ -40,7 +40,7 @@ var Bugs = []Bug{
 	{"a backlog that waits for room is called merged", "log/shard/merge.go",
 		"if !live && !l.backlog.allows() {", "if !live && !l.backlog.allows() { p.TwinClosed = l.queue[0].Closed", "lost:"},
 	{"identities forgotten during a cut", "log/shard/ledger.go",
-		"min(l.closed, l.twinClosed) - millis", "l.closed - millis", "invented:"},
+		"min(f.closed, f.twinClosed) - millis", "f.closed - millis", "invented:"},
 	{"a log starts over before its twin has all of it", "log/shard/startover.go",
 		"return l.draining() && l.env", "return l.draining() || l.env", "lost:"},
 	{"a digest takes in events from past its mark", "log/feed/marks.go",

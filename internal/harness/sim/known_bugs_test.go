@@ -3,20 +3,16 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"testing"
 	"time"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 )
 
 // showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
@@ -103,34 +99,6 @@ func (g *region) copyDisks() (putBack func()) {
 			g.nodes[i].start()
 		}
 	}
-}
-
-// In a cut they can't know that they are refused.
-func TestACapThatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
-	showBug(t, "PROM-6", "acknowledged a cap", calmRegions(3, 1), func(r *run, east, west *region) {
-		putBack := west.copyDisks()
-		r.await(r.unhealthy)
-		loseRegion(west, 0)()
-		r.await(func() error {
-			if !west.established {
-				return errors.New("the west is being rebuilt")
-			}
-			return nil
-		})
-		r.prices.Unordered, west.spared = true, true
-		heal := cutRegions(east, 0)
-		putBack()
-		r.pass(15 * time.Second)
-		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
-		acknowledged := false
-		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) { acknowledged = err == nil })
-		r.pass(2 * orderTimeout)
-		heal()
-		if r.pass(15 * time.Second); acknowledged && east.status().Shards[0].CapsInForce == 0 {
-			r.fail(errors.New("the west acknowledged a cap that the east, from which it must be rebuilt, will never have"))
-		}
-		west.spared = false
-	})
 }
 
 // As TestANodeThatItsOwnDataHasFilledMendsByItself, but neither has two nodes ahead of it.

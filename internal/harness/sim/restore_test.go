@@ -67,6 +67,43 @@ func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
 	})
 }
 
+// In a cut they can't know that they are refused.
+func TestWhatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, west *region) {
+		putBack := west.copyDisks()
+		r.await(r.unhealthy)
+		loseRegion(west, 0)()
+		r.await(func() error {
+			if !west.established {
+				return errors.New("the west is being rebuilt")
+			}
+			return nil
+		})
+		r.prices.Unordered, west.spared = true, true
+		heal := cutRegions(east, 0)
+		putBack()
+		r.pass(15 * time.Second)
+		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
+		acknowledged := false
+		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) { acknowledged = err == nil })
+		const cell = event.Cell(0x892a100d2c3ffff + 3<<18)
+		r.crowd(west, cell, event.TripCompleted)
+		r.pass(2 * orderTimeout)
+		heal()
+		if r.pass(15 * time.Second); !acknowledged {
+			r.fail(errors.New("the west took no cap in the cut"))
+		} else if east.status().Shards[0].CapsInForce == 0 {
+			r.fail(errors.New("the west acknowledged a cap that the east, from which it must be rebuilt, will never have"))
+		}
+		var got replica.Reading
+		holder := east.find(east.plan.Ranges[0].Replicas[0])
+		if err := holder.State.Read(cell, r.Now().Second(), &got); err != nil || got.Shards.Totals().ByKind[event.TripCompleted] != 100 {
+			r.fail(fmt.Errorf("the west acknowledged 100 events, and the east gives %v, %v", got.Shards.Totals(), err))
+		}
+		west.spared, west.startedOver = false, true
+	})
+}
+
 // The disk's checkpoints are from after the backup, and the restored log has not been trimmed past them.
 func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
 	scenario(t, 3, func(s *shape) {
@@ -91,5 +128,7 @@ func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
 		if err := stray.State.Read(cells[0], r.Now().Second(), &got); err != nil || got.Shards.Totals().ByKind[event.TripCompleted] > 0 {
 			r.fail(fmt.Errorf("no log holds those events, and %s gives %v, %v", stray.Name, got.Shards.Totals(), err))
 		}
+		stray.restore(diskCopy{}) // as status says, since no rebuild has chosen the restored log
+		stray.start()
 	})
 }

@@ -50,8 +50,8 @@ func (a *archive) pop() *block {
 	return b
 }
 
-// forget calls shortened for each page that loses a run.
-func (a *archive) forget(horizon event.Millis, shortened func(Key)) {
+// forget calls shortened for each page that loses a run, and returns the blocks.
+func (a *archive) forget(horizon event.Millis, shortened func(Key)) (expired []*block) {
 	for len(a.blocks) > 0 && a.blocks[0].latest < horizon {
 		b := a.blocks[0]
 		a.blocks[0] = nil
@@ -60,7 +60,9 @@ func (a *archive) forget(horizon event.Millis, shortened func(Key)) {
 			a.tidy(b.key(r))
 			shortened(b.key(r))
 		}
+		expired = append(expired, b)
 	}
+	return expired
 }
 
 // tidy follows the loss of one of a page's runs.

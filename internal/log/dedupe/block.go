@@ -25,10 +25,10 @@ var ErrMalformed = errors.New("malformed dedupe records")
 // block is a stretch of the log's records, as a run for each page. Each record
 // is written against the one before it, which it mostly resembles.
 type block struct {
-	data           []byte
-	runs           []run        // in order of key
-	oldest, newest event.Millis // of its stamps
-	latest         event.Millis // of its events
+	data             []byte
+	runs             []run        // in order of key
+	oldest, newest   event.Millis // of its stamps
+	earliest, latest event.Millis // of its events
 }
 
 type run struct {
@@ -155,7 +155,7 @@ func (b *block) records(r run) iter.Seq[Record] {
 func parseBlock(buf []byte) (*block, error) {
 	in := reader{rest: buf[:min(len(buf), math.MaxInt32)]}
 	size := len(in.rest)
-	magic, b, runs := in.take(len(blockMagic)), &block{oldest: event.Millis(in.unsigned())}, in.unsigned()
+	magic, b, runs := in.take(len(blockMagic)), &block{oldest: event.Millis(in.unsigned()), earliest: math.MaxInt64}, in.unsigned()
 	if string(magic) != blockMagic || runs == 0 || runs > uint64(len(in.rest)/keyBytes) {
 		return nil, ErrMalformed
 	}
@@ -166,7 +166,7 @@ func parseBlock(buf []byte) (*block, error) {
 		run := run{at: uint32(at), low: math.MaxUint16}
 		for r := range in.run(b.oldest) {
 			run.low, run.high = min(run.low, r.First), max(run.high, r.Last)
-			b.newest, b.latest = max(b.newest, r.Stamp), max(b.latest, r.Latest)
+			b.newest, b.earliest, b.latest = max(b.newest, r.Stamp), min(b.earliest, r.Earliest), max(b.latest, r.Latest)
 		}
 		if in.failed || run.low > run.high || bytes.Compare(previous, key) >= 0 {
 			return nil, ErrMalformed

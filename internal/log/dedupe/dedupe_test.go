@@ -180,3 +180,31 @@ func BenchmarkBatch(b *testing.B) {
 	}
 	b.ReportMetric(float64(table.Bytes())/float64(b.N), "B/batch")
 }
+
+func TestSparedRecordsOutliveTheLaterOnes(t *testing.T) {
+	table, key := NewTable(), KeyOf("s", 0)
+	table.SealAt(1)
+	for i := range 10 {
+		at := event.Millis(100 * (i + 1))
+		table.Add(key, Record{First: uint16(i), Last: uint16(i), Earliest: at, Latest: at, Stamp: at})
+	}
+	held := func(table *Table) (places []uint16) {
+		for _, r := range table.Overlaps(key, &event.Span{Summary: event.Summary{Count: 10}}) {
+			places = append(places, r.First)
+		}
+		slices.Sort(places)
+		return places
+	}
+	table.Forget(850, Stretch{200, 300})
+	var stored bytes.Buffer
+	loaded := NewTable()
+	if _, err := table.View().Encode(&stored, 0, 1000, math.MaxInt); err != nil || loaded.Load(stored.Bytes()) != nil {
+		t.Fatal("the table can't be stored", err)
+	}
+	if want := []uint16{1, 2, 8, 9}; !slices.Equal(held(table), want) || !slices.Equal(held(loaded), want) {
+		t.Errorf("it holds %v, and %v once stored", held(table), held(loaded))
+	}
+	if table.Forget(850); !slices.Equal(held(table), []uint16{8, 9}) {
+		t.Errorf("with nothing to spare it holds %v", held(table))
+	}
+}

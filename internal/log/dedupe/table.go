@@ -52,6 +52,7 @@ const blockRecords = 8192
 type Table struct {
 	draft   draft
 	archive archive
+	spared  archive // blocks that have expired from that, and are kept all the same
 	stamp   event.Millis
 	sealAt  int
 	crowded directories
@@ -72,7 +73,7 @@ type page struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), sealAt: blockRecords}
+	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), spared: newArchive(), sealAt: blockRecords}
 }
 
 // SealAt makes blocks of that many records from now on, for a simulation that would never fill one.
@@ -84,7 +85,7 @@ const headBytes, runBytes, recordBytes = 44, 33, 10
 // Bytes returns about how much memory the table holds.
 func (t *Table) Bytes() int {
 	const draftPageBytes, draftRecordBytes = 64, 40
-	return t.archive.bytes + len(t.archive.heads)*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes
+	return t.archive.bytes + t.spared.bytes + (len(t.archive.heads)+len(t.spared.heads))*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes
 }
 
 // Cost returns about how many bytes a page's next record will add, once it is sealed.
@@ -152,7 +153,7 @@ func (t *Table) Work() int { return t.work }
 
 // search passes fn at least those of a page's records that reach into [first, last], and returns its work.
 func (t *Table) search(key Key, first, last uint16, fn func(Record)) (work int) {
-	work = t.archive.search(key, first, last, fn)
+	work = t.spared.search(key, first, last, fn) + t.archive.search(key, first, last, fn)
 	if p := t.draft.pages[key]; first <= p.top {
 		for _, r := range p.records {
 			fn(r)
@@ -193,10 +194,31 @@ func (d *draft) addBlock(b *block, after, through event.Millis) {
 	}
 }
 
+// Stretch is some event times, both ends included.
+type Stretch struct{ From, Through event.Millis }
+
 // Forget drops records whose events all happened before horizon, a block at a time.
-func (t *Table) Forget(horizon event.Millis) {
-	if t.archive.forget(horizon, t.crowded.drop); len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
+// Those that reach into a stretch to spare stay, until it is called with none.
+func (t *Table) Forget(horizon event.Millis, spare ...Stretch) {
+	if len(spare) == 0 && len(t.spared.blocks) > 0 {
+		t.spared, t.crowded = newArchive(), directories{}
+	}
+	for _, b := range t.archive.forget(horizon, t.crowded.drop) {
+		t.keepSpared(b, spare)
+	}
+	if len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
+		if len(spare) > 0 {
+			t.keepSpared(t.draft.block(), spare)
+		}
 		t.draft.clear()
 		t.crowded = directories{}
+	}
+}
+
+func (t *Table) keepSpared(b *block, spare []Stretch) {
+	if slices.ContainsFunc(spare, func(s Stretch) bool { return b.earliest <= s.Through && s.From <= b.latest }) {
+		own := *b
+		own.runs = slices.Clone(b.runs) // which push changes, and a View may be reading
+		t.spared.push(&own)
 	}
 }

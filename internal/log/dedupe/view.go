@@ -12,7 +12,7 @@ type View []*block
 
 // View captures the table, and copies only its draft.
 func (t *Table) View() View {
-	v := slices.Clone(t.archive.blocks)
+	v := slices.Concat(t.spared.blocks, t.archive.blocks)
 	if t.draft.records > 0 {
 		v = append(v, t.draft.block())
 	}

@@ -15,6 +15,8 @@ type Integrity struct {
 	TwinIntactThrough event.Millis
 	// Unconfirmed holds from an override until the twin has said what it has.
 	Unconfirmed bool
+	// Unheard does from a restart of the whole log, before which a disk that knew of an override or a rebuild may have gone.
+	Unheard bool
 	// The twin has events, or prices, that the log has lost. Only a rebuild ends that.
 	LacksEvents, LacksPrices bool
 	// Abstains says that the region is to give no price, as its twin could give the right one.
@@ -25,18 +27,20 @@ type Integrity struct {
 }
 
 // MayLackEvents reports whether acknowledged events may be missing after IntactThrough.
-func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.LacksEvents }
+func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.Unheard || i.LacksEvents }
 
 // MayLackPrices is the same for publications.
 func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.LacksPrices }
 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
+		Unheard:     i.Unheard,
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed)}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
+		Unheard:     pb.GetUnheard(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed())}
 }
 

@@ -68,7 +68,7 @@ func (e *Extent) continues(p Position) bool {
 // are echoes, the block may mark some as such.
 type Batch struct {
 	Origin     event.Origin
-	TwinClosed event.Millis // of the twin's entry that it came in; zero for our own
+	TwinClosed event.Millis // of the twin's entry that it came in; zero for our own, and for those that were salvaged
 	Block      []byte
 }
 

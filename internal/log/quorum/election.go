@@ -28,7 +28,7 @@ const (
 	leaderlessAfter = timing.Failover / 2
 	surveyEvery     = 150 * time.Millisecond // to twice this
 
-	// A unanimous election opens an era: a later multiple of this many terms.
+	// A unanimous election opens an era: a later stretch of this many terms.
 	// The electors may have forgotten terms that an entry somewhere still bears.
 	eraTerms = 1 << 24
 	// No replica gets to this term; one that was told of it could not count on.
@@ -244,7 +244,7 @@ func (g *Group) tally() {
 	if c.forks() {
 		least = term/eraTerms + overrideEras
 	}
-	c.term = newEra(least, append(c.clocks, g.env.Now())) * eraTerms
+	c.term = g.newTerm(least, append(c.clocks, g.env.Now()))
 	g.pledge(c.term, nobody)
 	g.nextSurvey += timing.Failover
 	g.tallyAfterSync(c)

@@ -69,6 +69,8 @@ type Machine interface {
 	Unbroken() bool
 	// Standing says how far the log has come, by the entries applied.
 	Standing() quorumpb.Standing
+	// RebuiltAt returns the commit time at which an operator last had this log or its twin refilled, or zero.
+	RebuiltAt() int64
 	// Failed says that the Group has stopped and closed its log.
 	Failed(error)
 }
@@ -92,6 +94,9 @@ type Group struct {
 	heard   time.Duration // when there last was a leader, or an election under way
 	peers   map[uint64]*peer
 	rivals  map[string]rival // by node
+	strays  map[string]stray // likewise
+
+	ancestry ancestry
 
 	membership
 	election
@@ -116,7 +121,7 @@ type peer struct {
 // Replay brings state up to the last entry of log known to be committed, and
 // returns the replica, not yet started. It blocks on the disk.
 func Replay(log *wal.Log, snapshot []byte, state State) (*Group, error) {
-	g := &Group{log: log, rivals: map[string]rival{}}
+	g := &Group{log: log, rivals: map[string]rival{}, strays: map[string]stray{}}
 	if err := g.restore(log.Base().Index, snapshot, state); err != nil {
 		return nil, err
 	}
@@ -261,7 +266,7 @@ func (g *Group) applyAll(m *raftpb.Message) {
 }
 
 func (g *Group) apply(e wal.Entry, c Committed, state State) (err error) {
-	g.applied, c.Index, c.Data = e.Index, e.Index, e.Data
+	g.applied, g.ancestry, c.Index, c.Data = e.Index, g.ancestry.with(e.ID), e.Index, e.Data
 	if e.Roster {
 		g.priorRoster = g.logRoster
 		g.logRoster, err = parseRosterEntry(e.Data)
@@ -329,6 +334,11 @@ func (g *Group) Status() Status {
 		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
+// VoterNodes counts the nodes that have a vote, by the entries applied.
+func (g *Group) VoterNodes() int {
+	return len(slices.Compact(slices.Sorted(slices.Values(g.logRoster.nodes(true)))))
+}
+
 // Leader returns the node believed to lead, or "".
 func (g *Group) Leader() string { return g.nodeOf(g.raft.BasicStatus().Lead) }
 
@@ -349,6 +359,8 @@ func (g *Group) send(node string, e *quorumpb.Envelope) {
 	if status := g.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		e.Leads = status.GetTerm()
 	}
-	e.Standing = g.standing()
+	if e.Standing = g.standing(); e.GetRaft() == nil && e.GetRollCall() == nil {
+		e.Ancestry = &quorumpb.Ancestry{Starts: g.ancestry.encode(), Applied: g.applied, RebuiltAt: g.machine.RebuiltAt()}
+	}
 	g.env.Send(g.env.Self().At(node), e)
 }

@@ -16,13 +16,19 @@ import (
 // overrideEras clears any era that the missing replicas saw and the electors didn't.
 const overrideEras = 256
 
-// newEra returns the era of a unanimous election. Nothing that the electors remember need
-// tell them of an earlier one, as after a restore from a backup. So only the time of day can
-// keep it apart and put it first: in hundredths of a second, by the middle one of their clocks.
-func newEra(least uint64, clocks []event.Millis) uint64 {
-	const lastEra = 1 << 39
+// newTerm returns the term of a unanimous election, in the era least or a later one. Nothing that the electors
+// remember need tell them of an earlier election, as after a restore from a backup. So only the time of day can
+// put this one first: eras are its hundredths of a second, by the middle one of their clocks. And only chance
+// can keep the two apart whatever the clocks read. It picks the term within the era, and moves an era that is ahead
+// of them, from which lease terms come, by too little to undo an order that they gave.
+func (g *Group) newTerm(least uint64, clocks []event.Millis) uint64 {
+	const lastEra, longestStep = 1 << 39, 1 << 16
 	slices.Sort(clocks)
-	return max(least, uint64(min(max(clocks[(len(clocks)-1)/2]/10, 0), lastEra)))
+	era := uint64(min(max(clocks[(len(clocks)-1)/2]/10, 0), lastEra))
+	if least > era {
+		era = least + g.env.Rand().Uint64N(min((least-era)/8, longestStep)+1)
+	}
+	return era*eraTerms + g.env.Rand().Uint64N(eraTerms/2)
 }
 
 // Overrides returns how many this log knows of, and the era in which its lineage began.

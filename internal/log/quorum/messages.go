@@ -15,7 +15,7 @@ import (
 
 // Receive takes a message from the replica on another node.
 func (g *Group) Receive(from string, e *quorumpb.Envelope) {
-	if g.stopped() || !g.sameLineage(from, e) {
+	if g.stopped() || !g.sameLineage(from, e) || !g.sameAncestry(from, e) {
 		return
 	}
 	g.noteCaller(from)

@@ -69,7 +69,7 @@ func (g *Group) meet(theirs rival) {
 	state := g.log.State()
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
-	case g.Leader() != "" && !g.leaderless(): // no stranger's word ends a log that is running
+	case g.running(): // no stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
 		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs)) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
@@ -83,6 +83,8 @@ func (g *Group) meet(theirs rival) {
 		g.giveWay(wal.State{Term: min(state.Term, theirs.Term), Lineage: theirs.Lineage, Floor: theirs.Fork})
 	}
 }
+
+func (g *Group) running() bool { return g.Leader() != "" && !g.leaderless() }
 
 // astrayOf reports whether this replica knows of entries that aren't known to lead up to a later
 // lineage's fork. An elector of that lineage never does, and it may hold one of only two copies.
@@ -99,7 +101,7 @@ func (g *Group) astrayOf(later wal.Lineage) bool {
 // log that it replaced has been elected again since, and runs. That took this node's pledge, on another disk.
 func (g *Group) outlivedBy(earlier rival) bool {
 	ours := g.log.State().Lineage
-	short := ours.Overrides > earlier.Overrides && len(slices.Compact(slices.Sorted(slices.Values(g.logRoster.nodes(true))))) < plan.Copies
+	short := ours.Overrides > earlier.Overrides && g.VoterNodes() < plan.Copies
 	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
 }
 
@@ -115,7 +117,7 @@ func (g *Group) inForce(theirs rival) bool {
 }
 
 // contradictedBy reports whether a leader of a later era has other entries where this replica has applied its own.
-// Every disk had then gone back when it was elected, as in a restore. Raft would take the two logs for the same.
+// Every disk had then gone back when it was elected, as in a restore. It is for a leader that shows no ancestry.
 func (g *Group) contradictedBy(m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgApp || m.GetTerm()/eraTerms <= g.log.Last().Term/eraTerms || m.GetTerm() < g.log.State().Term {
 		return false
@@ -130,16 +132,18 @@ func (g *Group) contradictedBy(m *raftpb.Message) bool {
 // giveWay starts this replica again from nothing, in another history.
 func (g *Group) giveWay(state wal.State) {
 	if g.log.Last() != (wal.ID{}) {
-		keep := g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED && !g.diskLow
+		keep := g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED
 		if g.env.Logger().Warn("the log went on without this replica; starting it again from nothing", "files_set_aside", keep); keep {
 			g.log.SetAside()
 		}
 	}
+	clear(g.strays)
 	g.wipe(state)
 }
 
 func (g *Group) forgetRivals() {
 	maps.DeleteFunc(g.rivals, func(_ string, r rival) bool { return g.env.Uptime()-r.heard > timing.Failover })
+	maps.DeleteFunc(g.strays, func(_ string, s stray) bool { return g.env.Uptime()-s.heard > timing.Failover })
 }
 
 // latestLineage returns the term of the latest that this replica has heard of, which an override must outrank.
@@ -151,9 +155,9 @@ func (g *Group) latestLineage() uint64 {
 	return term
 }
 
-// laterHistories returns the nodes that this replica needs, and whose later lineage it doesn't give way to.
+// laterHistories returns the nodes that this replica needs, and whose later history it doesn't give way to.
 func (g *Group) laterHistories() []string {
 	return slices.DeleteFunc(g.others(g.wish.Nodes, g.waitingFor), func(node string) bool {
-		return g.rivals[node].Term <= g.log.State().Lineage.Term
+		return g.rivals[node].Term <= g.log.State().Lineage.Term && !g.strays[node].later
 	})
 }

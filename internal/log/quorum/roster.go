@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
 type member struct {
@@ -70,8 +71,9 @@ func (r roster) confState() *raftpb.ConfState {
 	return state
 }
 
-func (r roster) marshal() []byte {
-	var pb quorumpb.Roster
+// marshal takes an ancestry for a snapshot.
+func (r roster) marshal(starts ...wal.ID) []byte {
+	pb := quorumpb.Roster{Starts: ancestry(starts).encode()}
 	for _, m := range r {
 		pb.Members = append(pb.Members, &quorumpb.Member{Id: m.id, Node: m.node, Voter: m.voter})
 	}
@@ -79,11 +81,15 @@ func (r roster) marshal() []byte {
 	return data
 }
 
-func parseRoster(data []byte) (r roster, err error) {
+func parseRoster(data []byte) (roster, error) {
 	var pb quorumpb.Roster
 	if err := proto.Unmarshal(data, &pb); err != nil {
 		return nil, err
 	}
+	return decodeRoster(&pb)
+}
+
+func decodeRoster(pb *quorumpb.Roster) (r roster, err error) {
 	for _, m := range pb.Members {
 		if !validID(m.Id) || r.find(m.Id) != nil {
 			return nil, errors.New("a roster has a member without an ID of its own")

@@ -10,18 +10,20 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Mark is a point that the log can later be trimmed to.
 type Mark struct {
-	Index  uint64
-	roster roster
+	Index    uint64
+	roster   roster
+	ancestry ancestry
 }
 
 // Mark returns the point just after the last entry applied.
-func (g *Group) Mark() Mark { return Mark{g.applied, g.logRoster} }
+func (g *Group) Mark() Mark { return Mark{g.applied, g.logRoster, g.ancestry} }
 
 // Trim replaces the entries up to a mark by the state as it was there, then
 // calls done. It reports false if this isn't the moment.
@@ -30,7 +32,7 @@ func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
 		return false
 	}
 	work := g.log.Compact(to.Index, func(w io.Writer) error {
-		roster := to.roster.marshal()
+		roster := to.roster.marshal(to.ancestry...)
 		if _, err := w.Write(append(binary.AppendUvarint(nil, uint64(len(roster))), roster...)); err != nil {
 			return err
 		}
@@ -57,13 +59,7 @@ const sweepBacklog = 512
 
 // sweep deletes what trims have left, slowly unless the room is needed. The end of a drain
 // frees gigabytes, and deleting them keeps a core in the kernel for seconds, for each shard.
-// A log that was set aside goes only if the room is needed.
 func (g *Group) sweep() {
-	if g.diskLow && !g.sweeping && g.log.HasAstray() {
-		g.env.Logger().Warn("the disk is low; deleting the files of a log that was set aside")
-		g.sweeping = true
-		g.background(g.log.DropAstray, func() { g.sweeping = false })
-	}
 	n, now := g.log.Obsolete(), g.env.Uptime()
 	if n == 0 || g.sweeping || now-g.sweptAt < timing.Heartbeat {
 		return
@@ -88,16 +84,20 @@ func (g *Group) catchingUpBefore(index uint64) bool {
 }
 
 func (g *Group) restore(index uint64, snapshot []byte, state State) (err error) {
-	g.applied, g.priorRoster, g.logRoster = index, nil, nil
+	g.applied, g.priorRoster, g.logRoster, g.ancestry = index, nil, nil, nil
 	if len(snapshot) > 0 {
 		size, n := binary.Uvarint(snapshot)
 		if n <= 0 || size > uint64(len(snapshot)-n) {
 			return wal.ErrDamaged
 		}
-		if g.logRoster, err = parseRoster(snapshot[n:][:size]); err != nil {
+		head := new(quorumpb.Roster)
+		if err := proto.Unmarshal(snapshot[n:][:size], head); err != nil {
 			return err
 		}
-		snapshot = snapshot[n+int(size):]
+		if g.logRoster, err = decodeRoster(head); err != nil {
+			return err
+		}
+		g.ancestry, snapshot = decodeAncestry(head.Starts).with(g.log.Base()), snapshot[n+int(size):]
 	}
 	return state.Restore(snapshot)
 }

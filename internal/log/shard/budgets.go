@@ -223,7 +223,7 @@ func (h *holdings) apply(e *shardpb.Entry) {
 
 // forgetCharges follows what leaves each store.
 func (l *ledger) forgetCharges() {
-	for store, through := range [...]event.Millis{budget.Identities: l.horizon(), budget.Cells: l.closed - millis(cellLife),
+	for store, through := range [...]event.Millis{budget.Identities: l.horizon(l.cluster), budget.Cells: l.closed - millis(cellLife),
 		budget.Windows: l.closed - millis(eventLife), budget.Disk: l.history.Extent().Trimmed} {
 		l.holdings[store].Forget(through)
 	}

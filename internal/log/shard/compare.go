@@ -54,6 +54,9 @@ func (l *leader) recordFindings(p *proposal) {
 	if l.forgot > ours.Forgot {
 		change().Forgot = l.forgot
 	}
+	if p.salvaged && ours.TwinForgot < shardpb.Loss_LOSS_EVENTS {
+		change().TwinForgot = shardpb.Loss_LOSS_EVENTS
+	}
 	if theirs.GetIncarnation() != ours.TwinIncarnation {
 		return
 	}

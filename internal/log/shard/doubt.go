@@ -36,6 +36,9 @@ func (l *leader) inDoubt(p *shardpb.Pairing) bool {
 // Its position says so only if it got there along this log, or has since had what it passed over.
 func (l *leader) knownTo(theirs *shardpb.Shipped) event.Millis {
 	p := l.tip.pairing
+	if theirs.Salvaged {
+		return 0
+	}
 	if l.inDoubt(p) || theirs.Saw < p.RepeatsUntil || l.history.lacks(event.Millis(theirs.Saw)) {
 		return event.Millis(p.ShadowFrom)
 	}
@@ -83,11 +86,11 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 	return err
 }
 
-// logAgain adds to p some of the events between after and the twin's position, as far as both regions
+// logAgain adds to p some of the events between after and the twin's position, as far as that
 // would remember them at the commit time asOf. It returns how far it got, or zero if that is all.
 func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, error) {
 	after = max(after, l.history.Extent().Trimmed)
-	oldest, until := asOf-millis(l.Cluster.MaxAge)-2*ageSlack, l.ledger.dedupe.Work()+l.StepWork
+	twin, until := memory{asOf - millis(l.Cluster.MaxAge) - 2*ageSlack, spared(l.theirs)}, l.ledger.dedupe.Work()+l.StepWork
 	for bytes, lines := 0, 0; bytes < maxAcceptedPerEntry && lines < maxShipmentLines && l.ledger.dedupe.Work() < until; lines++ {
 		next, ok := l.history.Next(after)
 		if !ok {
@@ -100,7 +103,7 @@ func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, 
 			return after, err
 		}
 		_ = eachSpan(ownSpans(e), func(s *event.Span) error {
-			l.logSpanAgain(p, s, oldest)
+			l.logSpanAgain(p, s, twin)
 			return nil
 		})
 		after, bytes = next.Closed, bytes+weighAll(ownSpans(e))+proto.Size(e)
@@ -110,17 +113,12 @@ func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, 
 
 // logSpanAgain leaves out what the twin will be sent anyway, and what is so old that it may have forgotten having it.
 // That the twin took the same identities is no reason to: it has yet to count our copy, which may be another version.
-func (l *leader) logSpanAgain(p *proposal, s *event.Span, oldest event.Millis) {
+func (l *leader) logSpanAgain(p *proposal, s *event.Span, twin memory) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	passedOver := func(r dedupe.Record) bool { return r.Region != l.ledger.region || r.Stamp <= l.twinPosition() }
 	events, _ := event.DecodeBlock(nil, s.Block)
 	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), passedOver))
-	for i, e := range events {
-		if e.Time < oldest {
-			verdicts[i] = dedupe.Duplicate
-		}
-	}
-	for from, to := range dedupe.Runs(verdicts) {
+	for from, to := range dedupe.Runs(twin.sift(events, verdicts)) {
 		if verdicts[from] != dedupe.Duplicate {
 			part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
 			p.Reshipped = appendSpan(p.Reshipped, part)

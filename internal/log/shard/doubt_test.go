@@ -95,6 +95,43 @@ func TestWhatAnOlderHistoryHoldsReachesTheTwinWithoutAResend(t *testing.T) {
 	}
 }
 
+// The survivor goes on for longer than the age limit. Some of the events that it gave up were resent, to either region.
+func TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1, briefMemory)
+	w.giveUpAndLose(func() {
+		w.send(east, []event.Span{span("s", 0, 3)})
+		w.send(west, []event.Span{span("s", 2, 6)})
+		w.Run(100 * time.Second)
+		w.restart(west)
+		w.settle()
+	})
+	w.startAll(east)
+	if w.wantInWest(10); w.leader(west).ledger.dedupe.Bytes() > 0 {
+		t.Error("the west still spares identities")
+	}
+}
+
+func TestIdentitiesAreSparedOnlyUntilAnOverriddenLogIsOnThreeDisks(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1, briefMemory)
+	w.giveUpAndLose(func() {
+		w.send(west, []event.Span{span("s", 0, 10)})
+		w.swap(w.nodes[east][0], vfs.NewMem())
+		w.swap(w.nodes[east][1], vfs.NewMem())
+		w.Run(100 * time.Second)
+	})
+	if w.leader(west).ledger.dedupe.Bytes() > 0 {
+		t.Error("the west still spares identities")
+	}
+}
+
+func (w *twins) restart(region event.Region) {
+	for _, n := range w.nodes[region] {
+		w.swap(n, n.disk)
+	}
+}
+
 // The twin took the resend for new, though by its position it had seen the entry that holds those events.
 func TestAResendToTheTwinCountsOnceWhereAnOlderHistoryHoldsItToo(t *testing.T) {
 	for _, cut := range []time.Duration{0, 5 * time.Second} {
@@ -166,5 +203,33 @@ func TestARegionThatRestartsLogsNothingAgain(t *testing.T) {
 	}
 	if w.wantInWest(10); w.leader(east).ledger.pairing.RepeatsUntil != 0 {
 		t.Fatal("the twin's position was not believed")
+	}
+}
+
+// The one disk that knew of the override is lost, and the twin, which has what it acknowledged, is out of reach.
+func TestNoWatermarkPassesWhatAForgottenOverrideAcknowledged(t *testing.T) {
+	w := newTwins(t, 1)
+	var acked event.Millis
+	w.giveUpAndLose(func() {
+		w.send(east, []event.Span{span("s", 10, 20)})
+		acked = w.leader(east).ledger.closed
+		w.settle()
+	})
+	w.cut = true
+	w.startAll(east)
+	w.Run(10 * time.Second)
+	if log := w.leader(east).history.Extent(); log.Head.Closed > acked && (!log.Integrity.MayLackEvents() || log.Integrity.IntactThrough >= acked) {
+		t.Errorf("the log vouches for everything up to %d, and lacks events that were acknowledged by %d", log.Head.Closed, acked)
+	}
+}
+
+func TestARegionThatRestartsVouchesForItsEventsOnceItHearsTheTwin(t *testing.T) {
+	w := newTwins(t, 1)
+	w.cut = true
+	w.restartEast(nil)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.cut = false
+	if w.Run(time.Second); w.leader(east).history.Extent().Integrity.MayLackEvents() {
+		t.Fatal("its watermark is still held")
 	}
 }

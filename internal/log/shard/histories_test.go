@@ -291,7 +291,7 @@ func (w *twins) wantBothKept(disk vfs.FS) {
 	w.wantEachOnce(10)
 }
 
-func TestALogThatAnOverrideGaveUpIsKeptUntilItsRoomIsNeeded(t *testing.T) {
+func TestALogThatAnOverrideGaveUpIsKeptOnAFullDisk(t *testing.T) {
 	w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve = 1 << 20 })
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
 	w.Run(time.Second)
@@ -320,52 +320,10 @@ func TestALogThatAnOverrideGaveUpIsKeptUntilItsRoomIsNeeded(t *testing.T) {
 		t.Fatalf("the files %v don't make the log that was given up", a.astrayFiles())
 	}
 
+	kept := len(a.astrayFiles())
 	a.disk = sizedDisk{a.disk, new(int64)}
 	w.start(a)
-	if w.Run(time.Second); len(a.astrayFiles()) > 0 {
-		t.Fatalf("a full disk still has %v", a.astrayFiles())
-	}
-}
-
-// Both regions are restored as the guide says. A machine that was given up then returns, with its disk from after the backup.
-func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
-	w := newTwins(t, 1)
-	// restart stops the east, starts it on those disks or else its own, and returns copies of what it had.
-	restart := func(on []vfs.FS) (had []vfs.FS) {
-		for i, n := range w.nodes[east] {
-			w.kill(n)
-			had = append(had, vfs.NewMem())
-			if _, err := vfs.Clone(n.disk, had[i], "/", "/"); err != nil {
-				t.Fatal(err)
-			}
-			if on != nil {
-				n.disk = on[i]
-			}
-		}
-		for _, n := range w.nodes[east] {
-			w.start(n)
-		}
-		return had
-	}
-	backup := restart(nil)
-	givenUp := span("given up", 0, 10)
-	w.send(east, []event.Span{givenUp})
-	w.settle()
-	w.wipe(west)
-	later := restart(backup)
-	w.send(east, []event.Span{span("s", 0, 10)})
-	w.Run(30 * time.Second)
-
-	i := slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.leader == nil })
-	stray := w.nodes[east][i]
-	w.kill(stray)
-	stray.disk = later[i]
-	w.start(stray)
-	w.Run(10 * time.Second)
-	if stray.ledger.closed > w.leader(east).ledger.closed-1000 && stray.ledger.dedupe.Overlaps(dedupe.KeyOf("given up", 0), &givenUp) != nil {
-		t.Errorf("a replica follows the log, and holds events that the others don't")
-	}
-	if w.awaitVote(stray); !stray.holds(span("s", 0, 10)) || len(stray.astrayFiles()) == 0 {
-		t.Errorf("it has not taken the log of the others, or has kept nothing of its own")
+	if w.Run(time.Second); len(a.astrayFiles()) != kept {
+		t.Fatalf("a full disk has only %v left", a.astrayFiles())
 	}
 }

@@ -15,6 +15,9 @@ import (
 
 // An override may leave a hole in a log, and only the twin can tell whether it did. So the first entry after one
 // says that the log is unconfirmed, and the ranges give no watermark past the hole until an entry says that there is none.
+//
+// No disk need remember the override: to those from before it, or from before a rebuild, coming back is a plain restart.
+// So counts are held in the same way after a unanimous election, unless a replica has been running throughout.
 
 // integrityVersion is the cluster version from which a Pairing says where a hole may be.
 const integrityVersion = 3
@@ -27,17 +30,18 @@ func (l *leader) recordIntegrity(p *proposal) {
 	was, is := l.tip.pairing, cmp.Or(p.Pairing, l.tip.pairing)
 	overridden := is.OverriddenAt != was.OverriddenAt
 	// A receipt counts only once any loss that it shows is committed. A twin that was adopted has nothing to show.
-	unconfirmed := (overridden || is.Unconfirmed) && !l.confirmed && is.TwinIncarnation == was.TwinIncarnation
+	silent := !l.confirmed && is.TwinIncarnation == was.TwinIncarnation
+	unconfirmed, unheard := (overridden || is.Unconfirmed) && silent, (was.Era != l.group.Era() && !l.unmuted || is.Unheard) && silent
 	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded) && l.twinIsThere(is.Abstains)
-	if !overridden && unconfirmed == is.Unconfirmed && abstains == is.Abstains {
+	if !overridden && unconfirmed == is.Unconfirmed && unheard == is.Unheard && abstains == is.Abstains {
 		return
 	}
 	p.Pairing = proto.CloneOf(is)
-	p.Pairing.Unconfirmed, p.Pairing.Abstains = unconfirmed, abstains
+	p.Pairing.Unconfirmed, p.Pairing.Unheard, p.Pairing.Abstains = unconfirmed, unheard, abstains
 	if overridden {
 		p.Pairing.WentOnFrom = int64(l.tip.closed)
 	}
-	if overridden && !was.Unconfirmed && was.Forgot == shardpb.Loss_LOSS_NONE { // else an earlier hole comes first
+	if (overridden || unheard) && !was.Unconfirmed && !was.Unheard && was.Forgot == shardpb.Loss_LOSS_NONE { // else an earlier hole comes first
 		// Our entries after those that the twin had merged may be of another history than it has.
 		p.Pairing.IntactThrough, p.Pairing.TwinIntactThrough = int64(l.tip.twinSaw), int64(l.tip.twinClosed)
 	}
@@ -75,7 +79,7 @@ func (f *frontier) integrity() feed.Integrity {
 		loss = shardpb.Loss_LOSS_EVENTS
 	}
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
-		Unconfirmed: p.GetUnconfirmed(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
+		Unconfirmed: p.GetUnconfirmed(), Unheard: p.GetUnheard(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
 	if len(f.verdict.GetDiffering()) == 0 {
 		i.Agreed = event.Millis(f.verdict.GetEqualMs())
 	}

@@ -39,36 +39,6 @@ func TestAClientIsChargedForItsEventsInTheCheckpoints(t *testing.T) {
 	}
 }
 
-// The survivor goes on for longer than the age limit, so the twin can't tell whether it has had these events by a resend.
-func TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge(t *testing.T) {
-	bug := known.Bug(t, "LOG-4")
-	w := newTwins(t, 1, shortMemory)
-	w.giveUpAndLose(func() { w.Run(5 * time.Minute) })
-	w.startAll(east)
-	w.wantInWest(0)
-	if len(w.recount(west, 0)) == 0 {
-		bug.Errorf("the east counts events that the west is never sent, and a rebuild would drop them")
-	}
-}
-
-// The one disk that knew of the override is lost, and the twin, which has what it acknowledged, is out of reach.
-func TestNoWatermarkPassesWhatAForgottenOverrideAcknowledged(t *testing.T) {
-	bug := known.Bug(t, "LOG-13")
-	w := newTwins(t, 1)
-	var acked event.Millis
-	w.giveUpAndLose(func() {
-		w.send(east, []event.Span{span("s", 10, 20)})
-		acked = w.leader(east).ledger.closed
-		w.settle()
-	})
-	w.cut = true
-	w.startAll(east)
-	w.Run(10 * time.Second)
-	if log := w.leader(east).history.Extent(); log.Head.Closed > acked && !log.Integrity.MayLackEvents() {
-		bug.Errorf("the log vouches for everything up to %d, and lacks events that were acknowledged by %d", log.Head.Closed, acked)
-	}
-}
-
 // The west has lost every disk, and the east then boots without its volumes. No node has anything to tell the two from a new cluster.
 func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *testing.T) {
 	bug := known.Bug(t, "STATE-1")

@@ -59,6 +59,7 @@ type leader struct {
 	outbox
 	twin
 	drain
+	salvage
 	registrar
 	detours detours
 
@@ -91,6 +92,7 @@ type proposal struct {
 	after []func()
 
 	byOperator bool   // it carries an order that lets the region publish without support
+	salvaged   bool   // it has events of a superseded log, which the recorded twin lacks
 	decided    func() // called at the commit, before any grant
 }
 
@@ -188,6 +190,7 @@ func (l *leader) tick() {
 	l.regulate()
 	l.paceBacklog()
 	l.tendLink()
+	l.offerSalvage()
 	l.askWitness()
 	if next := l.nextPairing(); next != nil && l.canPropose() {
 		p := l.begin()
@@ -273,6 +276,7 @@ func (l *leader) commit() {
 	l.decideSupport(p, now)
 	l.recordFindings(p)
 	l.recordIntegrity(p)
+	l.spareIdentities(p)
 	if err := l.settleDoubt(p); err != nil {
 		l.group.Stop(err)
 		return
@@ -388,7 +392,7 @@ func (l *leader) describe(status *apiv1.ShardStatus) {
 	if err := cmp.Or(l.refusing(), l.swamped()); err != nil {
 		status.Refusing = err.Error()
 	}
-	if l.discord != "" {
+	if status.Superseded = l.superseded(); l.discord != "" {
 		status.Pairing = l.discord
 	} else if l.stranded {
 		status.Pairing = "stranded"

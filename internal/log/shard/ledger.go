@@ -57,7 +57,9 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
 	f.register = f.register.Apply(e.Register)
 	for _, m := range e.Merged {
-		f.twinLast.note(event.Millis(m.Closed), len(m.Fresh)+len(m.Echoes), len(m.Steps))
+		if m.Closed != 0 {
+			f.twinLast.note(event.Millis(m.Closed), len(m.Fresh)+len(m.Echoes), len(m.Steps))
+		}
 	}
 	if e.Pairing != nil {
 		if e.Pairing.TwinIncarnation != f.pairing.GetTwinIncarnation() {
@@ -152,15 +154,15 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		l.history.add(c.Index, &l.frontier, e)
 	}
 	if !l.awaitsRepeats() {
-		l.dedupe.Forget(l.horizon())
+		l.dedupe.Forget(l.horizon(l.cluster), spared(l.pairing)...)
 	}
 	return notify, l.dedupe.Load(e.Seed.GetRecords())
 }
 
 // horizon is the event time before which identities are not needed: neither region
 // can accept an equal event any more, and all that the twin did accept is merged.
-func (l *ledger) horizon() event.Millis {
-	return min(l.closed, l.twinClosed) - millis(l.cluster.MaxAge) - 2*ageSlack
+func (f *frontier) horizon(cluster *settings.Cluster) event.Millis {
+	return min(f.closed, f.twinClosed) - millis(cluster.MaxAge) - 2*ageSlack
 }
 
 func (l *ledger) snapshot() *shardpb.Ledger {

@@ -26,6 +26,7 @@ type inbox struct {
 	received    event.Millis
 	receivedEra uint64 // the twin's, when it shipped that
 	last        latest // of what is received
+	salvaging   *salvaging
 
 	pace    event.Millis
 	backlog backlog
@@ -54,7 +55,7 @@ func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + len(e.Reshipped) + w
 func wellFormed(s *shardpb.Shipment) bool {
 	check := func(s *event.Span) error { return event.CheckBlock(s.Block) }
 	for _, e := range s.Entries {
-		if eachSpan(e.Spans, check) != nil || eachSpan(e.Reshipped, check) != nil {
+		if e.Salvaged || eachSpan(e.Spans, check) != nil || eachSpan(e.Reshipped, check) != nil {
 			return false
 		}
 	}
@@ -129,7 +130,9 @@ func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) {
 	if len(theirs.Spans)+len(theirs.Reshipped)+len(steps) > 0 {
 		p.Merged = append(p.Merged, merged)
 	}
-	l.reconciler.reconcile(p, merged)
+	if l.reconciler.reconcile(p, merged); theirs.Salvaged {
+		l.mergedSalvage(p, theirs, merged)
+	}
 }
 
 // entryAt returns this log's entry at a commit time, also if it is only proposed.

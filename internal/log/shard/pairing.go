@@ -43,6 +43,8 @@ type twin struct {
 	forgot   shardpb.Loss // see Pairing.forgot; not yet in an entry
 	stranded bool         // we have lost events of theirs that they have trimmed since
 
+	twinWholeAt int64 // see Greeting.whole_at
+
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64
 	theirsHeld       bool
@@ -57,6 +59,7 @@ type twin struct {
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.fence.zonesAt), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
+	g.WholeAt = int64(l.wholeAt())
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
@@ -74,7 +77,8 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	l.theirs, l.succeeds, l.heardAt, l.discord = theirs, g.Succeeds, l.env.Uptime(), ""
 	known := theirs.Incarnation == ours.TwinIncarnation
 	switch {
-	case theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !l.open()):
+	case supersedes(theirs, ours),
+		theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !l.open()):
 		l.discord = disowned
 	case !known && ours.Phase != shardpb.Phase_PHASE_PAIRING:
 		l.discord = twinLost
@@ -86,7 +90,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	if g.Draining {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}
-	l.twinRegister = g.RegisterDigest
+	l.twinRegister, l.twinWholeAt = g.RegisterDigest, g.WholeAt
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {
 		l.answered = l.answered || g.Echo == l.nonce && l.twinHasSaid // or a relapse might not be known yet

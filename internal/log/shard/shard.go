@@ -9,7 +9,7 @@
 // support.go deals with the witness, and time.go with wrong clocks.
 // integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
-// doubt.go sees that the twin passes over none of them.
+// doubt.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
 // backlog.go paces the merging of a backlog to what live traffic leaves.
@@ -331,6 +331,9 @@ func (s *Shard) Standing() quorumpb.Standing {
 	}
 	return quorumpb.Standing_STANDING_FOUNDED
 }
+
+// RebuiltAt implements quorum.Machine.
+func (s *Shard) RebuiltAt() int64 { return lastRebuild(s.ledger.pairing) }
 
 // Lead implements quorum.Machine.
 func (s *Shard) Lead(unbroken bool) {

@@ -33,6 +33,10 @@ type drain struct {
 func (l *leader) draining() bool { return l.env.Uptime() < l.drainUntil }
 
 func (l *leader) drained() bool {
+	if l.superseded() {
+		return l.waiting.bytes == 0 && len(l.petitions) == 0 && l.salvaged() && l.draft.Digest() == l.salvagedDigest &&
+			!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry)) > 0 })
+	}
 	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom && !l.inDoubt(l.ledger.pairing) &&
 		l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
 		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
@@ -48,13 +52,13 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 		return msg.GetDrain(), ""
 	case !l.open():
 		return l.ledger.pairing.GetPhase() != shardpb.Phase_PHASE_OPEN, ""
-	case l.discord == disowned:
+	case l.discord == disowned && !l.superseded():
 		return false, "the other region knows a later life of this one; stop all its nodes, and start them on empty disks"
 	case l.env.Uptime() < l.twinDrainsUntil:
 		return false, "the other region is about to be rebuilt too, and only one can be"
 	case l.aheadBy() > 0:
 		return false, "its time is ahead of the clocks, which takes empty disks to cure; see 'twinsurge status' first"
-	case !l.twinMerges() || l.ledger.closed-l.acked > timing.Backlog:
+	case !l.superseded() && (!l.twinMerges() || l.ledger.closed-l.acked > timing.Backlog):
 		return false, "the other region must first catch up with this one; see its status"
 	case len(l.group.Status().Voters) < plan.Copies:
 		return false, "a rebuild ends only once it is on three disks; start or add nodes first"
@@ -78,7 +82,7 @@ func (l *leader) startOver() {
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra,
 		Relapses: l.tip.pairing.Relapses, RelapseEra: l.tip.pairing.RelapseEra}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
-	l.fence.offers = nil
+	l.fence.offers, l.salvage = nil, salvage{}
 	l.reconciler.forget()
 	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, 0, 0, l.newJudge(nil)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})

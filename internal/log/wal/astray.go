@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,19 +10,19 @@ import (
 )
 
 // A log that gives way to another history may have entries that nobody else has. Its files
-// stay in the directory as NAME.LINEAGE.astray, until the next such log's take their place.
+// stay in the directory as NAME.TERM-INDEX.astray, by its last entry, and only an operator deletes them.
 const astraySuffix = ".astray"
 
-// SetAside has the next Flush keep the log's files. Call it before a Restart, and before the State changes.
+// SetAside has the next Flush keep the log's files. Call it before a Restart.
 func (l *Log) SetAside() {
+	last := l.Last()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = append(l.queue, write{aside: fmt.Sprintf(".%d%s", l.state.Lineage.Term, astraySuffix)})
+	l.queue = append(l.queue, write{aside: fmt.Sprintf(".%d-%d%s", last.Term, last.Index, astraySuffix)})
 }
 
 // linkAstray gives each file a second name, so that the log is whole until a Restart replaces it in one step.
 func (l *Log) linkAstray(suffix string) error {
-	l.DropAstray()
 	l.files.Lock()
 	defer l.files.Unlock()
 	var paths []string
@@ -36,27 +34,10 @@ func (l *Log) linkAstray(suffix string) error {
 		paths = append(paths, l.segmentPath(seg.number))
 	}
 	l.mu.Unlock()
-	l.astray.Store(true)
 	var err error
 	for _, path := range paths {
+		l.fs.Remove(path + suffix) // what a crash has left of this very log
 		err = errors.Join(err, vfs.LinkOrCopy(l.fs, path, path+suffix))
 	}
 	return errors.Join(err, durable.SyncDir(l.fs, l.dir))
-}
-
-// HasAstray reports whether files are kept of a log that was set aside.
-func (l *Log) HasAstray() bool { return l.astray.Load() }
-
-// DropAstray deletes those files. It blocks on the disk, and may run beside any other work.
-func (l *Log) DropAstray() {
-	l.files.Lock()
-	defer l.files.Unlock()
-	l.astray.Store(false)
-	names, _ := l.fs.List(l.dir)
-	slices.Sort(names)
-	for _, name := range names {
-		if strings.HasSuffix(name, astraySuffix) {
-			l.fs.Remove(l.fs.PathJoin(l.dir, name))
-		}
-	}
 }

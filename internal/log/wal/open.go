@@ -137,9 +137,7 @@ func (l *Log) removeAllBut(keep []string) error {
 	slices.Sort(names)
 	keep = append(keep, l.seal.name())
 	for _, name := range names {
-		if strings.HasSuffix(name, astraySuffix) {
-			l.astray.Store(true)
-		} else if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) {
+		if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) && !strings.HasSuffix(name, astraySuffix) {
 			if err := l.fs.Remove(l.fs.PathJoin(l.dir, name)); err != nil {
 				return err
 			}

@@ -71,7 +71,6 @@ type Log struct {
 	seal   seal
 
 	damaged atomic.Bool // files are set aside: see damage.go
-	astray  atomic.Bool // and see astray.go
 
 	mu         sync.Mutex
 	base       ID      // the snapshot's last entry

@@ -391,6 +391,7 @@ type Integrity struct {
 	LacksEvents       bool                   `protobuf:"varint,3,opt,name=lacks_events,json=lacksEvents,proto3" json:"lacks_events,omitempty"`
 	LacksPrices       bool                   `protobuf:"varint,4,opt,name=lacks_prices,json=lacksPrices,proto3" json:"lacks_prices,omitempty"`
 	Abstains          bool                   `protobuf:"varint,5,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	Unheard           bool                   `protobuf:"varint,30,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	Agreed            int64                  `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	TwinIntactThrough int64                  `protobuf:"varint,7,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -458,6 +459,13 @@ func (x *Integrity) GetLacksPrices() bool {
 func (x *Integrity) GetAbstains() bool {
 	if x != nil {
 		return x.Abstains
+	}
+	return false
+}
+
+func (x *Integrity) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
 	}
 	return false
 }
@@ -889,13 +897,14 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
-	"\x06astray\x18\x16 \x03(\rR\x06astray\"\xfe\x01\n" +
+	"\x06astray\x18\x16 \x03(\rR\x06astray\"\x98\x02\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
 	"\flacks_events\x18\x03 \x01(\bR\vlacksEvents\x12!\n" +
 	"\flacks_prices\x18\x04 \x01(\bR\vlacksPrices\x12\x1a\n" +
-	"\babstains\x18\x05 \x01(\bR\babstains\x12\x16\n" +
+	"\babstains\x18\x05 \x01(\bR\babstains\x12\x18\n" +
+	"\aunheard\x18\x1e \x01(\bR\aunheard\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\x03R\x06agreed\x12.\n" +
 	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\"K\n" +
 	"\aRepeats\x12\x12\n" +

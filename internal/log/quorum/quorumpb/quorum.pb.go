@@ -89,6 +89,8 @@ type Envelope struct {
 	Standing Standing `protobuf:"varint,11,opt,name=standing,proto3,enum=twinsurge.quorum.Standing" json:"standing,omitempty"`
 	// The term that it leads, if any.
 	Leads uint64 `protobuf:"varint,10,opt,name=leads,proto3" json:"leads,omitempty"`
+	// With any body but Raft's and a roll call, which pass only between members. An older program neither sends nor heeds it.
+	Ancestry *Ancestry `protobuf:"bytes,30,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -172,6 +174,13 @@ func (x *Envelope) GetLeads() uint64 {
 		return x.Leads
 	}
 	return 0
+}
+
+func (x *Envelope) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -422,6 +431,120 @@ func (x *Lineage) GetParent() uint64 {
 	return 0
 }
 
+// What the sender has applied: see quorum/ancestry.go.
+type Ancestry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Starts  []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
+	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	// See Machine.RebuiltAt.
+	RebuiltAt     int64 `protobuf:"varint,3,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestry) Reset() {
+	*x = Ancestry{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestry) ProtoMessage() {}
+
+func (x *Ancestry) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
+func (*Ancestry) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Ancestry) GetStarts() []*TermStart {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *Ancestry) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Ancestry) GetRebuiltAt() int64 {
+	if x != nil {
+		return x.RebuiltAt
+	}
+	return 0
+}
+
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // A replica outside the roster tells the leader its Raft ID.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -432,7 +555,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +567,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +580,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetId() uint64 {
@@ -480,7 +603,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +615,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +628,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Dismissal) GetId() uint64 {
@@ -547,7 +670,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +682,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +695,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Canvass) GetRound() uint64 {
@@ -642,7 +765,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +777,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +790,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pledge) GetRound() uint64 {
@@ -720,15 +843,17 @@ func (x *Pledge) GetEmpty() bool {
 }
 
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// Only in a snapshot, and not in an older program's: where the latest terms began.
+	Starts        []*TermStart `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +865,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,12 +878,19 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Roster) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Roster) GetStarts() []*TermStart {
+	if x != nil {
+		return x.Starts
 	}
 	return nil
 }
@@ -774,7 +906,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +918,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +931,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetId() uint64 {
@@ -827,7 +959,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x92\x04\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xca\x04\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -835,7 +967,8 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x126\n" +
 	"\bstanding\x18\v \x01(\x0e2\x1a.twinsurge.quorum.StandingR\bstanding\x12\x14\n" +
 	"\x05leads\x18\n" +
-	" \x01(\x04R\x05leads\x12\x14\n" +
+	" \x01(\x04R\x05leads\x126\n" +
+	"\bancestry\x18\x1e \x01(\v2\x1a.twinsurge.quorum.AncestryR\bancestry\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
@@ -854,7 +987,15 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x04 \x01(\x04R\tforkIndex\x12\x16\n" +
-	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\x17\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\"x\n" +
+	"\bAncestry\x123\n" +
+	"\x06starts\x18\x01 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1d\n" +
+	"\n" +
+	"rebuilt_at\x18\x03 \x01(\x03R\trebuiltAt\"5\n" +
+	"\tTermStart\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x17\n" +
 	"\x05Hello\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"E\n" +
 	"\tDismissal\x12\x0e\n" +
@@ -878,9 +1019,10 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bunbroken\x18\x05 \x01(\bR\bunbroken\x12\x16\n" +
 	"\x06misses\x18\x06 \x01(\bR\x06misses\x12\x14\n" +
-	"\x05empty\x18\a \x01(\bR\x05empty\"<\n" +
+	"\x05empty\x18\a \x01(\bR\x05empty\"q\n" +
 	"\x06Roster\x122\n" +
-	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\"B\n" +
+	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
+	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\"B\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -904,33 +1046,38 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(Standing)(0),     // 0: twinsurge.quorum.Standing
 	(*Envelope)(nil),  // 1: twinsurge.quorum.Envelope
 	(*RollCall)(nil),  // 2: twinsurge.quorum.RollCall
 	(*Lineage)(nil),   // 3: twinsurge.quorum.Lineage
-	(*Hello)(nil),     // 4: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 5: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 6: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 7: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 8: twinsurge.quorum.Roster
-	(*Member)(nil),    // 9: twinsurge.quorum.Member
+	(*Ancestry)(nil),  // 4: twinsurge.quorum.Ancestry
+	(*TermStart)(nil), // 5: twinsurge.quorum.TermStart
+	(*Hello)(nil),     // 6: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 7: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 8: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 9: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 10: twinsurge.quorum.Roster
+	(*Member)(nil),    // 11: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	3, // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
-	0, // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
-	4, // 2: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	5, // 3: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	6, // 4: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	7, // 5: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	2, // 6: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
-	9, // 7: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	0,  // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
+	4,  // 2: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
+	6,  // 3: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	7,  // 4: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	8,  // 5: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	9,  // 6: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	2,  // 7: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
+	5,  // 8: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
+	11, // 9: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	5,  // 10: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -952,7 +1099,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

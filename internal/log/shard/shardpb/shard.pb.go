@@ -450,8 +450,9 @@ func (x *Holdings) GetAmounts() []int64 {
 
 // One entry of the twin's, split by whether we had accepted the same events.
 type Merged struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Closed int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero if it is from a log that a rebuild has replaced.
+	Closed int64 `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	// A span of which we had accepted only some events is whole in here, with those marked as echoes in its block.
 	Fresh         []byte          `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	Echoes        []byte          `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
@@ -546,6 +547,8 @@ type Pairing struct {
 	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region leaves pricing to its twin, which has events that this log has lost, and is heard.
 	Abstains bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	// The twin has yet to say whether it holds events that the log has lost unawares, while all its replicas were down.
+	Unheard bool `protobuf:"varint,50,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// The rest is from cluster version 3; see shard/doubt.go.
 	// The era of the latest unanimous election. Only at one of those can a log's history change.
 	Era uint64 `protobuf:"varint,30,opt,name=era,proto3" json:"era,omitempty"`
@@ -563,6 +566,8 @@ type Pairing struct {
 	// Where this log's range terms began after it last lost entries, and the highest that the twin has said of its own.
 	TermFloor     uint64 `protobuf:"varint,40,opt,name=term_floor,json=termFloor,proto3" json:"term_floor,omitempty"`
 	TwinTermFloor uint64 `protobuf:"varint,41,opt,name=twin_term_floor,json=twinTermFloor,proto3" json:"twin_term_floor,omitempty"`
+	// Identities of events at these times are not forgotten, since the twin was overridden: see shard/spared.go.
+	Spared        []*Stretch `protobuf:"bytes,51,rep,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +714,13 @@ func (x *Pairing) GetAbstains() bool {
 	return false
 }
 
+func (x *Pairing) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
 func (x *Pairing) GetEra() uint64 {
 	if x != nil {
 		return x.Era
@@ -779,6 +791,66 @@ func (x *Pairing) GetTwinTermFloor() uint64 {
 	return 0
 }
 
+func (x *Pairing) GetSpared() []*Stretch {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+// Event times, both included.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Stretch) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Stretch) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // Greeting heads every message between twins. It tells of no entry that is not committed.
 type Greeting struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -801,14 +873,16 @@ type Greeting struct {
 	Ask    *witnesspb.Ask    `protobuf:"bytes,17,opt,name=ask,proto3" json:"ask,omitempty"`
 	Answer *witnesspb.Answer `protobuf:"bytes,18,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The twin's Pairing.twin_incarnation, as last heard. A new log can only name one that came before it.
-	Succeeds      uint64 `protobuf:"varint,21,opt,name=succeeds,proto3" json:"succeeds,omitempty"`
+	Succeeds uint64 `protobuf:"varint,21,opt,name=succeeds,proto3" json:"succeeds,omitempty"`
+	// The commit time, if the log has three voters and no doubt of the twin's position. From cluster version 3.
+	WholeAt       int64 `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +894,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +907,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -927,6 +1001,13 @@ func (x *Greeting) GetSucceeds() uint64 {
 	return 0
 }
 
+func (x *Greeting) GetWholeAt() int64 {
+	if x != nil {
+		return x.WholeAt
+	}
+	return 0
+}
+
 // Shipment holds every event that the sender accepted in (after, through].
 type Shipment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -944,14 +1025,17 @@ type Shipment struct {
 	// How often the sender has gone back. A gap makes the twin refuse all that is on its way, and by this the sender heeds only the first refusal.
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
 	// What the twin's register lacks of ours, unless this is a probe, or earlier shipments have carried it.
-	Register      *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	// Unless zero, this is from a log that a rebuild has replaced, and the number is for its receipt: see shard/salvage.go.
+	// An older program takes nothing from such a log.
+	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1047,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1060,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1049,6 +1133,13 @@ func (x *Shipment) GetRegister() *registerpb.Records {
 	return nil
 }
 
+func (x *Shipment) GetSalvage() uint64 {
+	if x != nil {
+		return x.Salvage
+	}
+	return 0
+}
+
 type Shipped struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Closed int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
@@ -1056,14 +1147,16 @@ type Shipped struct {
 	Spans  []byte                 `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
 	Steps  []*leasepb.Step        `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
 	// See Entry.reshipped.
-	Reshipped     []byte `protobuf:"bytes,9,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
+	Reshipped []byte `protobuf:"bytes,9,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
+	// Set by the receiver, for an entry of a log that a rebuild has replaced.
+	Salvaged      bool `protobuf:"varint,10,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1168,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1181,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1126,6 +1219,13 @@ func (x *Shipped) GetReshipped() []byte {
 	return nil
 }
 
+func (x *Shipped) GetSalvaged() bool {
+	if x != nil {
+		return x.Salvaged
+	}
+	return false
+}
+
 // The sender's dedupe records with commit times in (after, through].
 type Seed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1141,7 +1241,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1253,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1266,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1220,14 +1320,16 @@ type Receipt struct {
 	LastEvents int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
 	LastSteps  int64 `protobuf:"varint,8,opt,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	// How many milliseconds the region's ranges are behind its log.
-	Lag           int64 `protobuf:"varint,7,opt,name=lag,proto3" json:"lag,omitempty"`
+	Lag int64 `protobuf:"varint,7,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The shipment with this `salvage` is durable. Such a receipt says nothing else.
+	Salvaged      uint64 `protobuf:"varint,21,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1341,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1354,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -1318,6 +1420,13 @@ func (x *Receipt) GetLag() int64 {
 	return 0
 }
 
+func (x *Receipt) GetSalvaged() uint64 {
+	if x != nil {
+		return x.Salvaged
+	}
+	return 0
+}
+
 // Comparison passes a node's samples on to the twin.
 type Comparison struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1329,7 +1438,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1450,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1463,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -1391,7 +1500,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1512,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1525,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Detour) GetFrom() string {
@@ -1488,7 +1597,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1609,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1622,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Knock) GetBack() bool {
@@ -1574,7 +1683,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1695,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1708,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -1725,7 +1834,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1846,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1859,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1916,7 +2025,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2037,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2050,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -1973,7 +2082,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2094,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2107,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2075,7 +2184,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xc8\a\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x94\b\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2096,7 +2205,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0eintact_through\x18\x14 \x01(\x03R\rintactThrough\x12.\n" +
 	"\x13twin_intact_through\x18\x17 \x01(\x03R\x11twinIntactThrough\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12\x1a\n" +
-	"\babstains\x18\x16 \x01(\bR\babstains\x12\x10\n" +
+	"\babstains\x18\x16 \x01(\bR\babstains\x12\x18\n" +
+	"\aunheard\x182 \x01(\bR\aunheard\x12\x10\n" +
 	"\x03era\x18\x1e \x01(\x04R\x03era\x12\x1f\n" +
 	"\vdoubt_after\x18\x1f \x01(\x03R\n" +
 	"doubtAfter\x12\x1f\n" +
@@ -2111,7 +2221,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"relapseEra\x12\x1d\n" +
 	"\n" +
 	"term_floor\x18( \x01(\x04R\ttermFloor\x12&\n" +
-	"\x0ftwin_term_floor\x18) \x01(\x04R\rtwinTermFloor\"\xc2\x03\n" +
+	"\x0ftwin_term_floor\x18) \x01(\x04R\rtwinTermFloor\x120\n" +
+	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\"7\n" +
+	"\aStretch\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xdd\x03\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -2125,7 +2239,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x12(\n" +
 	"\x03ask\x18\x11 \x01(\v2\x16.twinsurge.witness.AskR\x03ask\x121\n" +
 	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\x12\x1a\n" +
-	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\"\xe5\x02\n" +
+	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
+	"\bwhole_at\x182 \x01(\x03R\awholeAt\"\xff\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -2136,20 +2251,23 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
 	"\atrimmed\x18\b \x01(\x03R\atrimmed\x12\x18\n" +
 	"\arewinds\x18\t \x01(\rR\arewinds\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\"\x94\x01\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x18\n" +
+	"\asalvage\x18\x15 \x01(\x04R\asalvage\"\xb0\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
 	"\x05spans\x18\x03 \x01(\fR\x05spans\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x1c\n" +
-	"\treshipped\x18\t \x01(\fR\treshipped\"\x89\x01\n" +
+	"\treshipped\x18\t \x01(\fR\treshipped\x12\x1a\n" +
+	"\bsalvaged\x18\n" +
+	" \x01(\bR\bsalvaged\"\x89\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\x92\x02\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xae\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -2161,7 +2279,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"lastEvents\x12\x1d\n" +
 	"\n" +
 	"last_steps\x18\b \x01(\x03R\tlastSteps\x12\x10\n" +
-	"\x03lag\x18\a \x01(\x03R\x03lag\"x\n" +
+	"\x03lag\x18\a \x01(\x03R\x03lag\x12\x1a\n" +
+	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
@@ -2249,7 +2368,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(Loss)(0),                  // 1: twinsurge.shard.Loss
@@ -2258,71 +2377,73 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Holdings)(nil),           // 4: twinsurge.shard.Holdings
 	(*Merged)(nil),             // 5: twinsurge.shard.Merged
 	(*Pairing)(nil),            // 6: twinsurge.shard.Pairing
-	(*Greeting)(nil),           // 7: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 8: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 9: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 10: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 11: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 12: twinsurge.shard.Comparison
-	(*Detour)(nil),             // 13: twinsurge.shard.Detour
-	(*Knock)(nil),              // 14: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 15: twinsurge.shard.Ledger
-	(*Order)(nil),              // 16: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 17: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 18: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 19: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 20: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 21: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 22: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 23: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 24: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 25: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 26: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 27: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 28: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 29: twinsurge.register.Reply
+	(*Stretch)(nil),            // 7: twinsurge.shard.Stretch
+	(*Greeting)(nil),           // 8: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 9: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 10: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 11: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 12: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 13: twinsurge.shard.Comparison
+	(*Detour)(nil),             // 14: twinsurge.shard.Detour
+	(*Knock)(nil),              // 15: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 16: twinsurge.shard.Ledger
+	(*Order)(nil),              // 17: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 18: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 19: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 20: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 21: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 22: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 23: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 24: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 25: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 26: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 27: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 28: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 29: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 30: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	6,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	19, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	10, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	20, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	21, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	22, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	20, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	11, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	21, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	22, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	23, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	21, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	22, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 10: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 11: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	6,  // 12: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	23, // 13: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	24, // 14: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	25, // 15: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 16: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	9,  // 17: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	10, // 18: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	22, // 19: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	21, // 20: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	7,  // 21: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	7,  // 22: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	26, // 23: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	8,  // 24: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	11, // 25: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	12, // 26: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	6,  // 27: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	27, // 28: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	20, // 29: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	22, // 30: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	4,  // 31: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	17, // 32: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	28, // 33: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	29, // 34: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	7,  // 12: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	6,  // 13: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	24, // 14: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	25, // 15: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	26, // 16: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	8,  // 17: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	10, // 18: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	11, // 19: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	23, // 20: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	22, // 21: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	8,  // 22: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	8,  // 23: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	27, // 24: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	9,  // 25: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	12, // 26: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	13, // 27: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	6,  // 28: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	28, // 29: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	21, // 30: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	23, // 31: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	4,  // 32: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	18, // 33: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	29, // 34: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	30, // 35: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -2330,7 +2451,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[14].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[15].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -2346,7 +2467,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// A region may start on its disks from before a rebuild. To it that is a restart in a cut, so it acknowledges
+// events and caps until it hears the twin. It then takes no more, and gives the twin its register and
+// all the events that were never confirmed, a shipment at a time. Only after that does it count as drained.
+//
+// The twin merges them as that region's, and drops those that it has, so it needs no record of how far this has come.
+// Its position stays where it is: that belongs to the log which replaced this one, and which may return.
+
+// salvage is a superseded leader's progress in that.
+type salvage struct {
+	heir            string // the twin's leader; empty unless this log is superseded
+	salvagedThrough event.Millis
+	salvagedDigest  uint64 // of the register
+
+	offer       *shardpb.Shipment // on its way
+	offerDigest uint64
+	offerDue    time.Duration
+}
+
+// supersedes reports whether a log has been through a rebuild that one of the other region knows nothing of, and no longer knows that one.
+func supersedes(later, earlier *shardpb.Pairing) bool {
+	return later.GetPhase() == shardpb.Phase_PHASE_OPEN && earlier.GetPhase() == shardpb.Phase_PHASE_OPEN &&
+		later.TwinIncarnation != earlier.Incarnation && lastRebuild(later) > lastRebuild(earlier)
+}
+
+// lastRebuild returns the commit time at which either region was last rebuilt, or zero.
+func lastRebuild(p *shardpb.Pairing) int64 { return max(p.GetShadowFrom(), p.GetTwinRebuiltAt()) }
+
+func (l *leader) superseded() bool { return l.heir != "" }
+
+func (l *leader) noteHeir(node string, g *shardpb.Greeting) {
+	if g.GetSettings() == l.settings && supersedes(g.GetPairing(), l.tip.pairing) {
+		l.heir = node
+	} else {
+		l.salvage = salvage{}
+	}
+}
+
+// unsalvaged returns the commit time after which the twin may lack our events.
+func (l *leader) unsalvaged() event.Millis {
+	return max(l.salvagedThrough, l.ledger.confirmed(), l.history.Extent().Trimmed)
+}
+
+// salvaged reports whether the twin has all that is committed.
+func (l *leader) salvaged() bool {
+	return l.history.volumeAfter(l.unsalvaged()).weight == 0 && l.salvagedDigest == l.ledger.register.Digest()
+}
+
+// offerSalvage repeats the shipment that is on its way, or reads the next.
+func (l *leader) offerSalvage() {
+	switch now := l.env.Uptime(); {
+	case !l.superseded() || l.reading:
+	case l.offer != nil && now >= l.offerDue:
+		s := proto.CloneOf(l.offer)
+		s.Greeting, l.offerDue = l.greeting(), now+timing.Failover
+		l.sendToTwin(l.twinAt(l.heir), s)
+	case l.offer == nil && !l.salvaged():
+		l.readSalvage()
+	}
+}
+
+func (l *leader) readSalvage() {
+	from, digest := l.unsalvaged(), l.ledger.register.Digest()
+	s := &shardpb.Shipment{Salvage: l.env.Rand().Uint64() | 1, Through: int64(from)}
+	if digest != l.salvagedDigest {
+		s.Register = l.ledger.register.Records()
+	}
+	l.reading = true
+	l.env.Go(func() { l.history.fill(s, from) }, func() {
+		if l.reading = false; l.active() && l.superseded() {
+			l.offer, l.offerDigest, l.offerDue = s, digest, 0
+			l.offerSalvage()
+		}
+	})
+}
+
+func (l *leader) onSalvaged(id uint64) {
+	if l.offer != nil && id == l.offer.Salvage {
+		l.salvagedThrough, l.salvagedDigest, l.offer = event.Millis(l.offer.Through), l.offerDigest, nil
+		l.offerSalvage()
+	}
+}
+
+// salvaging is the shipment of a superseded log that is in the inbox.
+type salvaging struct {
+	from actor.Addr
+	id   uint64
+	end  *shardpb.Shipped
+}
+
+// takeSalvage puts a superseded log's shipment in the inbox, unless another is there, or it is from this log's future.
+func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
+	early := func(e *shardpb.Shipped) bool { return event.Millis(e.Closed)-l.tip.closed > timing.Ahead }
+	if s.Greeting.GetSettings() != l.settings || !supersedes(l.tip.pairing, s.Greeting.GetPairing()) ||
+		l.salvaging != nil || !wellFormed(s) || slices.ContainsFunc(s.Entries, early) {
+		return
+	}
+	l.draft = l.draft.Merge(s.Register)
+	// Whatever it acknowledged since the log that replaced it was last heard is younger than this.
+	oldest := l.received - millis(l.Cluster.MaxAge) - 2*ageSlack
+	for _, e := range append(slices.Clip(s.Entries), new(shardpb.Shipped)) {
+		e = &shardpb.Shipped{Closed: int64(l.received), Spans: youngerThan(oldest, e.Spans), Reshipped: youngerThan(oldest, e.Reshipped), Salvaged: true}
+		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e}
+	}
+}
+
+// youngerThan leaves out the events whose identities may have been forgotten.
+func youngerThan(oldest event.Millis, spans []byte) (kept []byte) {
+	_ = eachSpan(spans, func(s *event.Span) error {
+		events, _ := event.DecodeBlock(nil, s.Block)
+		kept = appendRuns(kept, s, events, memory{oldest: oldest}.sift(events, make([]dedupe.Verdict, len(events))))
+		return nil
+	})
+	return kept
+}
+
+// appendRuns appends those of a span's events that are not duplicates.
+func appendRuns(spans []byte, s *event.Span, events []event.Event, verdicts []dedupe.Verdict) []byte {
+	for from, to := range dedupe.Runs(verdicts) {
+		if verdicts[from] != dedupe.Duplicate {
+			spans = appendSpan(spans, new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])))
+		}
+	}
+	return spans
+}
+
+// mergedSalvage follows the merge of one of that shipment's entries.
+func (l *leader) mergedSalvage(p *proposal, theirs *shardpb.Shipped, merged *shardpb.Merged) {
+	merged.Closed = 0 // or a range that stands at the twin's position would pass over it
+	p.salvaged = p.salvaged || len(merged.Fresh)+len(merged.Echoes) > 0
+	if s := l.salvaging; theirs == s.end {
+		l.salvaging = nil
+		p.after = append(p.after, func() { l.sendToTwin(s.from, &shardpb.Receipt{Greeting: l.greeting(), Salvaged: s.id}) })
+	}
+}
