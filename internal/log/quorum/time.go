@@ -22,9 +22,13 @@ const (
 // A peer's reading counts for up to timing.Silence, so one clock that was wrong a
 // moment ago and another that is wrong now look like a majority. A leap that
 // outlasts every such reading comes from clocks that are wrong together, or right.
+//
+// A reading that has waited in a queue looks like a clock that is behind. So a fall must stand
+// as long before leaps are measured from it, or the end of a stall would be held back as one.
 type timeOfDay struct {
 	offset  event.Millis  // the time last believed, less Uptime
 	believe time.Duration // when to give in to the present leap; zero if there is none
+	behind  time.Duration // when to take the present fall for the time; likewise
 }
 
 func (g *Group) uptimeMs() event.Millis { return event.Millis(g.env.Uptime().Milliseconds()) }
@@ -38,6 +42,14 @@ func (g *Group) Time() event.Millis {
 		}
 		if now < g.believe {
 			return steady
+		}
+	}
+	if now := g.env.Uptime(); steady-voted > clockTolerance {
+		if g.behind == 0 {
+			g.behind = now + leapStandsFor
+		}
+		if g.believe = 0; now < g.behind {
+			return voted
 		}
 	}
 	g.timeOfDay = timeOfDay{offset: voted - g.uptimeMs()}
