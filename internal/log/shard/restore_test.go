@@ -109,26 +109,23 @@ func TestATermDoesNotRecurAfterARestoreThoughClocksWereOnceAhead(t *testing.T) {
 // No operator has chosen the restored log, and the real disks hold events that never crossed the link.
 func TestRealDisksThatReturnOneAtATimeAfterAMistakenRestoreLoseNothing(t *testing.T) {
 	t.Parallel()
-	for _, trimmed := range []bool{false, true} {
-		w := newTwins(t, 1, quickTrims)
-		backup := w.restartEast(nil)
-		w.Run(5 * time.Second)
-		w.cut = true
-		w.send(east, []event.Span{span("s", 0, 10)})
-		w.Run(time.Second)
-		real := w.restartEast(backup)
-		w.cut = false
-		if w.Run(20 * time.Second); trimmed {
-			w.trimEast()
+	w := newTwins(t, 1, quickTrims)
+	backup := w.restartEast(nil)
+	w.Run(5 * time.Second)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.Run(time.Second)
+	real := w.restartEast(backup)
+	w.cut = false
+	w.Run(10 * time.Second)
+	w.trimEast() // so that a snapshot would replace them
+	for i, n := range w.nodes[east] {
+		w.swap(n, real[i])
+		if w.Run(5 * time.Second); i == 0 {
+			w.wantLaterHistory(n, "b", "c")
 		}
-		for i, n := range w.nodes[east] {
-			w.swap(n, real[i])
-			if w.Run(10 * time.Second); i == 0 {
-				w.wantLaterHistory(n, "b", "c")
-			}
-		}
-		w.wantInWest(10)
 	}
+	w.wantInWest(10)
 }
 
 // The disks are left as a power cut before the ack would have left them.

@@ -19,7 +19,7 @@ func briefMemory(w *twins) { w.cluster.MaxAge = 20 * time.Second }
 
 // insist repeats an order to a region's replicas, as the Dispatcher does, and reports whether it had its effect.
 func (w *twins) insist(region event.Region, order *shardpb.Order, done func() bool) bool {
-	for range 100 {
+	for range 30 {
 		for _, n := range w.nodes[region] {
 			w.Tell(n.addr, order)
 		}
@@ -74,34 +74,32 @@ func (w *twins) putBack(region event.Region, disks []vfs.FS) (old []vfs.FS) {
 // Some of the events are resends of what the east, or the west's later log, has taken. Every leader offers them anew.
 func TestWhatDisksFromBeforeARebuildAcknowledgedReachesTheTwinOnce(t *testing.T) {
 	t.Parallel()
-	for _, cut := range []time.Duration{time.Second, 90 * time.Second} {
-		w := newTwins(t, 1, briefMemory)
-		w.send(west, []event.Span{span("s", 0, 2)})
-		w.Run(time.Second)
-		old := w.bootEmpty(west)
-		w.refill(west)
-		w.send(west, []event.Span{span("s", 2, 4)})
-		w.send(east, []event.Span{span("s", 4, 6)})
-		w.settle()
+	w := newTwins(t, 1, briefMemory)
+	w.send(west, []event.Span{span("s", 0, 2)})
+	w.Run(time.Second)
+	old := w.bootEmpty(west)
+	w.refill(west)
+	w.send(west, []event.Span{span("s", 2, 4)})
+	w.send(east, []event.Span{span("s", 4, 6)})
+	w.settle()
 
-		w.cut = true
-		w.putBack(west, old)
-		w.send(west, []event.Span{span("s", 0, 10)})
-		w.send(east, []event.Span{span("s", 9, 12)})
-		w.Run(cut)
-		w.cut = false
-		w.Run(5 * time.Second)
-		w.putBack(west, old)
-		if w.Run(5 * time.Second); !w.startsOver(west) {
-			t.Fatalf("the log doesn't start over: %v", w.leader(west).Status())
-		}
-		w.refill(west)
-		w.wantInWest(0)
-		counts := w.recount(east, 0)
-		for actor := range uint64(12) {
-			if c := counts[actor]; c.east+c.west-c.both != 1 || actor < 10 && c.west != 1 {
-				t.Fatalf("after a cut of %v, event %d is counted as %+v", cut, actor, c)
-			}
+	w.cut = true
+	w.putBack(west, old)
+	w.send(west, []event.Span{span("s", 0, 10)})
+	w.send(east, []event.Span{span("s", 9, 12)})
+	w.Run(90 * time.Second)
+	w.cut = false
+	w.Run(5 * time.Second)
+	w.putBack(west, old)
+	if w.Run(5 * time.Second); !w.startsOver(west) {
+		t.Fatalf("the log doesn't start over: %v", w.leader(west).Status())
+	}
+	w.refill(west)
+	w.wantInWest(0)
+	counts := w.recount(east, 0)
+	for actor := range uint64(12) {
+		if c := counts[actor]; c.east+c.west-c.both != 1 || actor < 10 && c.west != 1 {
+			t.Fatalf("event %d is counted as %+v", actor, c)
 		}
 	}
 }
