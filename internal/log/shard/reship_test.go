@@ -106,22 +106,24 @@ func TestBothVersionsCountInBothRegionsAfterAnOlderHistoryReturns(t *testing.T) 
 }
 
 func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T) {
-	for _, cut := range []bool{false, true} {
-		w := newTwins(t, 1, smallMachines)
-		w.cut = cut
-		w.fill(east, "greedy", "identities", tinySources("a"))
-		w.Run(3 * time.Second)
-		for _, n := range w.nodes[east] {
-			w.kill(n)
+	w := newTwins(t, 1, smallMachines)
+	w.cut = true
+	w.fill(east, "greedy", "identities", tinySources("a"))
+	w.Run(3 * time.Second)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(w.nodes[east][0])
+	accepted := w.leader(east).ledger.accepted
+	for i, when := range []string{"in the cut", "after it"} {
+		if ack, err := w.try(east, "greedy", tinySources("a")(i)...); err != nil || ack.Duplicates != 500 {
+			t.Errorf("a resend %s got %d duplicates, %v", when, ack.Duplicates, err)
 		}
-		w.goOnAlone(w.nodes[east][0])
-		accepted := w.leader(east).ledger.accepted
-		if ack, err := w.try(east, "greedy", tinySources("a")(0)...); err != nil || ack.Duplicates != 500 {
-			t.Errorf("cut %v: a resend got %+v, %v", cut, ack, err)
-		}
-		if more := w.leader(east).ledger.accepted - accepted; more != 0 {
-			t.Errorf("cut %v: status has %d more events accepted", cut, more)
-		}
+		w.cut = false
+		w.Run(2 * time.Second)
+	}
+	if more := w.leader(east).ledger.accepted - accepted; more != 0 {
+		t.Errorf("status has %d more events accepted", more)
 	}
 }
 
