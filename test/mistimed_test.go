@@ -121,11 +121,16 @@ func (p *pipeline) sendByGo(f *feed, stop *atomic.Bool) (refused []int, _ error)
 	return refused, err
 }
 
-func (p *pipeline) sendByPython(f *feed, stop *atomic.Bool) (refused []int, _ error) {
-	const program = `
-import json, sys
+func (p *pipeline) sendByPython(f *feed, stop *atomic.Bool) ([]int, error) {
+	return p.sendByPythonWith(p.URLs(east), "", f, stop)
+}
+
+// sendByPythonWith takes more arguments for the Client, in Python.
+func (p *pipeline) sendByPythonWith(urls []string, settings string, f *feed, stop *atomic.Bool) (refused []int, _ error) {
+	program := `
+import json, ssl, sys
 from twinsurge import Client, Error, Producer
-producer, refused = Producer(Client(sys.argv[1:], timeout=600)), []
+producer, refused = Producer(Client(sys.argv[1:], timeout=600, ` + settings + `)), []
 def noting(call, **event):
     try:
         call(**event)
@@ -140,7 +145,7 @@ noting(producer.flush)
 print(refused)
 `
 	var out strings.Builder
-	cmd := exec.CommandContext(p.t.Context(), "python3", append([]string{"-B", "-c", program}, p.URLs(east)...)...)
+	cmd := exec.CommandContext(p.t.Context(), "python3", append([]string{"-B", "-c", program}, urls...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "../clients/python", &out, p.t.Output()
 	in, _ := cmd.StdinPipe()
 	if err := cmd.Start(); err != nil {

@@ -118,16 +118,27 @@ func runConnector(cmd *cobra.Command, run func(context.Context, connector) error
 			return err
 		}
 		c.kafka = append(c.kafka, kgo.WithLogger(kgo.BasicLogger(cmd.ErrOrStderr(), kgo.LogLevelWarn, nil)))
-		if c.cluster, err = connection.dial(cmd.Context(), *region); err != nil {
-			return err
+		if c.cluster, err = awaitCluster(cmd.Context(), connection, *region, c.logger); err == nil {
+			defer c.cluster.Close()
+			err = run(cmd.Context(), c)
 		}
-		defer c.cluster.Close()
-		if err := run(cmd.Context(), c); cmd.Context().Err() == nil {
-			return err
+		if cmd.Context().Err() != nil {
+			return nil
 		}
-		return nil
+		return err
 	}
 	return cmd
+}
+
+// awaitCluster dials for as long as no node answers, which a running connector waits out too.
+func awaitCluster(ctx context.Context, connection *connection, region regionValue, logger *slog.Logger) (*client.Client, error) {
+	for {
+		cluster, err := connection.dial(ctx, region)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return cluster, err
+		}
+		logger.Warn("waiting for the cluster; if its nodes are up, check --addr and --ca", "error", err)
+	}
 }
 
 // brokers is the flags by which a command reaches Kafka.

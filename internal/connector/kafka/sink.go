@@ -55,13 +55,10 @@ func (s *Sink) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer s.kafka.Close()
-	if err := checkTopics(ctx, s.kafka, s.Topic); err != nil {
-		return err
-	}
 	for range s.Cluster.Ranges() {
 		s.ranges = append(s.ranges, position{written: map[client.Cell]stamp{}})
 	}
-	if err := replay(ctx, s.kafka, s.Topic, s.recall); err != nil {
+	if err := whenReady(ctx, s.Logger, func() error { return s.recallAll(ctx) }); err != nil {
 		return err
 	}
 	s.Logger.Info("writing", "topic", s.Topic)
@@ -70,6 +67,14 @@ func (s *Sink) Run(ctx context.Context) (err error) {
 		followers.Go(func() error { return s.follow(ctx, r) })
 	}
 	return followers.Wait()
+}
+
+// recallAll reads what the topic has. It may be repeated, as a record that it has seen is no news.
+func (s *Sink) recallAll(ctx context.Context) error {
+	if err := checkTopics(ctx, s.kafka, s.Topic); err != nil {
+		return err
+	}
+	return replay(ctx, s.kafka, s.Topic, s.recall)
 }
 
 func (s *Sink) recall(record *kgo.Record) {

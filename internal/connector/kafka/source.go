@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
@@ -70,10 +71,13 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	}
 	defer kafka.Close()
 	s.meters = newSourceMeters(s.Metrics, lagMeter{kafka, s.Topic})
-	if err := checkTopics(ctx, kafka, s.Topic, s.DeadLetters); err != nil {
+	var id kadm.TopicID
+	err = whenReady(ctx, s.Logger, func() (err error) {
+		if err = checkTopics(ctx, kafka, s.Topic, s.DeadLetters); err == nil {
+			id, err = topicID(ctx, kafka, s.Topic)
+		}
 		return err
-	}
-	id, err := topicID(ctx, kafka, s.Topic)
+	})
 	if err != nil {
 		return err
 	}

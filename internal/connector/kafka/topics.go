@@ -3,14 +3,47 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
+
+const startRetryEvery = time.Second
+
+var errNoTopic = errors.New("must exist and be open to this user")
+
+// whenReady repeats a step of a connector's start while brokers are down or without a leader,
+// which a running connector waits out too.
+func whenReady(ctx context.Context, logger *slog.Logger, step func() error) error {
+	for {
+		err := step()
+		if err == nil || ctx.Err() != nil || needsOperator(err) {
+			return err
+		}
+		logger.Warn("waiting for Kafka; if its brokers are up, check --brokers and the --kafka flags", "error", err)
+		select {
+		case <-time.After(startRetryEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// needsOperator tells a broker's verdict from its silence.
+func needsOperator(err error) bool {
+	verdict, answered := errors.AsType[*kerr.Error](err)
+	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return answered && !verdict.Retriable || distrusted || errors.Is(err, errNoTopic)
+}
 
 // checkTopics fails at the start, rather than at the first record that needs a topic.
 func checkTopics(ctx context.Context, kafka *kgo.Client, topics ...string) error {
@@ -19,8 +52,8 @@ func checkTopics(ctx context.Context, kafka *kgo.Client, topics ...string) error
 		return fmt.Errorf("asking Kafka for its topics: %w", err)
 	}
 	for _, topic := range details.Sorted() {
-		if topic.Err != nil {
-			return fmt.Errorf("the topic %s must exist and be open to this user: %w", topic.Topic, topic.Err)
+		if topic.Err != nil && !errors.Is(topic.Err, kerr.LeaderNotAvailable) {
+			return fmt.Errorf("the topic %s %w: %w", topic.Topic, errNoTopic, topic.Err)
 		}
 	}
 	return nil
@@ -40,9 +73,12 @@ func madeAnew(ctx context.Context, kafka *kgo.Client, topic string, was kadm.Top
 // replay visits the records that a topic holds now.
 func replay(ctx context.Context, kafka *kgo.Client, topic string, visit func(*kgo.Record)) error {
 	admin := kadm.NewClient(kafka)
-	starts, startErr := admin.ListStartOffsets(ctx, topic)
-	ends, endErr := admin.ListEndOffsets(ctx, topic)
-	if err := cmp.Or(startErr, endErr, starts.Error(), ends.Error()); err != nil {
+	starts, err := admin.ListStartOffsets(ctx, topic)
+	if err = cmp.Or(err, starts.Error()); err != nil {
+		return err
+	}
+	ends, err := settledEnds(ctx, kafka, topic, slices.Collect(maps.Keys(starts[topic])))
+	if err != nil {
 		return err
 	}
 	next := map[int32]int64{} // of each partition that isn't read to its end
@@ -72,6 +108,33 @@ func replay(ctx context.Context, kafka *kgo.Client, topic string, visit func(*kg
 		}
 	}
 	return nil
+}
+
+// settledEnds fails while a leader has records that it shows to no reader yet, as when it waits
+// for a follower that has died. An earlier sink's last records may be among them.
+func settledEnds(ctx context.Context, kafka *kgo.Client, topic string, partitions []int32) (kadm.ListedOffsets, error) {
+	const debuggingReplica, latest = -2, -1 // such a replica is told where the log itself ends
+	req := kmsg.NewPtrListOffsetsRequest()
+	req.ReplicaID, req.Topics = debuggingReplica, []kmsg.ListOffsetsRequestTopic{{Topic: topic}}
+	for _, partition := range partitions {
+		asked := kmsg.NewListOffsetsRequestTopicPartition()
+		asked.Partition, asked.Timestamp = partition, latest
+		req.Topics[0].Partitions = append(req.Topics[0].Partitions, asked)
+	}
+	logs, err := req.RequestWith(ctx, kafka)
+	if err != nil {
+		return nil, err
+	}
+	ends, err := kadm.NewClient(kafka).ListEndOffsets(ctx, topic)
+	err = cmp.Or(err, ends.Error())
+	for _, answer := range logs.Topics {
+		for _, log := range answer.Partitions {
+			if err = cmp.Or(err, kerr.ErrorForCode(log.ErrorCode)); err == nil && log.Offset > ends[topic][log.Partition].Offset {
+				err = fmt.Errorf("the last records of partition %d have not reached its replicas yet", log.Partition)
+			}
+		}
+	}
+	return ends, err
 }
 
 func pollBriefly(ctx context.Context, kafka *kgo.Client) ([]*kgo.Record, error) {

@@ -1,0 +1,14 @@
+# EDGE-16: A sink that started just after a broker died wrote older prices after newer ones
+
+**Fixed.** Found by [a run with three brokers](../runs/clients.md).
+
+**How it showed.** A follower of the sink's partition was killed, and 3 s later the sink. With the next sink, a cell's version 1 followed its version 2 in the topic, against P65.
+
+**Cause.** A sink reads its topic to the end before it writes. The end that a reader is told is the high watermark, and that stands still for some seconds until a dead follower is dropped.
+The earlier sink's last records lay beyond it, so they were written again.
+
+**Fix.** It also asks where each leader's log ends, as a debugging replica, and waits until the high watermark has got there.
+
+**Cost.** A request at the start, and that wait. A broker of another make that ignores the replica's ID gives the high watermark, and leaves things as they were.
+
+**Shown by** `TestASinkThatRestartsJustAfterABrokerDiedKeepsOrder`, which needs `TWINSURGE_BROKERS=1`. It failed in two runs of two without the fix.
