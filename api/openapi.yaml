@@ -6,6 +6,31 @@ info:
     description: Exact surge-pricing aggregates, active in two regions. Any node answers any call.
     version: v1
 paths:
+    /v1/batches:
+        get:
+            tags:
+                - Surge
+            description: Says which batches of a source the region remembers, and stores nothing.
+            operationId: Surge_ListBatches
+            parameters:
+                - name: source
+                  in: query
+                  schema:
+                    type: string
+                - name: page
+                  in: query
+                  description: The seqs from 65,536 times this, and before the next multiple.
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListBatchesResponse'
     /v1/caps:
         get:
             tags:
@@ -734,6 +759,31 @@ components:
             properties:
                 commit_ms:
                     type: string
+        ListBatchesResponse:
+            type: object
+            properties:
+                batches:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/ListBatchesResponse_Stored'
+                    description: In no order, and they may overlap. Those that are too old to be sent again are left out.
+                watermarks:
+                    allOf:
+                        - $ref: '#/components/schemas/Watermarks'
+                    description: It has each region's batches up to this commit time.
+        ListBatchesResponse_Stored:
+            type: object
+            properties:
+                first_seq:
+                    type: string
+                count:
+                    type: integer
+                    format: uint32
+                digest:
+                    type: integer
+                    description: Of the events and their seqs. Only the Go client can work it out.
+                    format: fixed32
+            description: 'Events that were stored together: a batch, or the part of one that was new.'
         ListCapsResponse:
             type: object
             properties:

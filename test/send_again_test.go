@@ -66,20 +66,68 @@ func TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut(t *testing.T) {
 	}
 }
 
-// The first sending is that of a release which numbered a file's events, and not its records.
+// earlierSending is a file with a dead letter and ten rides, which a release that numbered events, and not records, has sent.
+type earlierSending struct {
+	batch
+	file string
+}
+
+func newEarlierSending(cell string) earlierSending {
+	s, now := earlierSending{batch: batch{Source: cell}}, time.Now().UnixMilli()
+	s.file = "time_ms,cell,kind,actor\n" + fmt.Sprintf("%d,%s,TAXI,0\n", now, cell)
+	for actor := range uint64(10) {
+		s.Events = append(s.Events, event{TimeMs: now, Cell: cell, Kind: "RIDE_REQUEST", Actor: actor})
+		s.file += fmt.Sprintf("%d,%s,RIDE_REQUEST,%d\n", now, cell, actor)
+	}
+	return s
+}
+
+func (s earlierSending) again(c *cluster, flags ...string) outcome {
+	return execute(s.file, append(flags, "send", "-", "--source", s.Source, "--dead-letters", filepath.Join(c.t.TempDir(), "dead"), "--dir", c.dir)...)
+}
+
 func TestAFileThatAnEarlierReleaseSentCountsOnce(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	mended := filepath.Join(t.TempDir(), "mended.yaml")
+	must(t, os.WriteFile(mended, []byte(`{time: {from: time_ms, format: unix_ms}, cell: cell, actor: {from: actor},
+  kind: {from: kind, values: {RIDE_REQUEST: RIDE_REQUEST, TAXI: DRIVER_BUSY}}}`), 0o600))
+	for i, run := range []struct {
+		what    string
+		sent    int
+		flags   []string
+		refused bool
+	}{
+		{"the whole", 10, nil, false},
+		{"a part", 4, nil, false},
+		{"to the other region", 10, []string{"--region=" + west}, false},
+		{"under another mapping", 10, []string{"--mapping=" + mended}, true},
+	} {
+		s := newEarlierSending(cells[i])
+		c.waitUntilHealthy()
+		c.send(new(ledger), east, s.slice(0, run.sent))
+		again := s.again(c, run.flags...)
+		if got := c.totalsSoFar(cells[i]).RideRequest; got != 10 || (again.err != nil) != run.refused {
+			t.Errorf("%s: the file has 10 ride requests, and the cluster counts %d; the second run gave\n%s", run.what, got, again)
+		}
+	}
+}
+
+// Each could be any file's first sending, for all that the program or the region can know.
+func TestAFileCountsOnceIfAnEarlierReleaseSendsItLaterOrBeyondACut(t *testing.T) {
 	bug := known.Bug(t, "EDGE-14")
 	long(t)
 	c := newCluster(t)
-	earlier, now := batch{Source: "rides"}, time.Now().UnixMilli()
-	file := "time_ms,cell,kind,actor\n" + fmt.Sprintf("%d,%s,TAXI,0\n", now, cells[0])
-	for actor := range uint64(10) {
-		earlier.Events = append(earlier.Events, event{TimeMs: now, Cell: cells[0], Kind: "RIDE_REQUEST", Actor: actor})
-		file += fmt.Sprintf("%d,%s,RIDE_REQUEST,%d\n", now, cells[0], actor)
-	}
-	c.send(new(ledger), east, earlier)
-	again := execute(file, "send", "-", "--source", "rides", "--dead-letters", filepath.Join(t.TempDir(), "dead"), "--dir", c.dir)
-	if got := c.totalsSoFar(cells[0]).RideRequest; got != 10 {
-		bug.Errorf("the file has 10 ride requests, and the cluster counts %d; the second run gave\n%s", got, again)
+	later, beyond := newEarlierSending(cells[0]), newEarlierSending(cells[1])
+	must(t, later.again(c).err)
+	post(c.any(east)+"/v1/events", map[string]any{"batches": []batch{later.batch}}, new(ack)) // even a refusal stores the seq that was free
+	c.Cut()
+	c.send(new(ledger), east, beyond.batch)
+	must(t, beyond.again(c, "--region="+west).err)
+	c.Heal()
+	for _, cell := range cells[:2] {
+		if got := c.totalsSoFar(cell).RideRequest; got != 10 {
+			bug.Errorf("the file has 10 ride requests, and %s counts %d", cell, got)
+		}
 	}
 }

@@ -411,6 +411,113 @@ func (x *ByBatch) GetDuplicates() []uint32 {
 	return nil
 }
 
+type ListBatchesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The seqs from 65,536 times this, and before the next multiple.
+	Page          uint64 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBatchesRequest) Reset() {
+	*x = ListBatchesRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBatchesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBatchesRequest) ProtoMessage() {}
+
+func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
+func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListBatchesRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *ListBatchesRequest) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+type ListBatchesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In no order, and they may overlap. Those that are too old to be sent again are left out.
+	Batches []*ListBatchesResponse_Stored `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	// It has each region's batches up to this commit time.
+	Watermarks    *Watermarks `protobuf:"bytes,2,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBatchesResponse) Reset() {
+	*x = ListBatchesResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBatchesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBatchesResponse) ProtoMessage() {}
+
+func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
+func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListBatchesResponse) GetBatches() []*ListBatchesResponse_Stored {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *ListBatchesResponse) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
 type GetCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -425,7 +532,7 @@ type GetCellRequest struct {
 
 func (x *GetCellRequest) Reset() {
 	*x = GetCellRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +544,7 @@ func (x *GetCellRequest) String() string {
 func (*GetCellRequest) ProtoMessage() {}
 
 func (x *GetCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +557,7 @@ func (x *GetCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCellRequest.ProtoReflect.Descriptor instead.
 func (*GetCellRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetCellRequest) GetCell() string {
@@ -495,7 +602,7 @@ type ReadCellsRequest struct {
 
 func (x *ReadCellsRequest) Reset() {
 	*x = ReadCellsRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +614,7 @@ func (x *ReadCellsRequest) String() string {
 func (*ReadCellsRequest) ProtoMessage() {}
 
 func (x *ReadCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +627,7 @@ func (x *ReadCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCellsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCellsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadCellsRequest) GetCells() []string {
@@ -567,7 +674,7 @@ type ReadCellsResponse struct {
 
 func (x *ReadCellsResponse) Reset() {
 	*x = ReadCellsResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +686,7 @@ func (x *ReadCellsResponse) String() string {
 func (*ReadCellsResponse) ProtoMessage() {}
 
 func (x *ReadCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +699,7 @@ func (x *ReadCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCellsResponse.ProtoReflect.Descriptor instead.
 func (*ReadCellsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadCellsResponse) GetCells() []*Cell {
@@ -615,7 +722,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +734,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +747,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counts) GetDriverAvailable() uint64 {
@@ -691,7 +798,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +810,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +823,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Window) GetSeconds() uint32 {
@@ -757,7 +864,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +876,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +889,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Watermarks) GetEast() int64 {
@@ -811,7 +918,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +930,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +943,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shards) GetEast() *Counts {
@@ -882,7 +989,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1001,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1014,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cell) GetCell() string {
@@ -992,7 +1099,7 @@ type GetMultiplierRequest struct {
 
 func (x *GetMultiplierRequest) Reset() {
 	*x = GetMultiplierRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1111,7 @@ func (x *GetMultiplierRequest) String() string {
 func (*GetMultiplierRequest) ProtoMessage() {}
 
 func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1124,7 @@ func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMultiplierRequest.ProtoReflect.Descriptor instead.
 func (*GetMultiplierRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetMultiplierRequest) GetCell() string {
@@ -1055,7 +1162,7 @@ type ListMultipliersRequest struct {
 
 func (x *ListMultipliersRequest) Reset() {
 	*x = ListMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1174,7 @@ func (x *ListMultipliersRequest) String() string {
 func (*ListMultipliersRequest) ProtoMessage() {}
 
 func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1187,7 @@ func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ListMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListMultipliersRequest) GetCell() string {
@@ -1123,7 +1230,7 @@ type ListMultipliersResponse struct {
 
 func (x *ListMultipliersResponse) Reset() {
 	*x = ListMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1242,7 @@ func (x *ListMultipliersResponse) String() string {
 func (*ListMultipliersResponse) ProtoMessage() {}
 
 func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1255,7 @@ func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ListMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListMultipliersResponse) GetPublications() []*Multiplier {
@@ -1183,7 +1290,7 @@ type ScanHistoryRequest struct {
 
 func (x *ScanHistoryRequest) Reset() {
 	*x = ScanHistoryRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1302,7 @@ func (x *ScanHistoryRequest) String() string {
 func (*ScanHistoryRequest) ProtoMessage() {}
 
 func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1315,7 @@ func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ScanHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanHistoryRequest) GetRange() uint32 {
@@ -1274,7 +1381,7 @@ type ScanHistoryResponse struct {
 
 func (x *ScanHistoryResponse) Reset() {
 	*x = ScanHistoryResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1393,7 @@ func (x *ScanHistoryResponse) String() string {
 func (*ScanHistoryResponse) ProtoMessage() {}
 
 func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1406,7 @@ func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ScanHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanHistoryResponse) GetRecords() []*ScanHistoryResponse_Record {
@@ -1368,7 +1475,7 @@ type ReadMultipliersRequest struct {
 
 func (x *ReadMultipliersRequest) Reset() {
 	*x = ReadMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1487,7 @@ func (x *ReadMultipliersRequest) String() string {
 func (*ReadMultipliersRequest) ProtoMessage() {}
 
 func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1500,7 @@ func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadMultipliersRequest) GetCells() []string {
@@ -1441,7 +1548,7 @@ type ReadMultipliersResponse struct {
 
 func (x *ReadMultipliersResponse) Reset() {
 	*x = ReadMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1560,7 @@ func (x *ReadMultipliersResponse) String() string {
 func (*ReadMultipliersResponse) ProtoMessage() {}
 
 func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1573,7 @@ func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadMultipliersResponse) GetMultipliers() []*Multiplier {
@@ -1495,7 +1602,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1614,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1627,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refused) GetCell() string {
@@ -1584,7 +1691,7 @@ type Multiplier struct {
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1703,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1716,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -1742,7 +1849,7 @@ type SendStreamRequest struct {
 
 func (x *SendStreamRequest) Reset() {
 	*x = SendStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1861,7 @@ func (x *SendStreamRequest) String() string {
 func (*SendStreamRequest) ProtoMessage() {}
 
 func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1874,7 @@ func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamRequest.ProtoReflect.Descriptor instead.
 func (*SendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SendStreamRequest) GetId() uint64 {
@@ -1798,7 +1905,7 @@ type SendStreamResponse struct {
 
 func (x *SendStreamResponse) Reset() {
 	*x = SendStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1917,7 @@ func (x *SendStreamResponse) String() string {
 func (*SendStreamResponse) ProtoMessage() {}
 
 func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1930,7 @@ func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamResponse.ProtoReflect.Descriptor instead.
 func (*SendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SendStreamResponse) GetId() uint64 {
@@ -1891,7 +1998,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2010,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2023,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadStreamRequest) GetId() uint64 {
@@ -2014,7 +2121,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2133,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2146,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadStreamResponse) GetId() uint64 {
@@ -2149,7 +2256,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2268,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2281,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Refusal) GetReason() string {
@@ -2209,7 +2316,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2328,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2341,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -2259,7 +2366,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2378,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2391,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -2302,7 +2409,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2421,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2434,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -2351,6 +2458,68 @@ func (x *Routes) GetProducts() []string {
 	return nil
 }
 
+// Events that were stored together: a batch, or the part of one that was new.
+type ListBatchesResponse_Stored struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	FirstSeq uint64                 `protobuf:"varint,1,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	Count    uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Of the events and their seqs. Only the Go client can work it out.
+	Digest        uint32 `protobuf:"fixed32,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBatchesResponse_Stored) Reset() {
+	*x = ListBatchesResponse_Stored{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBatchesResponse_Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBatchesResponse_Stored) ProtoMessage() {}
+
+func (x *ListBatchesResponse_Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBatchesResponse_Stored.ProtoReflect.Descriptor instead.
+func (*ListBatchesResponse_Stored) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *ListBatchesResponse_Stored) GetFirstSeq() uint64 {
+	if x != nil {
+		return x.FirstSeq
+	}
+	return 0
+}
+
+func (x *ListBatchesResponse_Stored) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ListBatchesResponse_Stored) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type ScanHistoryResponse_Record struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Multiplier *Multiplier            `protobuf:"bytes,1,opt,name=multiplier,proto3" json:"multiplier,omitempty"`
@@ -2364,7 +2533,7 @@ type ScanHistoryResponse_Record struct {
 
 func (x *ScanHistoryResponse_Record) Reset() {
 	*x = ScanHistoryResponse_Record{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2545,7 @@ func (x *ScanHistoryResponse_Record) String() string {
 func (*ScanHistoryResponse_Record) ProtoMessage() {}
 
 func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2558,7 @@ func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryResponse_Record.ProtoReflect.Descriptor instead.
 func (*ScanHistoryResponse_Record) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ScanHistoryResponse_Record) GetMultiplier() *Multiplier {
@@ -2424,7 +2593,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2605,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2618,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -2483,7 +2652,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2664,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2677,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -2531,7 +2700,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2712,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2725,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -2630,7 +2799,19 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aByBatch\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x01 \x03(\rR\n" +
-	"duplicates\"\x8c\x01\n" +
+	"duplicates\"@\n" +
+	"\x12ListBatchesRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\x04R\x04page\"\xe8\x01\n" +
+	"\x13ListBatchesResponse\x12B\n" +
+	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
+	"\n" +
+	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
+	"watermarks\x1aS\n" +
+	"\x06Stored\x12\x1b\n" +
+	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\aR\x06digest\"\x8c\x01\n" +
 	"\x0eGetCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12(\n" +
@@ -2813,10 +2994,11 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +
 	"\vDRIVER_BUSY\x10\x02\x12\x10\n" +
 	"\fRIDE_REQUEST\x10\x03\x12\x12\n" +
-	"\x0eTRIP_COMPLETED\x10\x042\x8c\t\n" +
+	"\x0eTRIP_COMPLETED\x10\x042\xf5\t\n" +
 	"\x05Surge\x12T\n" +
 	"\x04Send\x12\x19.twinsurge.v1.SendRequest\x1a\x1a.twinsurge.v1.SendResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
-	"/v1/events\x12U\n" +
+	"/v1/events\x12g\n" +
+	"\vListBatches\x12 .twinsurge.v1.ListBatchesRequest\x1a!.twinsurge.v1.ListBatchesResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/batches\x12U\n" +
 	"\aGetCell\x12\x1c.twinsurge.v1.GetCellRequest\x1a\x12.twinsurge.v1.Cell\"\x18\x82\xd3\xe4\x93\x02\x12\x12\x10/v1/cells/{cell}\x12g\n" +
 	"\tReadCells\x12\x1e.twinsurge.v1.ReadCellsRequest\x1a\x1f.twinsurge.v1.ReadCellsResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/cells:read\x12r\n" +
 	"\rGetMultiplier\x12\".twinsurge.v1.GetMultiplierRequest\x1a\x18.twinsurge.v1.Multiplier\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/cells/{cell}/multiplier\x12\x7f\n" +
@@ -2844,7 +3026,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -2852,100 +3034,107 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*SendRequest)(nil),                // 3: twinsurge.v1.SendRequest
 	(*SendResponse)(nil),               // 4: twinsurge.v1.SendResponse
 	(*ByBatch)(nil),                    // 5: twinsurge.v1.ByBatch
-	(*GetCellRequest)(nil),             // 6: twinsurge.v1.GetCellRequest
-	(*ReadCellsRequest)(nil),           // 7: twinsurge.v1.ReadCellsRequest
-	(*ReadCellsResponse)(nil),          // 8: twinsurge.v1.ReadCellsResponse
-	(*Counts)(nil),                     // 9: twinsurge.v1.Counts
-	(*Window)(nil),                     // 10: twinsurge.v1.Window
-	(*Watermarks)(nil),                 // 11: twinsurge.v1.Watermarks
-	(*Shards)(nil),                     // 12: twinsurge.v1.Shards
-	(*Cell)(nil),                       // 13: twinsurge.v1.Cell
-	(*GetMultiplierRequest)(nil),       // 14: twinsurge.v1.GetMultiplierRequest
-	(*ListMultipliersRequest)(nil),     // 15: twinsurge.v1.ListMultipliersRequest
-	(*ListMultipliersResponse)(nil),    // 16: twinsurge.v1.ListMultipliersResponse
-	(*ScanHistoryRequest)(nil),         // 17: twinsurge.v1.ScanHistoryRequest
-	(*ScanHistoryResponse)(nil),        // 18: twinsurge.v1.ScanHistoryResponse
-	(*ReadMultipliersRequest)(nil),     // 19: twinsurge.v1.ReadMultipliersRequest
-	(*ReadMultipliersResponse)(nil),    // 20: twinsurge.v1.ReadMultipliersResponse
-	(*Refused)(nil),                    // 21: twinsurge.v1.Refused
-	(*Multiplier)(nil),                 // 22: twinsurge.v1.Multiplier
-	(*SendStreamRequest)(nil),          // 23: twinsurge.v1.SendStreamRequest
-	(*SendStreamResponse)(nil),         // 24: twinsurge.v1.SendStreamResponse
-	(*ReadStreamRequest)(nil),          // 25: twinsurge.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 26: twinsurge.v1.ReadStreamResponse
-	(*Refusal)(nil),                    // 27: twinsurge.v1.Refusal
-	(*WatchMultipliersRequest)(nil),    // 28: twinsurge.v1.WatchMultipliersRequest
-	(*GetRoutesRequest)(nil),           // 29: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 30: twinsurge.v1.Routes
-	(*ScanHistoryResponse_Record)(nil), // 31: twinsurge.v1.ScanHistoryResponse.Record
-	nil,                                // 32: twinsurge.v1.Multiplier.InputsEntry
-	(*Routes_Node)(nil),                // 33: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 34: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 35: twinsurge.v1.Routes.Region
+	(*ListBatchesRequest)(nil),         // 6: twinsurge.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),        // 7: twinsurge.v1.ListBatchesResponse
+	(*GetCellRequest)(nil),             // 8: twinsurge.v1.GetCellRequest
+	(*ReadCellsRequest)(nil),           // 9: twinsurge.v1.ReadCellsRequest
+	(*ReadCellsResponse)(nil),          // 10: twinsurge.v1.ReadCellsResponse
+	(*Counts)(nil),                     // 11: twinsurge.v1.Counts
+	(*Window)(nil),                     // 12: twinsurge.v1.Window
+	(*Watermarks)(nil),                 // 13: twinsurge.v1.Watermarks
+	(*Shards)(nil),                     // 14: twinsurge.v1.Shards
+	(*Cell)(nil),                       // 15: twinsurge.v1.Cell
+	(*GetMultiplierRequest)(nil),       // 16: twinsurge.v1.GetMultiplierRequest
+	(*ListMultipliersRequest)(nil),     // 17: twinsurge.v1.ListMultipliersRequest
+	(*ListMultipliersResponse)(nil),    // 18: twinsurge.v1.ListMultipliersResponse
+	(*ScanHistoryRequest)(nil),         // 19: twinsurge.v1.ScanHistoryRequest
+	(*ScanHistoryResponse)(nil),        // 20: twinsurge.v1.ScanHistoryResponse
+	(*ReadMultipliersRequest)(nil),     // 21: twinsurge.v1.ReadMultipliersRequest
+	(*ReadMultipliersResponse)(nil),    // 22: twinsurge.v1.ReadMultipliersResponse
+	(*Refused)(nil),                    // 23: twinsurge.v1.Refused
+	(*Multiplier)(nil),                 // 24: twinsurge.v1.Multiplier
+	(*SendStreamRequest)(nil),          // 25: twinsurge.v1.SendStreamRequest
+	(*SendStreamResponse)(nil),         // 26: twinsurge.v1.SendStreamResponse
+	(*ReadStreamRequest)(nil),          // 27: twinsurge.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 28: twinsurge.v1.ReadStreamResponse
+	(*Refusal)(nil),                    // 29: twinsurge.v1.Refusal
+	(*WatchMultipliersRequest)(nil),    // 30: twinsurge.v1.WatchMultipliersRequest
+	(*GetRoutesRequest)(nil),           // 31: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 32: twinsurge.v1.Routes
+	(*ListBatchesResponse_Stored)(nil), // 33: twinsurge.v1.ListBatchesResponse.Stored
+	(*ScanHistoryResponse_Record)(nil), // 34: twinsurge.v1.ScanHistoryResponse.Record
+	nil,                                // 35: twinsurge.v1.Multiplier.InputsEntry
+	(*Routes_Node)(nil),                // 36: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 37: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 38: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
 	1,  // 1: twinsurge.v1.Batch.events:type_name -> twinsurge.v1.Event
 	2,  // 2: twinsurge.v1.SendRequest.batches:type_name -> twinsurge.v1.Batch
 	5,  // 3: twinsurge.v1.SendResponse.by_batch:type_name -> twinsurge.v1.ByBatch
-	13, // 4: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
-	9,  // 5: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
-	9,  // 6: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
-	9,  // 7: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
-	9,  // 8: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
-	11, // 9: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
-	10, // 10: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
-	9,  // 11: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
-	12, // 12: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
-	22, // 13: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
-	31, // 14: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
-	22, // 15: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	21, // 16: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	32, // 17: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
-	3,  // 18: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	27, // 19: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 20: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	6,  // 21: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	7,  // 22: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	14, // 23: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	19, // 24: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	27, // 25: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	13, // 26: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	8,  // 27: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	22, // 28: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	20, // 29: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	35, // 30: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	22, // 31: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	33, // 32: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	34, // 33: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	34, // 34: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 35: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 36: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	7,  // 37: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	14, // 38: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	19, // 39: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	15, // 40: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	17, // 41: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	23, // 42: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	25, // 43: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	28, // 44: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	29, // 45: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 46: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	13, // 47: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	8,  // 48: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	22, // 49: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	20, // 50: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	16, // 51: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	18, // 52: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	24, // 53: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	26, // 54: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	22, // 55: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	30, // 56: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	46, // [46:57] is the sub-list for method output_type
-	35, // [35:46] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	33, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
+	13, // 5: twinsurge.v1.ListBatchesResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	15, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
+	11, // 7: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
+	11, // 8: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
+	11, // 9: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
+	11, // 10: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
+	13, // 11: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
+	12, // 12: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
+	11, // 13: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
+	14, // 14: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
+	24, // 15: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
+	34, // 16: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	24, // 17: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	23, // 18: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	35, // 19: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	3,  // 20: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	29, // 21: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 22: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	8,  // 23: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	9,  // 24: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	16, // 25: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	21, // 26: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	29, // 27: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	15, // 28: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	10, // 29: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	24, // 30: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	22, // 31: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	38, // 32: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	24, // 33: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	36, // 34: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	37, // 35: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	37, // 36: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 37: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 38: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 39: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 40: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	16, // 41: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	21, // 42: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	17, // 43: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	19, // 44: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	25, // 45: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	27, // 46: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	30, // 47: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	31, // 48: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 49: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 50: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	15, // 51: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 52: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	24, // 53: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	22, // 54: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	18, // 55: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	20, // 56: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	26, // 57: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	28, // 58: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	24, // 59: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	32, // 60: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	49, // [49:61] is the sub-list for method output_type
+	37, // [37:49] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -2955,19 +3144,19 @@ func file_twinsurge_v1_surge_proto_init() {
 	}
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[12].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[21].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[14].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[25].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[24].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[26].OneofWrappers = []any{
 		(*ReadStreamRequest_Cell)(nil),
 		(*ReadStreamRequest_Cells)(nil),
 		(*ReadStreamRequest_Multiplier)(nil),
 		(*ReadStreamRequest_Multipliers)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[25].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[27].OneofWrappers = []any{
 		(*ReadStreamResponse_Refusal)(nil),
 		(*ReadStreamResponse_Cell)(nil),
 		(*ReadStreamResponse_Cells)(nil),
@@ -2980,7 +3169,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

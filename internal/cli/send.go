@@ -84,7 +84,7 @@ func newSendCommand() *cobra.Command {
 		}
 		progress := progressTo(cmd)
 		load.Progress = func(acked int) { progress(fmt.Sprintf("%d of %d events stored", acked, survey.Events)) }
-		result, err := load.Send(cmd.Context(), c, io.NewSectionReader(file, 0, survey.Bytes), survey)
+		result, err := load.Send(cmd.Context(), c, file, survey)
 		if err != nil {
 			return fmt.Errorf("%s: %w; %d of %d events are known to be stored", args[0], err, result.Events, survey.Events)
 		}

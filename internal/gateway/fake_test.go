@@ -200,6 +200,10 @@ func (w *world) events() (stored map[identity]event.Event) {
 
 var errElsewhere = refusal.New(refusal.Elsewhere, "not here")
 
+func (n *node) Batches(_ event.Shard, _ string, _ uint64, done func(shard.Batches, error)) {
+	done(shard.Batches{}, nil)
+}
+
 func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
 	go func() { done(n.commit(s, spans)) }()
 }

@@ -95,6 +95,7 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
 
 	// The busiest come last, as REST paths are tried from the last to the first.
+	serve(r, surgeMethods.ByName("ListBatches"), security.Write, admission.Read, g.listBatches)
 	serve(r, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
 	serve(r, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
 	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)

@@ -308,6 +308,11 @@ func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, 
 	n.runtime.Post(n.Addr(actor.Log, s), &shard.Append{Client: from, Spans: spans, Done: done})
 }
 
+// Batches implements gateway.Log.
+func (n *node) Batches(s event.Shard, source string, seq uint64, done func(shard.Batches, error)) {
+	n.runtime.Post(n.Addr(actor.Log, s), &shard.ListBatches{Source: source, Seq: seq, Done: done})
+}
+
 // History implements gateway.Log.
 func (n *node) History(s event.Shard) watch.History { return n.actors.Shards[s].History() }
 

@@ -1,6 +1,6 @@
 # EDGE-4: `twinsurge send` counted records twice, and stored an unfinished row
 
-**Open.** Found at 03d6772, and fixed but for a heading that begins with a digit.
+**Fixed.** Found at 03d6772.
 
 **How it showed.** A file was sent again once its mapping had been mended, and 900 ride requests counted as 990. With `--source`, a row whose writer had flushed only `12` of `1250` was stored so, for good.
 
@@ -9,15 +9,12 @@
 **Fix.** A seq is the record's place, and a batch ends at each gap. With `--source`, a last line that has no newline is left for the next run, unless it is a whole object of JSON.
 Mistimed records then no longer stop the run, since the start of a growing file becomes too old: the rest are stored, and the command fails at the end.
 
-**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it, so it must not be sent by both within `--max-age`. That is [EDGE-14](EDGE-14-file-sent-by-two-releases.md). Other files keep theirs.
-Each gap makes a batch.
+Under a mapping with `columns`, a file's row of headings is a dead letter, and giving or dropping `columns` must not shift the seqs. So the row alone decides whether it takes a place.
+A first row takes none if no field of it is an H3 index or a latitude, since no mapping can then make an event of it. Any other is a record, and without `columns` such a file is refused.
+An earlier rule went by whether a field began with a digit, and a heading such as `2nd stop` shifted every seq by one.
 
-Under a mapping with `columns`, a file's row of headings is a dead letter. At first it took a place, so giving or dropping `columns` shifted every seq by one.
-A first row that makes no event, and has no field that begins with a number, now takes none (`TestARecordsPlaceIsTheSameWithAndWithoutColumns`).
+**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it: see [EDGE-14](EDGE-14-file-sent-by-two-releases.md). Other files keep theirs.
+Each gap makes a batch. A file with a heading such as `5` must have it renamed, or the row taken out.
 
-**What is left.** Headings of which one begins with a digit still take a place under `columns`. So if such a file is sent both with and without them, every seq shifts by one, and a record can count twice.
-`TestAHeadingThatBeginsWithADigitTakesNoPlace` shows the shift.
-
-**To try.** Take a first row for headings unless a field is wholly a number or an H3 index. That would narrow the case, and leave a heading such as `2026`.
-
-**Shown by** `TestAFileThatIsSentAgainWithAMendedMappingCountsOnce`, `TestAGrowingFilesUnfinishedRowIsLeftForTheNextRun` and `TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut`.
+**Shown by** `TestAFileThatIsSentAgainWithAMendedMappingCountsOnce`, `TestAGrowingFilesUnfinishedRowIsLeftForTheNextRun`, `TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut`,
+`TestARecordsPlaceIsTheSameWithAndWithoutColumns` and `TestAHeadingThatBeginsWithADigitTakesNoPlace`.

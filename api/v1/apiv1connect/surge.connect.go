@@ -35,6 +35,8 @@ const (
 const (
 	// SurgeSendProcedure is the fully-qualified name of the Surge's Send RPC.
 	SurgeSendProcedure = "/twinsurge.v1.Surge/Send"
+	// SurgeListBatchesProcedure is the fully-qualified name of the Surge's ListBatches RPC.
+	SurgeListBatchesProcedure = "/twinsurge.v1.Surge/ListBatches"
 	// SurgeGetCellProcedure is the fully-qualified name of the Surge's GetCell RPC.
 	SurgeGetCellProcedure = "/twinsurge.v1.Surge/GetCell"
 	// SurgeReadCellsProcedure is the fully-qualified name of the Surge's ReadCells RPC.
@@ -61,6 +63,8 @@ const (
 type SurgeClient interface {
 	// Stores events. An answer means that they are on a majority's disks.
 	Send(context.Context, *connect.Request[v1.SendRequest]) (*connect.Response[v1.SendResponse], error)
+	// Says which batches of a source the region remembers, and stores nothing.
+	ListBatches(context.Context, *connect.Request[v1.ListBatchesRequest]) (*connect.Response[v1.ListBatchesResponse], error)
 	GetCell(context.Context, *connect.Request[v1.GetCellRequest]) (*connect.Response[v1.Cell], error)
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
@@ -96,6 +100,12 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+SurgeSendProcedure,
 			connect.WithSchema(surgeMethods.ByName("Send")),
+			connect.WithClientOptions(opts...),
+		),
+		listBatches: connect.NewClient[v1.ListBatchesRequest, v1.ListBatchesResponse](
+			httpClient,
+			baseURL+SurgeListBatchesProcedure,
+			connect.WithSchema(surgeMethods.ByName("ListBatches")),
 			connect.WithClientOptions(opts...),
 		),
 		getCell: connect.NewClient[v1.GetCellRequest, v1.Cell](
@@ -164,6 +174,7 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 // surgeClient implements SurgeClient.
 type surgeClient struct {
 	send             *connect.Client[v1.SendRequest, v1.SendResponse]
+	listBatches      *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
 	getCell          *connect.Client[v1.GetCellRequest, v1.Cell]
 	readCells        *connect.Client[v1.ReadCellsRequest, v1.ReadCellsResponse]
 	getMultiplier    *connect.Client[v1.GetMultiplierRequest, v1.Multiplier]
@@ -179,6 +190,11 @@ type surgeClient struct {
 // Send calls twinsurge.v1.Surge.Send.
 func (c *surgeClient) Send(ctx context.Context, req *connect.Request[v1.SendRequest]) (*connect.Response[v1.SendResponse], error) {
 	return c.send.CallUnary(ctx, req)
+}
+
+// ListBatches calls twinsurge.v1.Surge.ListBatches.
+func (c *surgeClient) ListBatches(ctx context.Context, req *connect.Request[v1.ListBatchesRequest]) (*connect.Response[v1.ListBatchesResponse], error) {
+	return c.listBatches.CallUnary(ctx, req)
 }
 
 // GetCell calls twinsurge.v1.Surge.GetCell.
@@ -235,6 +251,8 @@ func (c *surgeClient) GetRoutes(ctx context.Context, req *connect.Request[v1.Get
 type SurgeHandler interface {
 	// Stores events. An answer means that they are on a majority's disks.
 	Send(context.Context, *connect.Request[v1.SendRequest]) (*connect.Response[v1.SendResponse], error)
+	// Says which batches of a source the region remembers, and stores nothing.
+	ListBatches(context.Context, *connect.Request[v1.ListBatchesRequest]) (*connect.Response[v1.ListBatchesResponse], error)
 	GetCell(context.Context, *connect.Request[v1.GetCellRequest]) (*connect.Response[v1.Cell], error)
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
@@ -266,6 +284,12 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		SurgeSendProcedure,
 		svc.Send,
 		connect.WithSchema(surgeMethods.ByName("Send")),
+		connect.WithHandlerOptions(opts...),
+	)
+	surgeListBatchesHandler := connect.NewUnaryHandler(
+		SurgeListBatchesProcedure,
+		svc.ListBatches,
+		connect.WithSchema(surgeMethods.ByName("ListBatches")),
 		connect.WithHandlerOptions(opts...),
 	)
 	surgeGetCellHandler := connect.NewUnaryHandler(
@@ -332,6 +356,8 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case SurgeSendProcedure:
 			surgeSendHandler.ServeHTTP(w, r)
+		case SurgeListBatchesProcedure:
+			surgeListBatchesHandler.ServeHTTP(w, r)
 		case SurgeGetCellProcedure:
 			surgeGetCellHandler.ServeHTTP(w, r)
 		case SurgeReadCellsProcedure:
@@ -363,6 +389,10 @@ type UnimplementedSurgeHandler struct{}
 
 func (UnimplementedSurgeHandler) Send(context.Context, *connect.Request[v1.SendRequest]) (*connect.Response[v1.SendResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.Send is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) ListBatches(context.Context, *connect.Request[v1.ListBatchesRequest]) (*connect.Response[v1.ListBatchesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ListBatches is not implemented"))
 }
 
 func (UnimplementedSurgeHandler) GetCell(context.Context, *connect.Request[v1.GetCellRequest]) (*connect.Response[v1.Cell], error) {

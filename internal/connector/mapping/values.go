@@ -145,6 +145,13 @@ func degrees(limit float64) func(string) (float64, error) {
 	}
 }
 
+// MayLocate reports whether some mapping could take a field for a cell or a latitude. A record that has no such field makes no event under any.
+func MayLocate(field string) bool {
+	_, noCell := event.ParseCell(strings.TrimSpace(field))
+	_, noLatitude := degrees(90)(field)
+	return noCell == nil || noLatitude == nil
+}
+
 func cellIn(record Record, place string, resolution int) (event.Cell, error) {
 	if record(place) == "" {
 		return 0, fmt.Errorf("%s: it is missing", place)

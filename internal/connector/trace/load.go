@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type Survey struct {
 	Bytes    int64
 	Digest   []byte
 	Earliest event.Millis
+	Places   uint64 // up to that of the last event
 	// Unfinished is the length of a last line that is left out of Bytes, for a later run.
 	Unfinished int
 }
@@ -50,6 +52,7 @@ func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
 		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
 			s.Misfits, err = s.Misfits+1, json.NewEncoder(l.DeadLetters).Encode(misfit)
 		} else if err == nil {
+			s.Places = record.Place + 1
 			if s.Events++; s.Events == 1 || record.Time < s.Earliest {
 				s.Earliest = record.Time
 			}
@@ -65,6 +68,7 @@ func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
 
 // Load says how to send a file. An event's seq is its record's Place, so sending
 // the same file again adds only what a mended mapping makes of the other records.
+// A file that an earlier release has begun keeps that one's numbering: see chooseNumbering.
 type Load struct {
 	Source      string // if empty, a digest of the file, the resolution, Start and Speed
 	Mapping     *mapping.Mapping
@@ -89,19 +93,23 @@ type Result struct {
 // Send stores the events of a file that has been checked, and stops at the first refusal.
 // With a Source it goes on past mistimed events, and fails for them at the end: the start
 // of a growing file becomes too old, and must not keep its new records out.
-func (l Load) Send(ctx context.Context, c *client.Client, file io.Reader, survey Survey) (Result, error) {
+func (l Load) Send(ctx context.Context, c *client.Client, file io.ReaderAt, survey Survey) (Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	u := &upload{client: c, fail: fail, goesOn: l.Source != "",
 		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
+	numbering, err := l.chooseNumbering(ctx, c, u.result.Source, file, survey)
+	if err != nil {
+		return u.result, err
+	}
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
-	if err := l.queueAll(ctx, u, file, survey); err != nil {
+	if err := l.queueAll(ctx, u, l.records(file, survey, numbering)); err != nil {
 		fail(err)
 	}
 	u.pending.Wait()
-	err := cmp.Or(context.Cause(ctx), u.mistimed)
+	err = cmp.Or(context.Cause(ctx), u.mistimed)
 	fail(nil)
 	reports.Wait()
 	return u.result, err
@@ -112,17 +120,35 @@ func (l Load) identity(survey Survey) string {
 	return fmt.Sprintf("file-%x", digest[:12])
 }
 
-func (l Load) queueAll(ctx context.Context, u *upload, file io.Reader, survey Survey) error {
+// records yields the events as they are to be sent, each with its seq as its Place.
+func (l Load) records(file io.ReaderAt, survey Survey, n numbering) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		var events uint64
+		for record, err := range Read(io.NewSectionReader(file, 0, survey.Bytes), l.Mapping, l.Grid) {
+			if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
+				continue
+			}
+			if n == byEvent {
+				record.Place = events
+			}
+			if !l.Start.IsZero() {
+				record.Time = event.Millis(l.Start.UnixMilli()) + event.Millis(float64(record.Time-survey.Earliest)/l.Speed)
+			}
+			if events++; !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+func (l Load) queueAll(ctx context.Context, u *upload, records iter.Seq2[Record, error]) error {
 	var batch []Record
-	for record, err := range Read(file, l.Mapping, l.Grid) {
-		if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
-			continue
-		} else if err != nil {
+	for record, err := range records {
+		if err != nil {
 			return err
 		}
 		var wait time.Duration
 		if !l.Start.IsZero() {
-			record.Time = event.Millis(l.Start.UnixMilli()) + event.Millis(float64(record.Time-survey.Earliest)/l.Speed)
 			wait = time.Until(time.UnixMilli(int64(record.Time)))
 		}
 		if n := len(batch); wait > replayStep || n == batchEvents || n > 0 && record.Place != batch[n-1].Place+1 {

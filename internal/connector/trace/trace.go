@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -60,7 +59,7 @@ func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, er
 				e, err = m.Event(raw.values, grid)
 			}
 			record := Record{e, raw.line, place}
-			if err == nil || !raw.headings {
+			if !raw.headings {
 				place++
 			}
 			if err == mapping.ErrSkipped {
@@ -100,7 +99,7 @@ type rawRecord struct {
 	values   mapping.Record // unless it is bad
 	bad      error
 	text     func() string // until the next is read
-	headings bool          // it is a file's first row, and looks like one of headings
+	headings bool          // it is a file's first row, and no mapping makes an event of it
 }
 
 // splitter tells the format by the first character, and returns a function
@@ -158,20 +157,22 @@ func splitCSV(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
 	if err == nil {
 		table, err = m.Table(row)
 	}
+	if i := slices.IndexFunc(row, mapping.MayLocate); err == nil && m.Columns == nil && i >= 0 {
+		// Under a mapping with columns this row takes a place, so the file would have two numberings.
+		err = fmt.Errorf("the heading %q could be a cell or degrees, so this row can't be told from a record: "+
+			"rename it, or take the row out and give the mapping columns", row[i])
+	}
 	first := m.Columns != nil
 	return func() (rawRecord, error) {
 		if err == nil {
 			if err = readRow(); err == nil {
 				raw.values, raw.bad = table.Row(row)
-				raw.headings, first = first && !slices.ContainsFunc(row, numeric.MatchString), false
+				raw.headings, first = first && !slices.ContainsFunc(row, mapping.MayLocate), false
 			}
 		}
 		return raw, err
 	}
 }
-
-// numeric matches an H3 index and a number of degrees. Whatever the mapping, a row without either makes no event.
-var numeric = regexp.MustCompile(`^\s*[-+.]*\d`)
 
 func joinCSV(row []string) string {
 	var text strings.Builder

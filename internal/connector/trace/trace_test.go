@@ -94,6 +94,32 @@ func TestARecordsPlaceIsTheSameWithAndWithoutColumns(t *testing.T) {
 	}
 }
 
+// A record's place is its seq, so a file that is sent under both mappings must have the same under each.
+func TestAHeadingThatBeginsWithADigitTakesNoPlace(t *testing.T) {
+	const settings = "{time: {from: at, format: unix_s}, cell: h3, actor: {from: who}, kind: {from: type, values: {ride: RIDE_REQUEST}}"
+	firstEvent := func(heading, columns string) (Record, error) {
+		m, err := mapping.Parse([]byte(settings + columns + "}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file := "at,h3,who,type," + heading + "\n1798761600,892a100d2c3ffff,8,ride,\n"
+		for record, err := range Read(strings.NewReader(file), m, event.Grid{Resolution: 9}) {
+			if _, misfit := err.(*Misfit); !misfit {
+				return record, err
+			}
+		}
+		t.Fatal("the file has no event")
+		return Record{}, nil
+	}
+	for heading, couldBeData := range map[string]bool{"2nd stop": false, "2026": false, "-1h": false, "NaN": false, "5": true, " 892a100d2c3ffff": true} {
+		without, refused := firstEvent(heading, "")
+		with, err := firstEvent(heading, ", columns: [at, h3, who, type, stop]")
+		if err != nil || (refused != nil) != couldBeData || refused == nil && with.Place != without.Place {
+			t.Errorf("%q: the place is %d without columns (%v), and %d with them (%v)", heading, without.Place, refused, with.Place, err)
+		}
+	}
+}
+
 func TestOnlyALastLineThatMayBeUnfinishedIsLeft(t *testing.T) {
 	for input, want := range map[string]int{"": 0, "a,b\n1,2\n": 0, "a,b\n1,2": 3, "a,b\r\n1,2\r": 4, "a\n12": 2, "a,": 2, "{}\n ": 0, "{}\n{}": 0, "\ufeff{}": 0, "{}\n{\"a\": 1": 7} {
 		if length, left, err := finished(strings.NewReader(input)); err != nil || left != want || int(length)+left != len(input) {

@@ -925,6 +925,111 @@ func (x *RecallResponse) GetLacking() bool {
 	return false
 }
 
+type ListBatchesRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question *v1.ListBatchesRequest `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	// Who is asking: an admission.Client.
+	Client        string `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBatchesRequest) Reset() {
+	*x = ListBatchesRequest{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBatchesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBatchesRequest) ProtoMessage() {}
+
+func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
+func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListBatchesRequest) GetQuestion() *v1.ListBatchesRequest {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *ListBatchesRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+type ListBatchesResponse struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Refusal       *Refusal                `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Answer        *v1.ListBatchesResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBatchesResponse) Reset() {
+	*x = ListBatchesResponse{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBatchesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBatchesResponse) ProtoMessage() {}
+
+func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
+func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListBatchesResponse) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *ListBatchesResponse) GetAnswer() *v1.ListBatchesResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type AppendRequest_Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -936,7 +1041,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1053,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1100,7 @@ type AppendRequest_Part struct {
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1112,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1148,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1160,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1232,7 @@ type Quotes_Quote struct {
 
 func (x *Quotes_Quote) Reset() {
 	*x = Quotes_Quote{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1244,7 @@ func (x *Quotes_Quote) String() string {
 func (*Quotes_Quote) ProtoMessage() {}
 
 func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1442,13 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\v2\x18.twinsurge.v1.MultiplierR\x02at\x129\n" +
 	"\x04list\x18\x03 \x01(\v2%.twinsurge.v1.ListMultipliersResponseR\x04list\x125\n" +
 	"\x04scan\x18\x04 \x01(\v2!.twinsurge.v1.ScanHistoryResponseR\x04scan\x12\x18\n" +
-	"\alacking\x18\x05 \x01(\bR\alacking2\xec\x03\n" +
+	"\alacking\x18\x05 \x01(\bR\alacking\"j\n" +
+	"\x12ListBatchesRequest\x12<\n" +
+	"\bquestion\x18\x01 \x01(\v2 .twinsurge.v1.ListBatchesRequestR\bquestion\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\"\x84\x01\n" +
+	"\x13ListBatchesResponse\x122\n" +
+	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x129\n" +
+	"\x06answer\x18\x02 \x01(\v2!.twinsurge.v1.ListBatchesResponseR\x06answer2\xc6\x04\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12?\n" +
 	"\x06Append\x12\x18.twinsurge.relay.Appends\x1a\x19.twinsurge.relay.Receipts0\x01\x12C\n" +
@@ -1345,7 +1456,8 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12C\n" +
 	"\x04Tail\x12\x1c.twinsurge.relay.TailRequest\x1a\x1d.twinsurge.relay.TailResponse\x12G\n" +
 	"\x04Scan\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponse\x12I\n" +
-	"\x06Recall\x12\x1e.twinsurge.relay.RecallRequest\x1a\x1f.twinsurge.relay.RecallResponseB9Z7github.com/twinsurge/twinsurge/internal/gateway/relaypbb\x06proto3"
+	"\x06Recall\x12\x1e.twinsurge.relay.RecallRequest\x1a\x1f.twinsurge.relay.RecallResponse\x12X\n" +
+	"\vListBatches\x12#.twinsurge.relay.ListBatchesRequest\x1a$.twinsurge.relay.ListBatchesResponseB9Z7github.com/twinsurge/twinsurge/internal/gateway/relaypbb\x06proto3"
 
 var (
 	file_twinsurge_relay_relay_proto_rawDescOnce sync.Once
@@ -1359,7 +1471,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -1376,59 +1488,68 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*TailResponse)(nil),               // 12: twinsurge.relay.TailResponse
 	(*RecallRequest)(nil),              // 13: twinsurge.relay.RecallRequest
 	(*RecallResponse)(nil),             // 14: twinsurge.relay.RecallResponse
-	(*AppendRequest_Span)(nil),         // 15: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),         // 16: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil),     // 17: twinsurge.relay.AppendResponse.Receipt
-	nil,                                // 18: twinsurge.relay.ReadResponse.RefusalsEntry
-	(*Quotes_Quote)(nil),               // 19: twinsurge.relay.Quotes.Quote
-	(*leasepb.Step)(nil),               // 20: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 21: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 22: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 23: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 24: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 25: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 26: twinsurge.v1.ScanHistoryResponse
-	(*v1.ScanRangeRequest)(nil),        // 27: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 28: twinsurge.v1.ScanRangeResponse
+	(*ListBatchesRequest)(nil),         // 15: twinsurge.relay.ListBatchesRequest
+	(*ListBatchesResponse)(nil),        // 16: twinsurge.relay.ListBatchesResponse
+	(*AppendRequest_Span)(nil),         // 17: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),         // 18: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil),     // 19: twinsurge.relay.AppendResponse.Receipt
+	nil,                                // 20: twinsurge.relay.ReadResponse.RefusalsEntry
+	(*Quotes_Quote)(nil),               // 21: twinsurge.relay.Quotes.Quote
+	(*leasepb.Step)(nil),               // 22: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 23: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 24: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 25: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 26: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 27: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 28: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 29: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 30: twinsurge.v1.ListBatchesResponse
+	(*v1.ScanRangeRequest)(nil),        // 31: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 32: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
 	6,  // 1: twinsurge.relay.Receipts.responses:type_name -> twinsurge.relay.AppendResponse
-	16, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	17, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	18, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	19, // 5: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	20, // 6: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	21, // 7: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	22, // 8: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	23, // 9: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	18, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	19, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	20, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	21, // 5: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	22, // 6: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	23, // 7: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	24, // 8: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	25, // 9: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
 	0,  // 10: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	24, // 11: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	25, // 12: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	26, // 13: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	15, // 14: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 15: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 16: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 17: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
-	1,  // 18: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 19: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 20: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 21: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 22: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	27, // 23: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	13, // 24: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	2,  // 25: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 26: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 27: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 28: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 29: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	28, // 30: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	14, // 31: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	26, // 11: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	27, // 12: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	28, // 13: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	29, // 14: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 15: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	30, // 16: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	17, // 17: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 18: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 19: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 20: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	1,  // 21: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 22: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 23: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 24: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 25: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	31, // 26: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	13, // 27: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	15, // 28: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 29: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 30: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 31: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 32: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 33: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	32, // 34: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	14, // 35: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	16, // 36: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	29, // [29:37] is the sub-list for method output_type
+	21, // [21:29] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -1447,7 +1568,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

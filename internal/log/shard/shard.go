@@ -162,6 +162,9 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 			s.leader.detours.knockedBack(from.Node)
 		}
 		return
+	case *ListBatches:
+		msg.Done(s.batches(msg.Source, msg.Seq))
+		return
 	case *Append:
 		if s.replica == nil || s.leader == nil {
 			msg.Done(Ack{}, s.notLeading())

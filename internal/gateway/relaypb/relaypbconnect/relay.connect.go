@@ -48,6 +48,8 @@ const (
 	RelayScanProcedure = "/twinsurge.relay.Relay/Scan"
 	// RelayRecallProcedure is the fully-qualified name of the Relay's Recall RPC.
 	RelayRecallProcedure = "/twinsurge.relay.Relay/Recall"
+	// RelayListBatchesProcedure is the fully-qualified name of the Relay's ListBatches RPC.
+	RelayListBatchesProcedure = "/twinsurge.relay.Relay/ListBatches"
 )
 
 // RelayClient is a client for the twinsurge.relay.Relay service.
@@ -61,6 +63,8 @@ type RelayClient interface {
 	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 	Recall(context.Context, *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error)
+	// Only a log's leader answers. Since version 3.
+	ListBatches(context.Context, *connect.Request[relaypb.ListBatchesRequest]) (*connect.Response[relaypb.ListBatchesResponse], error)
 }
 
 // NewRelayClient constructs a client for the twinsurge.relay.Relay service. By default, it uses the
@@ -116,18 +120,25 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(relayMethods.ByName("Recall")),
 			connect.WithClientOptions(opts...),
 		),
+		listBatches: connect.NewClient[relaypb.ListBatchesRequest, relaypb.ListBatchesResponse](
+			httpClient,
+			baseURL+RelayListBatchesProcedure,
+			connect.WithSchema(relayMethods.ByName("ListBatches")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // relayClient implements RelayClient.
 type relayClient struct {
-	ping   *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
-	append *connect.Client[relaypb.Appends, relaypb.Receipts]
-	read   *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
-	quote  *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
-	tail   *connect.Client[relaypb.TailRequest, relaypb.TailResponse]
-	scan   *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
-	recall *connect.Client[relaypb.RecallRequest, relaypb.RecallResponse]
+	ping        *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
+	append      *connect.Client[relaypb.Appends, relaypb.Receipts]
+	read        *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
+	quote       *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
+	tail        *connect.Client[relaypb.TailRequest, relaypb.TailResponse]
+	scan        *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
+	recall      *connect.Client[relaypb.RecallRequest, relaypb.RecallResponse]
+	listBatches *connect.Client[relaypb.ListBatchesRequest, relaypb.ListBatchesResponse]
 }
 
 // Ping calls twinsurge.relay.Relay.Ping.
@@ -165,6 +176,11 @@ func (c *relayClient) Recall(ctx context.Context, req *connect.Request[relaypb.R
 	return c.recall.CallUnary(ctx, req)
 }
 
+// ListBatches calls twinsurge.relay.Relay.ListBatches.
+func (c *relayClient) ListBatches(ctx context.Context, req *connect.Request[relaypb.ListBatchesRequest]) (*connect.Response[relaypb.ListBatchesResponse], error) {
+	return c.listBatches.CallUnary(ctx, req)
+}
+
 // RelayHandler is an implementation of the twinsurge.relay.Relay service.
 type RelayHandler interface {
 	Ping(context.Context, *connect.Request[relaypb.PingRequest]) (*connect.Response[relaypb.PingResponse], error)
@@ -176,6 +192,8 @@ type RelayHandler interface {
 	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 	Recall(context.Context, *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error)
+	// Only a log's leader answers. Since version 3.
+	ListBatches(context.Context, *connect.Request[relaypb.ListBatchesRequest]) (*connect.Response[relaypb.ListBatchesResponse], error)
 }
 
 // NewRelayHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -227,6 +245,12 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(relayMethods.ByName("Recall")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relayListBatchesHandler := connect.NewUnaryHandler(
+		RelayListBatchesProcedure,
+		svc.ListBatches,
+		connect.WithSchema(relayMethods.ByName("ListBatches")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsurge.relay.Relay/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RelayPingProcedure:
@@ -243,6 +267,8 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 			relayScanHandler.ServeHTTP(w, r)
 		case RelayRecallProcedure:
 			relayRecallHandler.ServeHTTP(w, r)
+		case RelayListBatchesProcedure:
+			relayListBatchesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -278,4 +304,8 @@ func (UnimplementedRelayHandler) Scan(context.Context, *connect.Request[v1.ScanR
 
 func (UnimplementedRelayHandler) Recall(context.Context, *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Recall is not implemented"))
+}
+
+func (UnimplementedRelayHandler) ListBatches(context.Context, *connect.Request[relaypb.ListBatchesRequest]) (*connect.Response[relaypb.ListBatchesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.ListBatches is not implemented"))
 }

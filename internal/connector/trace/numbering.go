@@ -1,0 +1,107 @@
+package trace
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// numbering says what an event's seq is. The two differ after a record that makes no event.
+type numbering int
+
+const (
+	byRecord numbering = iota // its record's Place
+	byEvent                   // its place among the events, which depends on the mapping; as in releases up to version 2
+)
+
+// chooseNumbering returns the one under which the file has the very batches that the cluster
+// remembers of the source. Under any other, an event that is stored could land on a free seq.
+func (l Load) chooseNumbering(ctx context.Context, c *client.Client, source string, file io.ReaderAt, survey Survey) (numbering, error) {
+	stored, err := storedBatches(ctx, c, source, survey.Places)
+	switch cannotSay := client.ReasonOf(err) == client.Conflict; {
+	case cannotSay && survey.Places > uint64(survey.Events):
+		return 0, fmt.Errorf("the file has dead letters or skipped records, so it must be known whether an earlier release has sent it (%w); "+
+			"finish the upgrade, or send it with the earlier release's program", err)
+	case cannotSay || err == nil && len(stored) == 0:
+		return byRecord, nil
+	case err != nil:
+		return 0, err
+	}
+	return stored.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(file, survey, n) })
+}
+
+// batches is what the cluster remembers of a source, in order of first seq.
+type batches []*apiv1.ListBatchesResponse_Stored
+
+// storedBatches waits for what the other region has stored until now, unless that one is cut off.
+func storedBatches(ctx context.Context, c *client.Client, source string, seqs uint64) (stored batches, _ error) {
+	var now int64 // no commit time so far is later
+	for page, began := uint64(0), time.Now(); page<<event.PageBits < seqs; {
+		res, err := c.ListBatches(ctx, source, page)
+		if err != nil {
+			return nil, err
+		}
+		behind, ahead := min(res.Watermarks.GetEast(), res.Watermarks.GetWest()), max(res.Watermarks.GetEast(), res.Watermarks.GetWest())
+		now = cmp.Or(now, ahead+(timing.Poll+timing.Skew).Milliseconds())
+		if cutOff := event.Millis(ahead-behind) >= timing.Partial || time.Since(began) > 2*timing.Fresh; behind < now && !cutOff {
+			time.Sleep(timing.Beat)
+			continue
+		}
+		stored, page = append(stored, res.Batches...), page+1
+	}
+	slices.SortFunc(stored, func(a, b *apiv1.ListBatchesResponse_Stored) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
+	return stored, nil
+}
+
+func (stored batches) numbering(source string, records func(numbering) iter.Seq2[Record, error]) (numbering, error) {
+	for _, n := range []numbering{byRecord, byEvent} {
+		if matching, _, err := stored.compare(records(n)); err != nil || matching == len(stored) {
+			return n, err
+		}
+	}
+	if _, free, err := stored.compare(records(byRecord)); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
+		return byRecord, err
+	}
+	return 0, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
+		"and sending it could count some twice; send it with the mapping that it had, or give other content a --source of its own", source)}
+}
+
+// compare counts the batches that the records make up exactly, and the records whose seq is in none.
+func (stored batches) compare(records iter.Seq2[Record, error]) (matching, free int, _ error) {
+	var open batches      // those that have begun, and not ended
+	var run []event.Event // of consecutive seqs up to the last, from where any of those may begin
+	var next uint64
+	for record, err := range records {
+		if err != nil {
+			return 0, 0, err
+		}
+		if record.Place != next || len(open) == 0 {
+			run = run[:0]
+		}
+		run, next = append(run, record.Event), record.Place+1
+		for ; len(stored) > 0 && stored[0].FirstSeq < next; stored = stored[1:] {
+			open = append(open, stored[0])
+		}
+		taken := false
+		open = slices.DeleteFunc(open, func(b *apiv1.ListBatchesResponse_Stored) bool {
+			end, from := b.FirstSeq+uint64(b.Count), len(run)-int(b.Count)
+			if taken = taken || end >= next; end == next && from >= 0 && event.Summarize(b.FirstSeq, run[from:]).Digest == b.Digest {
+				matching++
+			}
+			return end <= next
+		})
+		if !taken {
+			free++
+		}
+	}
+	return matching, free, nil
+}

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const bytesPerStoredBatch = 128
+
+var errNoListYet = refusal.New(refusal.Conflict, "batches can't be listed until the cluster's version has risen to 3")
+
+// listBatches asks the leader of the page's log.
+func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
+	v, here := visitOf(ctx), g.placement(g.Region)
+	log, refused := g.shardOfPage(req)
+	switch {
+	case refused != nil:
+		return nil, refused
+	case !v.grant.MayWriteAs(req.Source):
+		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.grant.SourcePrefix)
+	case here.plan.ClusterVersion() < 3:
+		return nil, errNoListYet
+	}
+	type answer = *relaypb.ListBatchesResponse
+	var found *apiv1.ListBatchesResponse
+	s := search[*apiv1.ListBatchesRequest, answer]{Questions: []*apiv1.ListBatchesRequest{req}, Hedge: timing.Silence, Patience: timing.Stuck,
+		Nodes: func(*apiv1.ListBatchesRequest) []*peer { return g.placement(g.Region).shards[log].leaderFirst() },
+		Ask: func(to *peer, _ []*apiv1.ListBatchesRequest, done func([]answer, error)) {
+			go func() {
+				res, err := g.batchesAt(to, &relaypb.ListBatchesRequest{Question: req, Client: string(v.client)})
+				done([]answer{res}, err)
+			}()
+		},
+		Settle: func(_ int, from *peer, a *answer) bool {
+			found, refused = (*a).Answer, decodeRefusal((*a).Refusal)
+			here.learn(&here.shards[log], from, refused)
+			return refused == nil || refused.Reason != refusal.Elsewhere
+		}}
+	if run(ctx, &s); found == nil {
+		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no leader of the log answered in time: try again"))
+	}
+	return found, v.hold(len(found.Batches) * bytesPerStoredBatch)
+}
+
+func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refusal.Error) {
+	if req.GetPage() > math.MaxUint64>>event.PageBits {
+		return 0, invalid("page", "its seqs don't fit in 64 bits")
+	}
+	return event.ShardOf(req.GetSource(), req.GetPage()<<event.PageBits, g.Cluster.Shards), checkSource(req.GetSource())
+}
+
+func (g *Gateway) batchesAt(node *peer, req *relaypb.ListBatchesRequest) (*relaypb.ListBatchesResponse, error) {
+	client := admission.Client(req.Client)
+	if node == g.self {
+		answer, refused := g.batchesHere(client, req.Question)
+		return &relaypb.ListBatchesResponse{Answer: answer, Refusal: encodeRefusal(refused)}, nil
+	}
+	if refused := node.calls.Take(client, 1); refused != nil {
+		return nil, node.congested(refused)
+	}
+	defer node.calls.Give(client, 1)
+	return call(node, timing.Stuck, req, node.relay.ListBatches)
+}
+
+// batchesHere holds one of the few slots for background work, so that such questions can't crowd out the log's writes.
+func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, *refusal.Error) {
+	log, refused := g.shardOfPage(req)
+	if refused != nil {
+		return nil, refused
+	}
+	permit, refused := g.Admission.Background.Join(client, admission.Read)
+	if refused != nil {
+		return nil, refused
+	}
+	defer permit.End()
+	var found shard.Batches
+	first, answered := req.Page<<event.PageBits, make(chan error, 1)
+	g.Log.Batches(log, req.Source, first, func(b shard.Batches, err error) { found = b; answered <- err })
+	if err := <-answered; err != nil {
+		return nil, refusalOf(err)
+	}
+	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through)}
+	for _, r := range found.Records {
+		res.Batches = append(res.Batches, &apiv1.ListBatchesResponse_Stored{FirstSeq: first + uint64(r.First), Count: uint32(r.Last-r.First) + 1, Digest: r.Digest})
+	}
+	return res, nil
+}
+
+func (r relay) ListBatches(_ context.Context, req *connect.Request[relaypb.ListBatchesRequest]) (*connect.Response[relaypb.ListBatchesResponse], error) {
+	res, err := r.g.batchesAt(r.g.self, req.Msg)
+	return connect.NewResponse(res), err
+}

@@ -1,0 +1,28 @@
+# The clients and connectors under faults
+
+Every node was its own process, and Kafka was Apache Kafka 4.4. All of a run shared three cores of a busy machine.
+
+## Three brokers and a secured cluster
+
+`TestThreeBrokersAndASecuredClusterThroughFaults` has a source in each region, a sink, and a Python Producer on gRPC streams, over TLS and with tokens of the least scope. By turns 0.5% and 20% of the events are mistimed.
+It kills one, two and all three brokers, freezes one, kills and freezes nodes, kills all of east, cuts the link, and restarts connectors meanwhile. The brokers have no TLS in this test; `TestKafka` has that.
+
+| run | result |
+|---|---|
+| First | Failed. A source that started while its region was down exited: part of [EDGE-15](../bugs/EDGE-15-connectors-exit-at-their-start.md). |
+| With that fixed | 55,600 records and 173,000 events from Python. All six nodes gave the recount of the sound ones. The dead letters, and Python's refused events, were the mistimed ones. The topic had all 321 publications, in order. |
+
+That seldom kills a sink with records on their way. A test that does so found [EDGE-16](../bugs/EDGE-16-sink-misses-unreplicated-records.md). An earlier form of it, with the follower frozen and not killed, passed its one run without the fix.
+
+## `send`, after the program of 03d6772
+
+| case | result |
+|---|---|
+| 200,000 records, a tenth of them dead letters, by the old program and at once by the new one to the other region | 180,000 counted |
+| A growing file with dead letters, by the old program, the new one twice, the old and the new | The recount after each |
+| The new program in a cut | Stored |
+| The new program, and nodes of 03d6772 | A file without dead letters is stored, and one with them refused |
+
+## Tests that had not been seen to fail
+
+With only its fix taken out, `TestASourceThatIsNotUTF8IsRefusedAtOnce` (EDGE-6) ran out of time, and `TestNodeRemoveFailsForANodeOfTheOtherRegion` (EDGE-9) saw the command succeed.
