@@ -598,9 +598,17 @@ components:
                 lost_entries:
                     type: boolean
                     description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries.
+                after_term:
+                    type: integer
+                    description: The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
+                    format: uint32
         AbandonReplicasResponse:
             type: object
-            properties: {}
+            properties:
+                term:
+                    type: integer
+                    description: 'The highest term that a range now has: the lower 32 bits of an epoch.'
+                    format: uint32
         Batch:
             type: object
             properties:

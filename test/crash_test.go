@@ -1,6 +1,8 @@
 package test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -101,7 +103,11 @@ func TestOperatorCanAbandonThatReplica(t *testing.T) {
 
 	fails(t, "MAY BE LOST", "region", "abandon", nodeA, "--dir", c.dir)
 	c.waitForStatus(east, "it still waits for A", func(s status) bool { return s.waitsFor(nodeA) })
-	c.run("region", "abandon", nodeA, "--yes")
+	const carried = 5 << 24
+	words := strings.Fields(c.run("region", "abandon", nodeA, "--yes", "--after", strconv.Itoa(carried)))
+	if term, _ := strconv.Atoi(words[len(words)-1]); term <= carried {
+		t.Errorf("it printed %q", words)
+	}
 
 	// West may have heard of the events that east has lost. A resend settles it.
 	c.send(l, east, last)

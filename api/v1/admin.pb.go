@@ -1858,7 +1858,9 @@ type AbandonReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries.
-	LostEntries   bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
+	AfterTerm     uint32 `protobuf:"varint,3,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,8 +1909,17 @@ func (x *AbandonReplicasRequest) GetLostEntries() bool {
 	return false
 }
 
+func (x *AbandonReplicasRequest) GetAfterTerm() uint32 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
 type AbandonReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest term that a range now has: the lower 32 bits of an epoch.
+	Term          uint32 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1941,6 +1952,13 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AbandonReplicasResponse) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type ScanRangeRequest struct {
@@ -2295,11 +2313,14 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10StartOverRequest\"\x13\n" +
 	"\x11StartOverResponse\"\x14\n" +
 	"\x12RebuildTwinRequest\"\x15\n" +
-	"\x13RebuildTwinResponse\"Q\n" +
+	"\x13RebuildTwinResponse\"p\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\x19\n" +
-	"\x17AbandonReplicasResponse\"T\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x03 \x01(\rR\tafterTerm\"-\n" +
+	"\x17AbandonReplicasResponse\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\rR\x04term\"T\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +

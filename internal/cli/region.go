@@ -179,9 +179,10 @@ func newAbandonCommand() *cobra.Command {
 	}
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
 	lostEntries := cmd.Flags().Bool("lost-entries", false, "go on without committed entries that no replica holds any more")
+	after := cmd.Flags().Uint32("after", 0, "the `term` that this region's last abandon printed, if the nodes that go on may not have heard of it")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
-		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries}, slices.Clone(nodes)
+		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries, AfterTerm: *after}, slices.Clone(nodes)
 		if len(nodes) == 0 && (!*lostEntries || *in == "") {
 			return errors.New("name the nodes to go on without, or give --lost-entries and --region")
 		} else if *lostEntries {
@@ -211,8 +212,10 @@ func newAbandonCommand() *cobra.Command {
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].Abandon(ctx, what, progressTo(cmd)),
-			"The logs go on without %s. Once the region has its nodes again, 'twinsurge status' says whether it needs a rebuild. After that, have senders resend their last events.", names)
+		term, err := cluster[region].Abandon(ctx, what, progressTo(cmd))
+		return confirmed(cmd, err,
+			"The logs go on without %s. Once the region has its nodes again, 'twinsurge status' says whether it needs a rebuild. After that, have senders resend their last events.\n"+
+				"If other nodes must go on without these in turn, give that abandon --after %d", names, term)
 	})
 }
 

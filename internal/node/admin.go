@@ -55,7 +55,7 @@ func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequ
 	if err := a.node.command(command); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&apiv1.TakeOverResponse{Term: uint32(command.Term)}), nil
+	return connect.NewResponse(&apiv1.TakeOverResponse{Term: command.Term}), nil
 }
 
 func (a admin) ResumePricing(context.Context, *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {
@@ -85,7 +85,11 @@ func (a admin) AbandonReplicas(_ context.Context, r *connect.Request[apiv1.Aband
 		return nil, refusal.New(refusal.Invalid, "nodes must name the nodes to go on without")
 	}
 	what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
-	return respond(&apiv1.AbandonReplicasResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}}))
+	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}, AfterTerm: r.Msg.AfterTerm}}
+	if err := a.node.command(command); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&apiv1.AbandonReplicasResponse{Term: command.Term}), nil
 }
 
 // order has every shard of the region carry out an order.

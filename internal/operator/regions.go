@@ -36,12 +36,14 @@ func (r Region) ResumePricing(ctx context.Context, progress Progress) error {
 }
 
 // Abandon lets the logs that wait for these nodes or entries go on without them,
-// and returns once none is waiting.
-func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
-	return Poll(ctx, progress, func() (string, error) {
-		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
+// and once none is waiting returns the term that they go on from.
+func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) (term uint32, err error) {
+	err = Poll(ctx, progress, func() (string, error) {
+		outcome, err := ask(ctx, r, node.AbandonReplicas, what)
+		if err != nil {
 			return setback(err)
 		}
+		term = outcome.Term
 		status, err := r.Status(ctx)
 		if err != nil {
 			return setback(err)
@@ -51,6 +53,7 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		}
 		return "", nil
 	})
+	return term, err
 }
 
 // WaitingFor returns the log shards that can't go on without one of the nodes,

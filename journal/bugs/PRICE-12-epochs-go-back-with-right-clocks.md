@@ -1,6 +1,6 @@
 # PRICE-12: Epochs after takeovers and overrides can go back with right clocks
 
-**Open.** Found at 03d6772, and fixed in part.
+**Open.** Found at 03d6772, and fixed but for two overrides in one cut with no `--after`.
 
 **How it showed.** After one takeover under a clock that was ahead, later pairs of takeovers were not ordered by time. Of two overrides an hour apart, the later had the lower epoch one time in 23. And the 256th override of a log overflowed into the zone's term.
 
@@ -8,16 +8,25 @@
 
 **Fix.**
 
-- A takeover returns its term, and takes one to go beyond: `region takeover --after`. The leader merges that into the zone table in the same entry, so the log has no new field.
+- `region takeover` and `region abandon` each print their term, and take one to go beyond with `--after`.
+- Each log notes by how much the zones' terms are ahead of its time, and tells its twin. A takeover adds the lesser of the two leads to the time, so right clocks order takeovers again at once.
+  No rule on the table and the clock alone could: it must give the clock's own term from some moment on, and more than the table's until then, which leaves it no terms to count with.
 - Each log records where its twin's terms began after its last override, and says so in every greeting. A log that hears of higher terms than its own counts the overrides that it has lost, before it publishes.
 - The 256th override is refused. A log that gets there with no order grants no lease, and so gives no price.
 
-**Cost.** A log that waits for a 256th override needs its missing nodes, or a rebuild from empty disks. From cluster version 3, one more field in an order and two in `Pairing`; and one in an outcome.
+**Cost.** A log that waits for a 256th override needs its missing nodes, or a rebuild from empty disks. From cluster version 3, one more field in an order and four in `Pairing`; and one in an outcome.
 
-**What is left.** Two takeovers with no `--after`, and two overrides that know nothing of each other, if the twin missed the first or the region publishes before it hears the twin.
-Let both regions be down in a cut. In one run the west starts, takes over and dies, and then the east does the same; in the other the east goes first. Each sees the same in both runs, but for its clock, and so picks the same term.
-To wait for contact would undo promise 6 and the purpose of both orders. A clock can't do it for overrides: the 32 bits of a range's term must hold the count, which clears lost terms whatever the clock reads, and room for the terms themselves.
-`region abandon` could carry a term as `takeover` does. That has not been tried.
+**What is left.** Two overrides that know nothing of each other, with no `--after`, if the twin missed the first or the region publishes before it hears the twin. In a cut that takes `region resume` or the witness as well.
+With wrong clocks that has no fix, by the argument of [ROW-6](ROW-6-takeovers-with-wrong-clocks.md), which also covers takeovers whose regions were parted before both had right clocks again.
 
-**Tests.** `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` in internal/harness/sim, `TestATakeoverGoesBeyondTheTermThatItIsGiven` in test, `TestTheTwinPutsTwoOverridesInOrder` and `TestThe256thOverrideIsRefused` in internal/log/shard, and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
-`TestTakeoversAreInOrderOnceTheClocksAreRightAgain` and `TestOverridesAreInOrderByRightClocks` show what is left.
+With right clocks the obstacle is the size of an epoch. The second override must clear whatever was given out since the disks were parted, which it can know only as a time, and a range's term has 32 bits.
+Those must also hold the count, which clears lost terms whatever the clock reads. Two ways were weighed:
+
+- To let the time carry into the count gives an override each 23 hours away, or at one term a second each 97 days. That is slower than a log uses terms after a restart, so two overrides minutes apart would share epochs, which is worse than their order. It would still miss a second override that knows of fewer than the first.
+- To raise the zone's term by the clock, where there is room, would take zones back from a twin that had taken them over unheard.
+
+A wider epoch would do, and would change the API.
+
+**Tests.** `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` and `TestTakeoversAreInOrderOnceTheClocksAreRightAgain` in internal/harness/sim, `TestATakeoverGoesBeyondTheTermThatItIsGiven` and `TestOperatorCanAbandonThatReplica` in test,
+`TestTheTwinPutsTwoOverridesInOrder`, `TestATermThatTheOperatorCarriesOrdersTwoOverrides` and `TestThe256thOverrideIsRefused` in internal/log/shard, and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
+`TestOverridesAreInOrderByRightClocks` shows what is left.

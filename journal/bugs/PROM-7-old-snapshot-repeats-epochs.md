@@ -1,18 +1,19 @@
 # PROM-7: a region on an old snapshot gave out its old epochs again
 
-**Open.** Fixed but for a region that the witness lets publish in a cut.
+**How it showed.** All of a region's nodes started on a backup, with the twin alive. Reads went back, and one `(epoch, version)` had two values, until the region was rebuilt.
 
-**How it showed.** All of a region's nodes started on a backup, with the twin alive and the link up. Reads went back, and one `(epoch, version)` had two values, until the region was rebuilt.
-
-**Cause.** The region published once it had heard from its twin, though that same exchange showed that it had lost entries.
+**Cause.** The region published once it had heard from its twin, though that same exchange showed that it had lost entries. In a cut it published on the witness's word, and the witness knew nothing of how far it had come.
 
 **Fix.** It publishes only once the twin has said where it stands. If that is no entry of this log, and no override explains it, the leases' terms rise as after an override.
 If the twin holds events or prices that the log has lost, the region stays muted until it is rebuilt, as status asks.
 
-**Cost.** That region's zones have no prices until the rebuild, a move of the zones, or `region resume`. Two more fields in `Pairing`, from cluster version 3.
+The witness remembers the last commit time of each log, as the log has told it or as the twin has merged it. A restarted log that lacks that entry doesn't resume on the witness's word, unless an override explains it.
 
-**What is left.** A witness can let the region publish before the twin is heard, as in a cut, and then the old epochs show until it is: `TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch`.
+That misses a snapshot that is later than all that the witness knows: one from the last 200 ms, or from a cut in which the witness was out of reach or has restarted. Nobody can tell that from an honest restart, after which the region must resume.
+So beside a witness every restart of a whole region passes over as many terms as the ranges could have used since the last entry on its disks, at one a second each, and ten more. Prices then go on from the old ones, but under higher epochs.
+That needs the clocks to be right, as nothing else says how old a snapshot is. An honest restart depends on no clock.
 
-**To try.** Have the witness remember how far each log had come, and refuse one that is behind that. Nothing has been tried yet.
+**Cost.** That region's zones have no prices until the heal and the rebuild, a move of the zones, or `region resume`. Beside a witness, some days of being down count as one of a log's 255 overrides.
+From cluster version 3, two more fields in `Pairing` and one in a change of the leases; and three between a leader and the witness.
 
-**Test.** `TestARegionOnAnOldSnapshotGivesNoOldEpoch` in internal/harness/sim.
+**Tests.** `TestARegionOnAnOldSnapshotGivesNoOldEpoch`, `TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch` and `TestARegionOnASnapshotThatNobodyKnowsToBeOldGivesNoOldEpoch` in internal/harness/sim.

@@ -231,30 +231,55 @@ func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 	})
 }
 
+// takeOverAfter returns the term under which the region then prices every cell.
+func (g *region) takeOverAfter(after zone.Term) zone.Term {
+	r := g.run
+	r.await(g.leaderless)
+	for {
+		order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: uint32(after)}, false
+		command, n := &shard.Command{Order: order, Timeout: 2 * orderTimeout, Done: func(err error) { done = err == nil }}, g.anyNode()
+		r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
+		n.Post(n.addr(actor.Orders, 0), command)
+		if r.pass(3 * orderTimeout); done {
+			g.expectTakeover()
+			return zone.Term(command.Term)
+		}
+	}
+}
+
+// An earlier takeover has left the terms a year ahead. The clocks are right at the two that know nothing of each other.
+func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
+	for _, id := range []event.Region{event.East, event.West} {
+		scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+			const year = 365 * 24 * 3600 * 1000
+			first, second := r.regions[id], r.regions[id.Twin()]
+			r.prices.Unordered = true // the east takes over from a living twin, so that both know of it
+			east.takeOverAfter(zone.Table{}.Seize(east.id, r.Now()+year).Top())
+			heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
+			term := first.takeOverAfter(0)
+			restoreFirst := losePowerEverywhere(first, 0)
+			r.pass(time.Second)
+			restoreSecond()
+			if next := second.takeOverAfter(0); next <= term {
+				r.fail(fmt.Errorf("the %v took over under term %d, and then the %v under %d", first.id, term, second.id, next))
+			}
+			restoreFirst()
+			heal()
+		})
+	}
+}
+
 // One region takes over under a term that is a day ahead of the clocks, and dies. The other heard nothing of that.
 func TestATermThatTheOperatorCarriesOrdersTwoTakeovers(t *testing.T) {
 	withASurge(t, 3, func(r *run, first *region) {
-		takeOver := func(g *region, after zone.Term) zone.Term {
-			r.await(g.leaderless)
-			for {
-				order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: uint32(after)}, false
-				command, n := &shard.Command{Order: order, Timeout: 2 * orderTimeout, Done: func(err error) { done = err == nil }}, g.anyNode()
-				r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
-				n.Post(n.addr(actor.Orders, 0), command)
-				if r.pass(3 * orderTimeout); done {
-					g.expectTakeover()
-					return command.Term
-				}
-			}
-		}
 		const ahead = 24 * 3600
 		second := first.twin()
 		heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
-		term := takeOver(first, zone.Table{}.Seize(first.id, r.Now()+ahead*1000).Top())
+		term := first.takeOverAfter(zone.Table{}.Seize(first.id, r.Now()+ahead*1000).Top())
 		restoreFirst := losePowerEverywhere(first, 0)
 		r.pass(time.Second)
 		restoreSecond()
-		if next := takeOver(second, term); term < ahead || next <= term {
+		if next := second.takeOverAfter(term); term < ahead || next <= term {
 			r.fail(fmt.Errorf("the terms are %d, and then %d", term, next))
 		}
 		restoreFirst()

@@ -12,7 +12,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
 // showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
@@ -57,17 +56,21 @@ func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
 	}
 }
 
-// The clocks were wrong at one takeover long ago. They are right at the two that know nothing of each other.
-func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
-	bug := known.Bug(t, "PRICE-12")
-	const day = 24 * 3600 * 1000
-	z, now := event.Cell(0x832a10fffffffff), world.Dawn
-	known := zone.Table{}.Seize(event.West, now+365*day)
-	known = known.Merge(known.Give(zone.AllOf(event.East), event.East, event.East))
-	first, second := known.Seize(event.West, now+30*day).Term(z, event.East), known.Seize(event.East, now+31*day).Term(z, event.East)
-	if second < first {
-		bug.Errorf("the west took over under term %d, and the east a day later under %d", first, second)
-	}
+// As TestATermThatTheOperatorCarriesOrdersTwoTakeovers, but the first region's clocks are an hour ahead, and no term is carried.
+func TestTwoTakeoversAreInOrderWhateverTheClocksRead(t *testing.T) {
+	showBug(t, "ROW-6", "went back", func(s *shape) { calmRegions(3, 1)(s); s.wildClocks = true }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		defer cutRegions(east, 0)()
+		restoreWest := losePowerEverywhere(west, 0)
+		east.restartWithClocksMoved(time.Hour)
+		east.takeOverAfter(0)
+		r.askEveryNode(cells[0], time.Second)
+		defer losePowerEverywhere(east, 0)()
+		restoreWest()
+		west.takeOverAfter(0)
+		r.askEveryNode(cells[0], time.Second)
+	})
 }
 
 // The west loses the witness just as the east dies. To the east and the witness, that is the death of both regions.

@@ -39,29 +39,3 @@ func TestAHolderThatWakesWithASlowClockGivesNoPriceAboveACap(t *testing.T) {
 		}
 	}
 }
-
-// As TestARegionOnAnOldSnapshotGivesNoOldEpoch, but in a cut, where the witness lets the region publish.
-func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
-	showBug(t, "PROM-7", "back at its old epoch|went back", func(s *shape) { calmRegions(3, 1)(s); s.witness = true }, func(r *run, east, _ *region) {
-		cells, release := east.holdStill()
-		defer release()
-		r.awaitWitness()
-		r.clients.closing = true
-		r.crowd(east, cells[0], event.RideRequest)
-		r.pass(time.Second)
-		putBack := east.copyDisks()
-		r.pass(15 * time.Second)
-		last := east.awaitPrice(cells[0])
-		defer cutRegions(east, 0)()
-		for _, n := range east.nodes {
-			n.Kill()
-		}
-		putBack()
-		for range 1500 {
-			r.pass(10 * ms)
-			if got, given := east.priceNow(cells[0]); given && (got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version) {
-				r.fail(fmt.Errorf("the east is back at its old epoch: (%#x, %d) after (%#x, %d)", got.Epoch, got.Version, last.Epoch, last.Version))
-			}
-		}
-	})
-}

@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
@@ -36,6 +37,77 @@ func TestARegionOnAnOldSnapshotGivesNoOldEpoch(t *testing.T) {
 				if got, err := n.Prices.Multiplier(cells[0]); err == nil && (got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version) {
 					r.fail(fmt.Errorf("%s is back at its old epoch: (%#x, %d) after (%#x, %d)", n.Name, got.Epoch, got.Version, last.Epoch, last.Version))
 				}
+			}
+		}
+	})
+}
+
+func calmWithWitness(s *shape) { calmRegions(3, 1)(s); s.witness = true }
+
+// snapshotInASurge returns a function that puts the region back on its disks as they were while a price climbed.
+func (g *region) snapshotInASurge(cell event.Cell) (putBack func()) {
+	g.run.clients.closing = true
+	g.run.crowd(g, cell, event.RideRequest)
+	g.run.pass(time.Second)
+	start := g.copyDisks()
+	return func() {
+		for _, n := range g.nodes {
+			n.Kill()
+		}
+		start()
+	}
+}
+
+// expectNothingBefore reports whether the region gives a price within 15 s.
+func (g *region) expectNothingBefore(last board.Publication) (priced bool) {
+	for range 1500 {
+		g.run.pass(10 * ms)
+		got, given := g.priceNow(last.Cell)
+		if priced = priced || given; given && got.Epoch <= last.Epoch {
+			g.run.fail(fmt.Errorf("the %v is back at an old epoch: (%#x, %d) after (%#x, %d)", g.id, got.Epoch, got.Version, last.Epoch, last.Version))
+		}
+	}
+	return priced
+}
+
+// As TestARegionOnAnOldSnapshotGivesNoOldEpoch, but in a cut. A witness that is new has the twin's word for how far the region had come.
+func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		scenario(t, 2, calmWithWitness, func(r *run, east, _ *region) {
+			cells, release := east.holdStill()
+			defer release()
+			r.awaitWitness()
+			putBack := east.snapshotInASurge(cells[0])
+			r.pass(15 * time.Second)
+			last := east.awaitPrice(cells[0])
+			defer cutRegions(east, 0)()
+			if putBack(); isNew {
+				r.thirdSite.restart()
+			}
+			if east.expectNothingBefore(last) {
+				r.fail(errors.New("the east goes on from an old price"))
+			}
+		})
+	}
+}
+
+// The snapshot is taken in the cut, and the witness restarts each time, so nobody knows that the region had come further.
+func TestARegionOnASnapshotThatNobodyKnowsToBeOldGivesNoOldEpoch(t *testing.T) {
+	scenario(t, 2, calmWithWitness, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		r.awaitWitness()
+		defer cutRegions(east, 0)()
+		r.pass(5 * time.Second)
+		putBack := east.snapshotInASurge(cells[0])
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
+		r.pass(15 * time.Second)
+		for range 2 {
+			last := east.awaitPrice(cells[0])
+			putBack()
+			r.pass(100 * ms) // for the last asks to reach the old witness
+			if r.thirdSite.restart(); !east.expectNothingBefore(last) {
+				r.fail(errors.New("the east doesn't resume"))
 			}
 		}
 	})

@@ -50,6 +50,7 @@ type leader struct {
 	lastAt   time.Duration
 	paidAt   time.Duration // when the next entry may be, for the average to hold
 	ledAt    time.Duration // when the term began
+	ledFrom  event.Millis  // the last commit time before it
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 
@@ -97,7 +98,7 @@ type proposal struct {
 }
 
 func newLeader(s *Shard) *leader {
-	l := &leader{Shard: s, tip: s.ledger.frontier, ledAt: s.env.Uptime(), nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
+	l := &leader{Shard: s, tip: s.ledger.frontier, ledAt: s.env.Uptime(), ledFrom: s.ledger.closed, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
 	l.judge = l.newJudge(l.tip.verdict)
 	l.draft, l.amendedAt = l.tip.register, l.tip.closed+1
@@ -282,6 +283,8 @@ func (l *leader) commit() {
 		return
 	}
 	l.tradeTermFloors(p)
+	l.clearLostTerms(p)
+	l.tradeTermLeads(p)
 	l.fence.acceptSteps(p, l.draining())
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {

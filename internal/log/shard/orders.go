@@ -38,7 +38,9 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.fence.claimedSince(l.orders[i].proposedAt))
-		outcome.Term = uint32(l.ledger.ownership.TopZoneTerm())
+		if outcome.Term = uint32(l.ledger.ownership.TopZoneTerm()); msg.GetAbandon() != nil {
+			outcome.Term = uint32(l.ledger.ownership.LastTerm())
+		}
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg, came: l.env.Uptime()})
 	}
@@ -106,7 +108,7 @@ func (l *leader) carryOut(p *proposal) {
 			continue
 		}
 		o.proposedAt, p.after = event.Millis(p.Closed), append(p.after, func() { o.committed = true })
-		l.change().NowMs = p.Closed
+		l.change().NowMs = l.termTime(p)
 		switch what := o.What.(type) {
 		case *shardpb.Order_HandOver:
 			l.ownership.HandOver = append(l.ownership.HandOver, what.HandOver)
@@ -128,12 +130,13 @@ func (l *leader) carryOut(p *proposal) {
 // abandon is the one order that is for a log with no leader.
 func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
 	what, planned := order.GetAbandon(), order.Planned
-	if s.ledger.ownership.OutOfOverrides() {
+	if s.ledger.ownership.OutOfOverrides(uint64(order.AfterTerm)) {
 		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries {
 			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: outOfOverrides})
 		}
 		return
 	}
+	s.carriedTerm = uint64(order.AfterTerm)
 	if len(what.Names) > 0 {
 		s.group.Abandon(what.Names, planned)
 	}
@@ -149,7 +152,7 @@ type Command struct {
 	Timeout time.Duration
 	Done    func(error)
 	Reply   *registerpb.Reply // set before Done, for an order that is for the register
-	Term    zone.Term         // set before Done: the highest that a shard has reported
+	Term    uint32            // set before Done: the highest that a shard has reported
 }
 
 // ErrUnfinished means that a Command ran out of time. It may be given again.
@@ -183,7 +186,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			return
 		}
 		if msg.Order.AfterTerm != 0 && !h.view.Allows(3) {
-			msg.Done(refusal.New(refusal.Invalid, "a takeover can't be given a term until every node of both regions is upgraded"))
+			msg.Done(refusal.New(refusal.Invalid, "no term can be given until every node of both regions is upgraded"))
 			return
 		}
 		msg.Order.Id = h.env.Rand().Uint64()
@@ -198,7 +201,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		if e == nil || int(from.Shard) >= len(e.done) {
 			return
 		}
-		e.Term = max(e.Term, zone.Term(msg.Term))
+		e.Term = max(e.Term, msg.Term)
 		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused != "" {
 			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {

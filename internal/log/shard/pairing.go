@@ -50,6 +50,7 @@ type twin struct {
 	theirsHeld       bool
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they or the witness have sent their zones since hearing from this leader
+	warnedBehind     bool           // see fellBehind
 
 	seed     *shardpb.Seed
 	seededAt time.Duration
@@ -154,7 +155,7 @@ func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
-	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinTermFloor = 0, 0
+	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over

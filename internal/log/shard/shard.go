@@ -134,6 +134,8 @@ type replica struct {
 	// over its zones. No disk can say this, so it passes only from a running
 	// leader to running replicas.
 	unmuted bool
+
+	carriedTerm uint64 // came with the last order to abandon
 }
 
 // New returns a shard that wakes when its first view comes.

@@ -36,7 +36,7 @@ func (l *leader) askWitness() {
 		return
 	}
 	if ask := l.support.AskWitness(l.ledger.ownership, l.env.Uptime()); ask != nil {
-		ask.Restarted = !l.unmuted
+		ask.Restarted, ask.ClosedMs, ask.TwinClosedMs = !l.unmuted, int64(l.ledger.closed), int64(l.ledger.twinClosed)
 		l.env.Send(actor.TheWitness, ask)
 	}
 }
@@ -46,10 +46,21 @@ func (l *leader) hearWitness(answer *witnesspb.Answer) {
 	if !l.support.WitnessAnswered(answer, l.env.Uptime()) {
 		return
 	}
-	l.answered = true
+	if !l.fellBehind(event.Millis(answer.ReachedMs)) {
+		l.answered = true
+	} else if !l.unmuted && !l.warnedBehind {
+		l.warnedBehind = true
+		l.env.Logger().Warn("the witness knows of entries that this log lacks, as on an old copy of the disks; no prices until the other region is heard")
+	}
 	if zones := lease.Withhold(answer.Zones, l.ledger.region); l.fence.leases.WouldLearn(zones) {
 		l.learned = lease.MergeZones(l.learned, zones)
 	}
+}
+
+// fellBehind reports whether the log has lost an entry that it once had, though no operator has given any up since.
+// Its prices would go on from old ones, so it waits for the twin, which can tell what was lost.
+func (l *leader) fellBehind(reached event.Millis) bool {
+	return l.history.lacks(reached) && int64(reached) > l.tip.pairing.OverriddenAt && !l.newlyOverridden()
 }
 
 // decideSupport must follow learnZones in an entry.
@@ -58,6 +69,7 @@ func (l *leader) decideSupport(p *proposal, now time.Duration) {
 	decision := support.Decide(l.fence.leases, change, event.Millis(p.Closed), p.byOperator, now)
 	p.decided = func() { support.Committed(decision) }
 	if change.Borrow {
+		change.NowMs = l.termTime(p)
 		l.env.Logger().Warn("taking over the other region's zones, as neither this log nor the witness hears it")
 	} else if l.fence.leases.Borrowed() && support.HeldDown(now) && l.twinCanPrice() {
 		l.env.Logger().Info(HandingBack)

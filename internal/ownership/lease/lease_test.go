@@ -245,8 +245,8 @@ func TestTheRangeTermStaysOutOfTheZoneTerm(t *testing.T) {
 		if granted := len(grant.Holdings) > 0; granted != (overrides < 256) || granted && EpochOf(2, grant.Holdings[0].Term).ZoneTerm() != 2 {
 			t.Errorf("override %d is followed by the grant of %v", overrides, grant.Holdings)
 		}
-		if table.OutOfOverrides() != (overrides >= 255) {
-			t.Errorf("out of overrides after %d: %t", overrides, table.OutOfOverrides())
+		if table.OutOfOverrides(0) != (overrides >= 255) {
+			t.Errorf("out of overrides after %d: %t", overrides, table.OutOfOverrides(0))
 		}
 	}
 }

@@ -122,8 +122,21 @@ func (t *Table) OwnZones() *leasepb.Zones {
 // TopZoneTerm returns the highest of them.
 func (t *Table) TopZoneTerm() zone.Term { return t.zones.Top() }
 
-// OutOfOverrides reports whether the terms after one more override would not fit in an Epoch.
-func (t *Table) OutOfOverrides() bool { return t.lastTerm+termsPerOverride > maxTerm }
+// LastTerm returns the highest term that a range has had.
+func (t *Table) LastTerm() uint64 { return t.lastTerm }
+
+// OutOfOverrides reports whether the terms after one more override, which must also go beyond after, would not fit in an Epoch.
+func (t *Table) OutOfOverrides(after uint64) bool {
+	return max(t.lastTerm, after)+termsPerOverride > maxTerm
+}
+
+// TermsWithin returns a term that no range would have passed by d from now, as none changes hands once a second for long.
+// fits is false if that leaves too few before those of the next override.
+func (t *Table) TermsWithin(d time.Duration) (term uint64, fits bool) {
+	const burst = 10
+	term = t.lastTerm + uint64(t.cluster.Ranges/t.cluster.Shards+1)*uint64(max(d, 0)/time.Second+burst)
+	return term, !Overridden(t.lastTerm, term+termsPerOverride/4)
+}
 
 // ZonesDigest differs whenever Zones does.
 func (t *Table) ZonesDigest() uint64 { return t.zonesDigest }
@@ -172,7 +185,7 @@ func (t *Table) Apply(c *leasepb.Change, seen time.Duration) (notify []uint64) {
 	if reshuffle {
 		notify = append(notify, t.assign()...)
 	}
-	if floor := TermFloor(c.Overrides, c.OverrideEra); floor > t.lastTerm { // any range may have moved on in the entries that were lost
+	if floor := max(TermFloor(c.Overrides, c.OverrideEra), c.TermsAfter); floor > t.lastTerm { // any range may have moved on in the entries that were lost
 		notify = append(notify, t.renumber(floor)...)
 	}
 	t.applyStances(c)

@@ -61,6 +61,8 @@ type record struct {
 	// leader issued the last ask, and ledFrom is the first answer that it was given.
 	leader  uint64
 	ledFrom int64
+	// reached is how far the log is known to have come. One that restarts without that entry is on an old copy of its disks.
+	reached int64
 }
 
 // settled reports whether the record shows every takeover that the region has made or may yet make. An echo comes only
@@ -100,13 +102,16 @@ func (w *Witness) Answer(ask *witnesspb.Ask, now time.Duration) *witnesspb.Answe
 		return twin.check(ask)
 	}
 	asker.heardAt, asker.stance, asker.zones = now, later(asker.stance, ask.Stance), lease.MergeZones(asker.zones, ask.Zones)
+	if twin.reached = max(twin.reached, ask.TwinClosedMs); !ask.Restarted {
+		asker.reached = max(asker.reached, ask.ClosedMs)
+	}
 	if ask.ActedOn.GetIssuer() == p.issuer {
 		asker.actedOn = max(asker.actedOn, ask.ActedOn.Number)
 	}
 	if p.answers++; asker.leader != ask.Ticket.GetIssuer() {
 		asker.leader, asker.ledFrom = ask.Ticket.GetIssuer(), p.answers
 	}
-	answer := &witnesspb.Answer{Ask: ask.Ticket, Ticket: &witnesspb.Ticket{Issuer: p.issuer, Number: p.answers}}
+	answer := &witnesspb.Answer{Ask: ask.Ticket, Ticket: &witnesspb.Ticket{Issuer: p.issuer, Number: p.answers}, ReachedMs: asker.reached}
 	silent := now-twin.heardAt > time.Duration(ask.PeriodMs)*time.Millisecond
 	if !twin.settled() || ask.Restarted && !twin.vouches(asker.ledFrom, ask.TwinStance, silent) {
 		return answer

@@ -131,9 +131,16 @@ const TermEvery = time.Second
 // beyond returns a term no lower than any in the table. A region that is dead may
 // have taken terms that nobody heard of, and only a clock can order those, so it
 // is also no lower than the seconds since 2026. A wrong clock can't make terms collide.
-func (t Table) beyond(now event.Millis) Term {
+func (t Table) beyond(now event.Millis) Term { return max(termAt(now), t.Top()) }
+
+func termAt(now event.Millis) Term {
 	const year2026 = 1767225600
-	return max(Term(min(max(now.Second()-year2026, 2), 1<<31)), t.Top())
+	return Term(min(max(now.Second()-year2026, 2), 1<<31))
+}
+
+// Lead returns how long it is from now until the clock gives that term.
+func (t Term) Lead(now event.Millis) event.Millis {
+	return event.Millis(int64(t)-int64(termAt(now))) * event.Millis(TermEvery/time.Millisecond)
 }
 
 // Zones returns the zones with a raised term, in order.

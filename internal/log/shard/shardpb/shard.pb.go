@@ -567,9 +567,12 @@ type Pairing struct {
 	TermFloor     uint64 `protobuf:"varint,40,opt,name=term_floor,json=termFloor,proto3" json:"term_floor,omitempty"`
 	TwinTermFloor uint64 `protobuf:"varint,41,opt,name=twin_term_floor,json=twinTermFloor,proto3" json:"twin_term_floor,omitempty"`
 	// Identities of events at these times are not forgotten, since the twin was overridden: see shard/spared.go.
-	Spared        []*Stretch `protobuf:"bytes,51,rep,name=spared,proto3" json:"spared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spared []*Stretch `protobuf:"bytes,51,rep,name=spared,proto3" json:"spared,omitempty"`
+	// The most by which this log has found the zones' terms ahead of its time, and the same of the twin's. See shard/terms.go.
+	TermLeadMs     int64 `protobuf:"varint,42,opt,name=term_lead_ms,json=termLeadMs,proto3" json:"term_lead_ms,omitempty"`
+	TwinTermLeadMs int64 `protobuf:"varint,43,opt,name=twin_term_lead_ms,json=twinTermLeadMs,proto3" json:"twin_term_lead_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -796,6 +799,20 @@ func (x *Pairing) GetSpared() []*Stretch {
 		return x.Spared
 	}
 	return nil
+}
+
+func (x *Pairing) GetTermLeadMs() int64 {
+	if x != nil {
+		return x.TermLeadMs
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinTermLeadMs() int64 {
+	if x != nil {
+		return x.TwinTermLeadMs
+	}
+	return 0
 }
 
 // Event times, both included.
@@ -1826,7 +1843,7 @@ type Order struct {
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
 	Planned []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
-	// For a takeover: a zone term that it must go beyond. From cluster version 3.
+	// A zone term that a takeover must go beyond, or a range term that an abandonment must. From cluster version 3.
 	AfterTerm     uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2073,7 +2090,7 @@ type Outcome struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Done    bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	Refused string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The highest zone term in the log, once it has taken the order on.
+	// The highest zone term in the log, or range term for an abandonment, once it has taken the order on.
 	Term          uint32            `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Reply         *registerpb.Reply `protobuf:"bytes,20,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2184,7 +2201,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x94\b\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xe1\b\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2222,7 +2239,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_floor\x18( \x01(\x04R\ttermFloor\x12&\n" +
 	"\x0ftwin_term_floor\x18) \x01(\x04R\rtwinTermFloor\x120\n" +
-	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\"7\n" +
+	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\x12 \n" +
+	"\fterm_lead_ms\x18* \x01(\x03R\n" +
+	"termLeadMs\x12)\n" +
+	"\x11twin_term_lead_ms\x18+ \x01(\x03R\x0etwinTermLeadMs\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\xdd\x03\n" +

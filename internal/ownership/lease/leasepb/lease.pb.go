@@ -511,7 +511,9 @@ type Change struct {
 	Stance     *Stance `protobuf:"bytes,10,opt,name=stance,proto3" json:"stance,omitempty"`
 	TwinStance *Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
 	// A takeover by the witness's leave, which lasts only until the twin is back.
-	Borrow        bool `protobuf:"varint,12,opt,name=borrow,proto3" json:"borrow,omitempty"`
+	Borrow bool `protobuf:"varint,12,opt,name=borrow,proto3" json:"borrow,omitempty"`
+	// Every range's term is to be beyond this one. From cluster version 3.
+	TermsAfter    uint64 `protobuf:"varint,13,opt,name=terms_after,json=termsAfter,proto3" json:"terms_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,13 @@ func (x *Change) GetBorrow() bool {
 		return x.Borrow
 	}
 	return false
+}
+
+func (x *Change) GetTermsAfter() uint64 {
+	if x != nil {
+		return x.TermsAfter
+	}
+	return 0
 }
 
 // Stance is how a log stands toward its twin and the witness. See internal/ownership/witness.
@@ -1295,7 +1304,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xdd\x03\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xfe\x03\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -1310,7 +1319,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	" \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x128\n" +
 	"\vtwin_stance\x18\v \x01(\v2\x17.twinsurge.lease.StanceR\n" +
 	"twinStance\x12\x16\n" +
-	"\x06borrow\x18\f \x01(\bR\x06borrow\"N\n" +
+	"\x06borrow\x18\f \x01(\bR\x06borrow\x12\x1f\n" +
+	"\vterms_after\x18\r \x01(\x04R\n" +
+	"termsAfter\"N\n" +
 	"\x06Stance\x12)\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +

@@ -166,6 +166,9 @@ type Ask struct {
 	Restarted bool `protobuf:"varint,10,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// As the asker last heard it.
 	TwinStance *leasepb.Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
+	// The asker's last commit time, and the last of the twin's that it has merged. An earlier witness ignores them.
+	ClosedMs     int64 `protobuf:"varint,13,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	TwinClosedMs int64 `protobuf:"varint,14,opt,name=twin_closed_ms,json=twinClosedMs,proto3" json:"twin_closed_ms,omitempty"`
 	// The asker wants no support, but the twin's zones as they are now, for a read. It gives the twin or the witness only
 	// a ticket, the pair and its region. From cluster version 3; an earlier witness refuses it for want of a period.
 	OnlyZones     bool `protobuf:"varint,12,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
@@ -280,6 +283,20 @@ func (x *Ask) GetTwinStance() *leasepb.Stance {
 	return nil
 }
 
+func (x *Ask) GetClosedMs() int64 {
+	if x != nil {
+		return x.ClosedMs
+	}
+	return 0
+}
+
+func (x *Ask) GetTwinClosedMs() int64 {
+	if x != nil {
+		return x.TwinClosedMs
+	}
+	return 0
+}
+
 func (x *Ask) GetOnlyZones() bool {
 	if x != nil {
 		return x.OnlyZones
@@ -300,6 +317,8 @@ type Answer struct {
 	Zones *leasepb.Zones `protobuf:"bytes,5,opt,name=zones,proto3" json:"zones,omitempty"`
 	// The twin has no support from the witness, and gets none until the asker has acted on this answer or a later one.
 	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The latest commit time that the asker's log is known to have had while it could publish.
+	ReachedMs int64 `protobuf:"varint,8,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
 	// As in the ask. Then zones is all that the twin or the witness adds, and the witness leaves it out if it isn't sure.
 	OnlyZones     bool `protobuf:"varint,7,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -378,6 +397,13 @@ func (x *Answer) GetFenced() bool {
 	return false
 }
 
+func (x *Answer) GetReachedMs() int64 {
+	if x != nil {
+		return x.ReachedMs
+	}
+	return 0
+}
+
 func (x *Answer) GetOnlyZones() bool {
 	if x != nil {
 		return x.OnlyZones
@@ -397,7 +423,7 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x04Pair\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x10east_incarnation\x18\x02 \x01(\x06R\x0feastIncarnation\x12)\n" +
-	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xe8\x03\n" +
+	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xab\x04\n" +
 	"\x03Ask\x121\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x06ticket\x12/\n" +
 	"\x06stance\x18\x02 \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x12\x1f\n" +
@@ -413,9 +439,11 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\trestarted\x18\n" +
 	" \x01(\bR\trestarted\x128\n" +
 	"\vtwin_stance\x18\v \x01(\v2\x17.twinsurge.lease.StanceR\n" +
-	"twinStance\x12\x1d\n" +
+	"twinStance\x12\x1b\n" +
+	"\tclosed_ms\x18\r \x01(\x03R\bclosedMs\x12$\n" +
+	"\x0etwin_closed_ms\x18\x0e \x01(\x03R\ftwinClosedMs\x12\x1d\n" +
 	"\n" +
-	"only_zones\x18\f \x01(\bR\tonlyZones\"\x91\x02\n" +
+	"only_zones\x18\f \x01(\bR\tonlyZones\"\xb0\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x03ask\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x03ask\x12\x1a\n" +
 	"\bsupports\x18\x02 \x01(\bR\bsupports\x12&\n" +
@@ -423,6 +451,8 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x06ticket\x18\x04 \x01(\v2\x19.twinsurge.witness.TicketR\x06ticket\x12,\n" +
 	"\x05zones\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x1d\n" +
+	"\n" +
+	"reached_ms\x18\b \x01(\x03R\treachedMs\x12\x1d\n" +
 	"\n" +
 	"only_zones\x18\a \x01(\bR\tonlyZonesBEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
 
