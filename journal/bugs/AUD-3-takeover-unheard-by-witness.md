@@ -18,6 +18,14 @@ In a cut, resuming takes one more exchange with the witness. Two more fields in 
 The east and the witness get exactly the messages that they would if both regions had died. In that run the east must price every zone within 10 s, by promise 9, and in this one it must not.
 Nor can the west hold back: to it, this run is the death of its twin and the witness, for which the order exists.
 So one promise must give. To drop the second half of `record.vouches` would close this case, and have every region that returns alone wait for an operator.
+
+A second look found that this stands. These ways round it fail:
+
+- **Let the east resume, but under a higher term.** It does, as it takes over the west's zones. But the west lives and prices too, and can't hear of that, so then its epochs are the ones that go back. One of the two must be silent.
+- **Have the west price only for a time without support**, and the east wait that out. The order is also for a region whose twin and witness are both gone for good, and that must go on pricing.
+- **Confirm each read at another site**, as for [PRICE-9](PRICE-9-paused-machine-gives-old-epoch.md). The west reaches none, and the east reaches one that knows nothing.
+- **Have the command tell the witness.** That works only if the operator's machine reaches it, and the restart that the command asks for then does as much.
+
 `SEEMS_DEAD` in the model is this case. `region takeover` still asks for a restart of the witness, and the simulated operator now does that only if the witness has the survivor as bound.
 
 **Tests.** `TestATruthfulTakeoverKeepsEpochsInOrder` and `TestATakeoverLateInACutKeepsEpochsInOrder` in internal/harness/sim. `TestATakeoverByARegionThatSeemsDeadKeepsEpochsInOrder` shows what is left.

@@ -65,7 +65,7 @@ func (h *Hub) endSurges(r event.Range, claim *board.Step, overruled zone.Table) 
 	}
 	for z, ranges := range h.surges.cells {
 		epoch, replaced := h.replaces(claim, z, r, overruled)
-		if !replaced || !h.inOrder(z, r, reign{epoch, claim.Node}) {
+		if !replaced || !h.inOrder(z, r, epoch) {
 			continue
 		}
 		for cell := range ranges[r] {
@@ -81,7 +81,7 @@ func (h *Hub) endSurges(r event.Range, claim *board.Step, overruled zone.Table) 
 
 // replaces reports whether a claim replaces the quotes that were heard of a zone, as in board.Board.Yields, and under what epoch.
 func (h *Hub) replaces(claim *board.Step, z event.Cell, r event.Range, overruled zone.Table) (lease.Epoch, bool) {
-	home, heard := h.cluster.Home(z), h.epochs[z][r].Epoch
+	home, heard := h.cluster.Home(z), h.epochs[z][r]
 	term := claim.Claim.Term(z, home)
 	epoch := lease.EpochOf(term, claim.Term)
 	return epoch, term.Owner() == claim.Region && term >= overruled.Term(z, home) && epoch > heard && (term > heard.ZoneTerm() || claim.Afresh)

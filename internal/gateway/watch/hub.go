@@ -41,14 +41,15 @@ type Hub struct {
 	latest *latest
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
 	// but after a takeover the former owner's last steps may follow the new one's first.
-	epochs map[event.Cell]map[event.Range]reign
+	epochs map[event.Cell]map[event.Range]lease.Epoch
+	reigns [2]map[event.Range]reign // of each region's last step, whichever zones that was for
 	surges surges
 	moved  map[event.Shard]time.Time // when each tail last got further
 }
 
-// reign is an epoch, and the node that published under it.
+// reign is a range's term, and the node that holds it.
 type reign struct {
-	lease.Epoch
+	term uint64
 	node string
 }
 
@@ -80,7 +81,8 @@ func (h *Hub) Join(zone event.Cell, product event.Product, client admission.Clie
 	if len(h.byZone) == 0 {
 		var life context.Context
 		life, h.stop = context.WithCancel(context.Background())
-		h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]reign{}, surges{}
+		h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}, surges{}
+		h.reigns = [2]map[event.Range]reign{{}, {}}
 		for shard := range event.Shard(h.cluster.Shards) {
 			go (&tail{Hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
 		}
@@ -102,7 +104,7 @@ func (h *Hub) Leave(s *Subscriber) {
 		return
 	}
 	delete(h.byZone, s.zone)
-	maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]reign) bool { return !h.watched(zone) })
+	maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]lease.Epoch) bool { return !h.watched(zone) })
 	h.surges.keepOnly(h.watched)
 	if len(h.byZone) == 0 {
 		h.stop()
@@ -187,10 +189,13 @@ func (h *Hub) atOnce(life context.Context, deliveries func()) {
 
 // deliver passes a step on to the subscribers. It is called within atOnce.
 func (h *Hub) deliver(r event.Range, step *board.Step) {
+	if h.reigns[step.Region][r].term != step.Term {
+		h.reigns[step.Region][r] = reign{step.Term, strings.Clone(step.Node)} // or it would keep its whole step
+	}
 	for _, list := range [][]board.Dated{step.Restated, step.Published} {
 		for i := range list {
 			q, zone := Publication{Publication: step.Publication(&list[i]), Region: step.Region, Node: step.Node}, list[i].Cell.Zone()
-			if h.watched(zone) && h.inOrder(zone, r, reign{q.Epoch, q.Node}) {
+			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
 				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
 				h.surges.note(zone, r, &q.Quote)
 			}
@@ -223,21 +228,20 @@ func (h *Hub) makeRoom() {
 	}
 }
 
-func (h *Hub) inOrder(zone event.Cell, r event.Range, of reign) bool {
+func (h *Hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
 	if h.epochs[zone] == nil {
-		h.epochs[zone] = map[event.Range]reign{}
+		h.epochs[zone] = map[event.Range]lease.Epoch{}
 	}
-	if of.Epoch > h.epochs[zone][r].Epoch {
-		h.epochs[zone][r] = reign{of.Epoch, strings.Clone(of.node)} // or it would keep its whole step
-	}
-	return of.Epoch == h.epochs[zone][r].Epoch
+	h.epochs[zone][r] = max(h.epochs[zone][r], epoch)
+	return epoch == h.epochs[zone][r]
 }
 
 // inherit gives a cell's newest publication the epoch of a later holder that has gone on from it, as a read does.
 // To skip it would leave the stream with an older price for good.
 func (h *Hub) inherit(q *Publication) {
-	if now := h.epochs[q.Cell.Zone()][q.Cell.Range(h.cluster.Ranges)]; now.Succeeds(q.Epoch) {
-		q.Epoch, q.Node = now.Epoch, now.node
+	now := h.reigns[q.Region][q.Cell.Range(h.cluster.Ranges)]
+	if epoch := lease.EpochOf(q.Epoch.ZoneTerm(), now.term); epoch.Succeeds(q.Epoch) {
+		q.Epoch, q.Node = epoch, now.node
 	}
 }
 

@@ -133,7 +133,7 @@ func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *r
 	for _, step := range steps {
 		if wanted[everyZone] && step.Overruled == nil {
 			res.Steps = append(res.Steps, lease.WithoutNotices(step))
-		} else if parsed.Parse(step) == nil && sift(&parsed, cluster, wanted, step.Overruled) {
+		} else if parsed.Parse(step) == nil && (sift(&parsed, cluster, wanted, step.Overruled) || step.Seq == 1) { // a term's first tells of the new holder
 			res.Steps = append(res.Steps, &leasepb.Step{Range: step.Range, Term: step.Term, Region: step.Region, CommitMs: step.CommitMs, Body: parsed.Body(), Overruled: step.Overruled})
 		}
 	}

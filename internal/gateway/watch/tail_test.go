@@ -8,7 +8,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -65,4 +67,43 @@ func TestNoStreamBeginsAtAReplicaThatHasJustStarted(t *testing.T) {
 	if res := Answer(log, cluster, &relaypb.TailRequest{After: 900}); res.Through != 1000 {
 		t.Errorf("a stream that is behind it goes on to %d", res.Through)
 	}
+}
+
+// stepsLog has one step in each millisecond.
+type stepsLog []*leasepb.Step
+
+func (l stepsLog) Extent() feed.Extent {
+	return feed.Extent{Head: feed.Position{Closed: event.Millis(len(l) + 1)}}
+}
+
+func (l stepsLog) Steps(after event.Millis, _ int) ([]*leasepb.Step, event.Millis) {
+	return l[after-1:], l.Extent().Head.Closed
+}
+
+// The watched zone's prices rest under the new holder.
+func TestAStreamLearnsOfANewHolderFromItsStepsInAnyZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const watched, elsewhere event.Cell = 0x892a100d2c3ffff, 0x892c100d2c3ffff
+		cluster, logs := settings.Default(), make(scriptedLogs)
+		cluster.Shards, cluster.Ranges = 1, 1
+		hub := NewHub(&cluster, logs, 1<<20)
+		s := hub.Join(watched.Zone(), 0, "reader")
+		defer close(logs)
+		defer hub.Leave(s)
+		var log stepsLog
+		publish := func(region event.Region, node string, term uint64, cell event.Cell) {
+			q := board.Dated{ZoneTerm: zone.Term(region) + 1}
+			q.Cell, q.Version, q.Value, q.Previous = cell, 7, 20, 20
+			step := board.Step{Node: node, Published: []board.Dated{q}}
+			log = append(log, &leasepb.Step{Region: uint32(region), Term: term, Seq: 1, CommitMs: int64(len(log) + 2), Body: step.Body()})
+		}
+		publish(event.East, "old", 1, watched)
+		publish(event.East, "new", 2, elsewhere)
+		publish(event.West, "the twin's", 3, elsewhere)
+		logs <- Answer(log, &cluster, &relaypb.TailRequest{After: 1, Zones: []uint64{uint64(watched.Zone())}})
+		synctest.Wait()
+		if got, _ := hub.Take(s); len(got) != 1 || got[0].Epoch != lease.EpochOf(1, 2) || got[0].Node != "new" {
+			t.Errorf("the stream got %+v", got)
+		}
+	})
 }
