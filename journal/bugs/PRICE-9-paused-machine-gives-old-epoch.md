@@ -21,7 +21,10 @@ The leases stay as they were: they fence the holder's steps, and say whom to ask
 | in the owning region | 0.4 to 0.6 ms | 0.8 to 0.9 ms | 83 ms |
 | in the other | 83 ms | 83 ms | 165 ms |
 
-So with a witness a read misses the target of 20 ms, unless the witness is that near. No cheaper way exists: a region that has been paused sees nothing of it until a message comes from outside.
+In one run each of `bench --scale 0.1` with no witness, on four cores of a busy machine, the p99 of reads went from 10 to 21 ms, where the target is 20, and the nodes' cores from 0.94 to 1.22.
+`paused-owner`, with 3 million events a second for 15 s, gave no wrong answer.
+
+With a witness a read misses the target of 20 ms, unless the witness is that near. No cheaper way exists: a region that has been paused sees nothing of it until a message comes from outside.
 No price is given while a log has no leader, and the other cells of a request wait with it, for up to a second. A region that loses the link and the witness together stops at once, and not after 3 s.
 It stops too while both are more than a second away and still support it.
 
