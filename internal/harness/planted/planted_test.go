@@ -31,7 +31,7 @@ var scenarios = map[string]string{
 	"a cell isn't woken by its neighbours":                        "SmoothingAtTheEdgeOfARegion",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
 
-	"a region that was down publishes at once":   "ATruthfulTakeoverKeepsEpochsInOrder",
+	"a region that was down publishes at once":   "ARegionThatWasDownGivesNoPriceUntilItHearsItsTwin",
 	"a read isn't confirmed":                     "APausedMachineGivesNoOldEpoch",
 	"a bound region confirms its own reads":      "APausedRegionGivesNoOldEpoch",
 	"a confirmation leaves out the twin's zones": "APausedRegionGivesNoOldEpoch",

@@ -42,6 +42,18 @@ func TestARegionOnAnOldSnapshotGivesNoOldEpoch(t *testing.T) {
 	})
 }
 
+func TestARegionThatWasDownGivesNoPriceUntilItHearsItsTwin(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		defer cutRegions(east, 0)()
+		restore := losePowerEverywhere(east, 0)
+		west.takeOverAfter(0)
+		restore()
+		r.askEveryNode(cells[0], 10*time.Second)
+	})
+}
+
 func calmWithWitness(s *shape) { calmRegions(3, 1)(s); s.witness = true }
 
 // snapshotInASurge returns a function that puts the region back on its disks as they were while a price climbed.
