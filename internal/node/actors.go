@@ -98,7 +98,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {
-		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rules, Leases: leases, State: a.State, Share: share})
+		a.Prices = publisher.New(env, publisher.Config{Cluster: c.Cluster, Rules: rules, Leases: leases, State: a.State, Share: share, Wall: c.Wall})
 		return a.Prices
 	})
 	return a

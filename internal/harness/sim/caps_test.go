@@ -147,6 +147,59 @@ func TestAHolderThatWakesGivesNoPriceAboveACap(t *testing.T) {
 	}
 }
 
+// Word of the caps that has waited out the freeze comes as if it were new, and the slow clock finds it so too.
+// There is such word only if the freeze begins while a pull is under way.
+func TestAHolderThatWakesWithASlowClockGivesNoPriceAboveACap(t *testing.T) {
+	for phase := 20 * ms; phase < 250*ms; phase += 40 * ms {
+		scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.cluster.Lease = 8 * time.Second }, func(r *run, east, _ *region) {
+			r.prices = audit.NewPrices(1000) // as in steered
+			cells, release := east.holdStill()
+			defer release()
+			r.crowd(east, cells[0], event.RideRequest)
+			holder := east.holderOf(cells[0])
+			defer holder.drift(-2*time.Second, cells[0])()
+			r.pass(phase)
+			holder.Freeze(3 * time.Second)
+			r.pass(100 * ms)
+			east.acknowledge(capOrder(1))
+			east.expectCeiling(cells[0], rule.Par, 8*time.Second)
+		})
+	}
+}
+
+// Its monotonic clock stands still meanwhile, and its lease outlasts that.
+func TestAHolderThatWasSuspendedGivesNoPriceAboveACap(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 1)(s); s.cluster.Lease = 8 * time.Second }, func(r *run, east *region, cells []event.Cell) {
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(5 * time.Second)
+		east.holderOf(cells[0]).Suspend(4500 * ms)
+		east.acknowledge(capOrder(1))
+		east.expectCeiling(cells[0], rule.Par, 8*time.Second)
+	})
+}
+
+// Two of log shard 0's three nodes are slow. The cell's holder and the log that keeps its lease are right.
+func TestSlowClocksAtOneLogCostASurgeOnlyItsFreshness(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.wildClocks = 2, true }, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		slow := slices.DeleteFunc(slices.Clone(east.plan.LogNodes(0)), func(name string) bool { return slices.Contains(east.plan.LogNodes(1), name) })[:2]
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+			return east.rangeOf(c).LeaseShard(2) == 1 && !slices.Contains(slow, east.holderOf(c).Name)
+		})]
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(15 * time.Second)
+		for _, name := range slow {
+			east.find(name).ClockError -= 2 * time.Second
+			defer func() { east.find(name).ClockError += 2 * time.Second }()
+		}
+		r.pass(10 * time.Second)
+		if _, given := east.priceNow(cell); !given {
+			r.fail(errors.New("the surge was refused"))
+		}
+	})
+}
+
 // Log shard 0 loses its majority just after the ack. The cells' leases are in shard 1, which goes on.
 func TestACapIsObeyedThoughItsLogThenStops(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards = 2 }, func(r *run, east *region, cells []event.Cell) {

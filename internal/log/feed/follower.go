@@ -198,7 +198,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 	if laneIndex < 0 {
 		return
 	}
-	if err := f.rules.Update(answer.register, f.env.Uptime()); err != nil {
+	if err := f.rules.Update(answer.register); err != nil {
 		f.env.Logger().Error("this node can't price by the cluster's policy and caps", "error", err)
 	}
 	asked := src.lanes[laneIndex]

@@ -120,11 +120,6 @@ func (m moment) before(end moment) bool {
 	return m.uptime < end.uptime && m.wall < end.wall && m.wall >= end.from
 }
 
-// since goes by whichever clock has moved further.
-func (m moment) since(start moment) event.Millis {
-	return max(event.Millis((m.uptime - start.uptime).Milliseconds()), m.wall-start.wall)
-}
-
 // Receive implements actor.Actor.
 func (h *Holder) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
@@ -242,7 +237,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	if until := t.asked[g.Seq%checksPerLease].add(length); until.uptime > last.until.uptime {
 		next.until = until
 	}
-	next.Leader, next.Stamp, next.StampedAt, next.asked = from.Node, stamp, h.env.Uptime(), t.asked[g.Seq%checksPerLease]
+	next.Leader, next.Stamp, next.StampedAt = from.Node, stamp, h.env.Uptime()
 	next.FromVersionOne = g.FromVersionOne
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	news := next.Digest != last.Digest

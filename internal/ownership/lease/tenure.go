@@ -38,7 +38,6 @@ type granted struct {
 
 	FromVersionOne bool // the log goes back to that, which gave prices and stored none
 
-	asked    moment // when the renewal that it answers was sent
 	until    moment
 	holdings map[event.Range]holding
 }
@@ -56,15 +55,13 @@ type Tenure struct {
 	// Since is the Stamp of the first grant with that Term. Every step of
 	// an earlier holder is at or before it in the shard's log.
 	Since event.Millis
-	// Present is the latest that the shard's commit time can be by now, whatever this node's clock reads. It is zero if Term is.
-	Present event.Millis
 }
 
 // Tenure may be called from any goroutine. With a Confirm it is the fence for reads: call it while the price to be given out can't change.
 func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
 	t := Tenure{granted: h.shards[r.LeaseShard(len(h.shards))].granted.Load()}
 	if held := t.holdings[r]; held.load == load && h.now().before(t.until) {
-		t.Term, t.Since, t.Present = held.term, held.since, t.Stamp+h.now().since(t.asked)
+		t.Term, t.Since = held.term, held.since
 	}
 	return t
 }

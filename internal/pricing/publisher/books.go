@@ -7,9 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // books is what cells are priced by.
@@ -140,13 +138,4 @@ func (p *Publisher) latestBooks() books {
 	noted, heard := *p.books.Load(), p.Rules.Heard() // first, or they might be newer than what follows
 	noted.heard = heard
 	return noted.followedBy(p.Rules.Current())
-}
-
-// mayLackACap reports whether the region may have acknowledged a cap timing.Fresh ago that the books don't have.
-// A lease says nothing of that: it comes from another log, by another actor.
-//
-// Silence shows it without a clock, but word that came a moment ago may be old, as after a freeze. So it is also dated, by
-// this node's clock and by the lease's log. Both must find it old, since one clock ahead may cost no more than freshness.
-func (p *Publisher) mayLackACap(b *books, tenure lease.Tenure) bool {
-	return max(p.env.Uptime()-b.heard.At, span(min(p.env.Now(), tenure.Present)-b.heard.Closed)) > timing.Fresh-timing.Skew
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -47,6 +48,8 @@ type Config struct {
 	// State must have been given this package's Loader.
 	State *replica.Host
 	Share *history.Share // the same as the Loader has
+	// Wall reads the machine's own time of day, with all its jumps.
+	Wall func() event.Millis
 }
 
 // Publisher is the actor.Prices actor.
@@ -65,7 +68,8 @@ type Publisher struct {
 	candidacy   lease.Candidacy // as last sent
 	candidacyAt time.Duration
 
-	books atomic.Pointer[books] // as of the last tick
+	books   atomic.Pointer[books] // as of the last tick
+	inquiry inquiry
 
 	failures atomic.Uint64 // of formulas
 
@@ -79,6 +83,8 @@ type Publisher struct {
 func New(env actor.Env, cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, env: env, region: env.Self().Region}
 	p.books.Store(new(books))
+	p.inquiry.id = env.Rand().Uint64() >> 1 // so that an answer to an earlier life matches nothing
+	p.inquiry.words.Store(new([]word))
 	return p
 }
 
@@ -86,15 +92,20 @@ func New(env actor.Env, cfg Config) *Publisher {
 func (p *Publisher) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *plan.View:
-		if p.view == nil {
+		if p.round = feed.Round(msg.Local); p.view == nil {
 			p.stalledAt, p.tickedAt = p.env.Uptime(), p.env.Uptime()
 			p.keepTicking()
+			p.keepAsking()
 		}
-		p.view, p.round = msg, feed.Round(msg.Local)
+		p.view = msg
 		p.Share.Divide(held(msg.Local, p.env.Self().Node))
 	case *leasepb.Kept:
 		if from.Region == p.region {
 			p.with(event.Range(msg.Range), func(r *priced, _ replica.Locked) { r.settleKept(event.Millis(msg.CommitMs)) })
+		}
+	case *shardpb.Outcome:
+		if from.Region == p.region {
+			p.hearOfCaps(from.Node, msg)
 		}
 	case *leasepb.Committed:
 		if from.Region == p.region {

@@ -63,7 +63,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		ceiling = min(ceiling, books.For(cell).Ceiling)
 	}
 	switch checkedAt, inTerm := r.lastChecked(cell, tenure.Term); {
-	case out.Value > rule.Par && p.mayLackACap(&books, tenure):
+	case out.Value > rule.Par && p.mayLackACap(&books):
 		return board.Publication{}, errCapUnheard
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy

@@ -23,7 +23,7 @@ import (
 func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, d *draft) {
 	if books.Book == nil || tenure.Term == 0 || locked.Abstains() || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
-	} else if p.mayLackACap(books, tenure) { // streams would give the step out
+	} else if p.mayLackACap(books) { // streams would give the step out
 		return
 	}
 	r.resuming = tenure.FromVersionOne && r.Commit(p.region) == 0

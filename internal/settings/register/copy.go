@@ -2,7 +2,6 @@ package register
 
 import (
 	"math"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -75,7 +74,7 @@ func NewReader(cluster *settings.Cluster, source *rule.Source) *Reader {
 func (r *Reader) Have() *pb.Have { return r.copy.Have() }
 
 // Update fails if the register holds what this node can't price by. The Source then has no Book.
-func (r *Reader) Update(u *pb.Update, uptime time.Duration) (err error) {
+func (r *Reader) Update(u *pb.Update) (err error) {
 	if !r.copy.Update(u) {
 		return nil
 	}
@@ -88,7 +87,7 @@ func (r *Reader) Update(u *pb.Update, uptime time.Duration) (err error) {
 			}
 		}
 	}
-	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)), rule.Heard{Closed: r.copy.Closed, At: uptime})
+	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)), rule.Heard{Closed: r.copy.Closed, Digest: u.Digest})
 	return err
 }
 

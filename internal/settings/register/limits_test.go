@@ -23,7 +23,7 @@ func TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy(t *testing.T) {
 		}
 		r, _ := (*Register)(nil).Amend(putPolicy(1, nil, rules...), Stamp{Commit: 100})
 		reader := NewReader(cluster, new(rule.Source))
-		if err := reader.Update(r.UpdateFor(reader.Have(), 100, 100), 0); err != nil {
+		if err := reader.Update(r.UpdateFor(reader.Have(), 100, 100)); err != nil {
 			t.Errorf("a stored policy of %d rules: %v", len(rules), err)
 		}
 	}
@@ -40,7 +40,7 @@ func TestACapHasNoTargetCompiledAgain(t *testing.T) {
 	source := new(rule.Source)
 	reader := NewReader(new(settings.Default()), source)
 	formulaOf := func(r *Register, closed event.Millis) *rule.Formula {
-		reader.Update(r.UpdateFor(reader.Have(), closed, closed), 0)
+		reader.Update(r.UpdateFor(reader.Have(), closed, closed))
 		book, _ := source.Current()
 		return book.For(0x892a100d2c3ffff).Formula
 	}

@@ -153,17 +153,17 @@ func TestAReaderEndsACapByTheLogsTimeAndNeverGoesBack(t *testing.T) {
 	source := new(rule.Source)
 	reader, at := NewReader(new(settings.Default()), source), event.Cell(0x892a100d2c3ffff)
 	late := (*Register)(nil).UpdateFor(reader.Have(), 99, 99)
-	reader.Update(r.UpdateFor(reader.Have(), 100, 40), 0)
+	reader.Update(r.UpdateFor(reader.Have(), 100, 40))
 	capped, through := source.Current()
 	if terms := capped.For(at); terms.Ceiling != 15 || terms.Cap != 7 || through != 40 {
 		t.Fatalf("got %+v through %d", terms, through)
 	}
-	reader.Update(late, 0)
-	reader.Update(r.UpdateFor(reader.Have(), 299, 299), 0)
+	reader.Update(late)
+	reader.Update(r.UpdateFor(reader.Have(), 299, 299))
 	if book, through := source.Current(); book != capped || through != 299 {
 		t.Fatalf("the book changed, or is through %d", through)
 	}
-	reader.Update(r.UpdateFor(reader.Have(), 300, 300), 0)
+	reader.Update(r.UpdateFor(reader.Have(), 300, 300))
 	if book, _ := source.Current(); book.For(at).Cap != 0 {
 		t.Fatal("the cap outlasted its time")
 	}

@@ -2,7 +2,6 @@ package rule
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -18,8 +17,8 @@ type known struct {
 
 // Heard is how far a node has heard of its own region's caps and policies. That goes on in a cut.
 type Heard struct {
-	Closed event.Millis  // a commit time
-	At     time.Duration // the Uptime when it last rose
+	Closed event.Millis // a commit time
+	Digest uint64       // of the register at that time
 }
 
 // Current returns a Book that has every cap and policy which either region

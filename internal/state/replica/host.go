@@ -214,7 +214,7 @@ func (s *sink) Apply(frame feed.Frame) {
 		part := &frame.Parts[i]
 		r := h.slots[part.Range].Load()
 		from := r.at[frame.Shard]
-		r.apply(&frame, part, now)
+		r.apply(&frame, part)
 		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
 	})
 	h.sendSamples(samples)

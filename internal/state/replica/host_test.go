@@ -98,18 +98,20 @@ func TestALogThatStandsStillAheadOfTheClockIsNotServed(t *testing.T) {
 }
 
 func TestAClockThatWasAheadLeavesThePresentWhereTheLogHasIt(t *testing.T) {
-	g := newRig(t)
-	g.Run(2 * time.Minute)
-	g.start().ready(10 * time.Second)
-	g.Skew = time.Hour
-	g.Run(5 * time.Second)
-	g.Skew = 0
-	g.Run(200 * time.Millisecond)
-	want, _ := g.read()
-	r := g.host.lockServing(stadium.Range(cluster.Ranges))
-	defer r.mu.Unlock()
-	if priced, _ := r.windows.Distinct(stadium); uint64(priced.Riders[0]) != want.Windows[0].Riders {
-		t.Fatalf("a price would be made of %d riders, and the last minute has %d", priced.Riders[0], want.Windows[0].Riders)
+	for _, ahead := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, time.Hour} {
+		g := newRig(t)
+		g.Run(2 * time.Minute)
+		g.start().ready(10 * time.Second)
+		g.Skew = ahead
+		g.Run(5 * time.Second)
+		g.Skew = 0
+		g.Run(200 * time.Millisecond)
+		want, _ := g.read()
+		r := g.host.lockServing(stadium.Range(cluster.Ranges))
+		if priced, _ := r.windows.Distinct(stadium); uint64(priced.Riders[0]) != want.Windows[0].Riders {
+			t.Errorf("after %v, a price would be made of %d riders, and the last minute has %d", ahead, priced.Riders[0], want.Windows[0].Riders)
+		}
+		r.mu.Unlock()
 	}
 }
 

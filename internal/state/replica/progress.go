@@ -16,6 +16,8 @@ type progress struct {
 	level   bool
 	since   time.Duration
 	head    event.Millis // the latest of the heads
+
+	leaseHead event.Millis // that of the range's lease shard
 }
 
 func (r *running) measure(heads []event.Millis, uptime time.Duration) {
@@ -24,6 +26,7 @@ func (r *running) measure(heads []event.Millis, uptime time.Duration) {
 		behind = max(behind, heads[s]-at.Closed)
 		r.progress.head = max(r.progress.head, heads[s])
 	}
+	r.progress.leaseHead = heads[r.id.LeaseShard(len(heads))]
 	switch p := &r.progress; {
 	case r.unheard != nil || r.paused || behind > timing.Backlog:
 		p.level = false

@@ -10,11 +10,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// maxLead is how far the present may run ahead of the logs. It keeps a wrong
-// clock from emptying the windows that prices are made from.
-const maxLead event.Second = 3
+// maxTrail is how far the present may be behind the foremost log. A range is not served while that is further ahead of the clock.
+const maxTrail = timing.Ahead
 
 // sliceEvents is how many events are counted before readers get a chance at the lock.
 const sliceEvents = 2048
@@ -84,12 +84,12 @@ func (r *running) newest() (closed event.Millis) {
 	return closed
 }
 
-func (r *running) apply(frame *feed.Frame, part *feed.Part, now event.Millis) {
+func (r *running) apply(frame *feed.Frame, part *feed.Part) {
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.advance(now, frame.Through.Closed)
+	r.advance(frame.Shard, frame.Through.Closed)
 	r.countInSlices(part.Events)
 	r.windows.ApplyRepeats(part.Repeats)
 	for _, step := range part.Steps {
@@ -129,17 +129,16 @@ func count(events [][]event.Event) (n int) {
 	return n
 }
 
-// advance lets the clock say what is kept ready, but only the logs what is forgotten.
-// A range that lags keeps the present too, as reading far from it is slow.
-// Events up to arriving are about to be counted.
-func (r *running) advance(now, arriving event.Millis) {
-	closed := max(r.newest(), arriving).Second()
-	head := max(closed, r.progress.head.Second())
-	present := max(now.Second(), closed)
-	if present > head+maxLead { // it can't come back once the clock has, and prices would be of windows that end in the future
-		present = head
+// advance moves the present, which can't come back. So no clock has a say in it: it is the time of the log that dates
+// the range's prices, unless that has stalled. A range that lags goes by the logs' heads, as reading far from the present is slow.
+// The events of that shard up to arriving are about to be counted.
+func (r *running) advance(shard event.Shard, arriving event.Millis) {
+	closed, leases := max(r.newest(), arriving), r.id.LeaseShard(len(r.at))
+	present := max(r.at[leases].Closed, r.progress.leaseHead, max(closed, r.progress.head)-maxTrail)
+	if shard == leases {
+		present = max(present, arriving)
 	}
-	r.windows.Advance(present, closed)
+	r.windows.Advance(present.Second(), closed.Second())
 }
 
 func (r *running) wake(mark event.Millis) {

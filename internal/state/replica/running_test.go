@@ -34,7 +34,7 @@ func TestACutHoldsWholeFrames(t *testing.T) {
 	defer feeder.Wait()
 	feeder.Go(func() {
 		for n := range event.Millis(frames) {
-			r.apply(&feed.Frame{Through: feed.Position{Closed: actortest.Epoch, TwinClosed: n + 1}}, &feed.Part{Events: frame}, actortest.Epoch)
+			r.apply(&feed.Frame{Through: feed.Position{Closed: actortest.Epoch, TwinClosed: n + 1}}, &feed.Part{Events: frame})
 		}
 	})
 	for applied := uint64(0); applied < frames; {

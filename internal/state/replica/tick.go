@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -36,7 +35,7 @@ func (h *Host) tick() {
 	for _, r := range h.running {
 		r.measure(h.heads, uptime)
 		if r.serving && uptime-r.ratedAt >= timing.Report || !r.serving && r.mayStart(now, uptime) {
-			r.keepUp(now, uptime)
+			r.keepUp(uptime)
 		}
 	}
 	h.noteStarting()
@@ -44,11 +43,11 @@ func (h *Host) tick() {
 	h.warnIfBehind(now, uptime)
 }
 
-// keepUp has the range served, moves its present on in case the logs stand still, and notes its rate of events.
-func (r *running) keepUp(now event.Millis, uptime time.Duration) {
+// keepUp has the range served, moves its present on in case it is fed nothing, and notes its rate of events.
+func (r *running) keepUp(uptime time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.advance(now, 0)
+	r.advance(0, 0)
 	if r.serving {
 		rate := float64(r.applied) / (uptime - r.ratedAt).Seconds()
 		r.eventRate += rateSmoothing * (rate - r.eventRate)

@@ -1,0 +1,92 @@
+package publisher
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// wordLasts leaves a step that is made at the last moment the time to be committed.
+const wordLasts = timing.Fresh - timing.Skew
+
+// inquiry is how a publisher knows that it lacks no cap. A lease says nothing of that: it comes from another log.
+//
+// It keeps asking to read the register, which a leader answers only once it has committed a later entry. So the answer has
+// every cap that was acknowledged before the question left, and is as old as that, however long it was on its way.
+// No two clocks are compared.
+type inquiry struct {
+	id     uint64
+	open   []word // not answered yet, the oldest first
+	leader string // who answered last
+
+	words atomic.Pointer[[]word] // the answered ones, likewise
+}
+
+// word is one question, and what the register was when it was answered.
+type word struct {
+	id     uint64
+	uptime time.Duration
+	wall   event.Millis
+	rule.Heard
+}
+
+// old goes by whichever clock has moved further, as Uptime may stand still while the machine is suspended.
+// A step of the other costs one question.
+func (w word) old(uptime time.Duration, wall event.Millis) bool {
+	return max(uptime-w.uptime, span(wall-w.wall).Abs()) > wordLasts
+}
+
+func (p *Publisher) keepAsking() {
+	p.env.After(actor.UntilBeat(p.env, p.round), func() {
+		if len(p.candidacy) > 0 {
+			p.askForCaps()
+		}
+		p.keepAsking()
+	})
+}
+
+func (p *Publisher) askForCaps() {
+	q, heard, uptime, wall := &p.inquiry, p.Rules.Heard(), p.env.Uptime(), p.Wall()
+	q.open = slices.DeleteFunc(q.open, func(w word) bool { return w.old(uptime, wall) })
+	nodes := []string{q.leader}
+	if q.leader == "" || len(q.open) > 1 {
+		nodes = p.view.Local.LogNodes(register.Shard)
+	}
+	q.id++
+	q.open = append(q.open, word{id: q.id, uptime: uptime, wall: wall})
+	read := &registerpb.Request{Have: &registerpb.Have{Digest: heard.Digest, Closed: int64(heard.Closed)}}
+	for _, node := range nodes {
+		p.env.Send(p.env.Self().Sibling(actor.Log, register.Shard).At(node), &shardpb.Order{Id: q.id, What: &shardpb.Order_Register{Register: read}})
+	}
+}
+
+func (p *Publisher) hearOfCaps(from string, answer *shardpb.Outcome) {
+	q, update := &p.inquiry, answer.GetReply().GetUpdate()
+	i := slices.IndexFunc(q.open, func(w word) bool { return w.id == answer.Id })
+	if i < 0 || update == nil {
+		return
+	}
+	latest, uptime, wall := q.open[i], p.env.Uptime(), p.Wall()
+	latest.Heard = rule.Heard{Closed: event.Millis(update.Closed), Digest: update.Digest}
+	q.open, q.leader = slices.Delete(q.open, 0, i+1), from
+	q.words.Store(new(append(slices.DeleteFunc(slices.Clone(*q.words.Load()), func(w word) bool { return w.old(uptime, wall) }), latest)))
+}
+
+// mayLackACap reports whether the region may have acknowledged a cap timing.Fresh ago that the books don't have.
+// They come by the feed, and may be level only with an earlier word than the latest. It may be called from any goroutine.
+func (p *Publisher) mayLackACap(b *books) bool {
+	for _, w := range slices.Backward(*p.inquiry.words.Load()) {
+		if b.heard.Digest == w.Digest || b.heard.Closed >= w.Closed {
+			return w.old(p.env.Uptime(), p.Wall())
+		}
+	}
+	return true
+}
