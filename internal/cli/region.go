@@ -106,7 +106,7 @@ func newResumeCommand() *cobra.Command {
 	})
 }
 
-const rebuildCaution = `If most of the lost region's clocks were ahead, it may have given out watermarks that
+const rebuildCaution = `If both regions' clocks were ahead, the lost one may have given out watermarks that
 are still in the future, and new events can be committed behind them. Then either wait
 until that time has passed before you rebuild, or have readers forget those watermarks.
 `

@@ -259,3 +259,18 @@ func TestAMoveThatCopiesFirstIsHealthy(t *testing.T) {
 		t.Fatal(s.Problems)
 	}
 }
+
+func TestATwinThatRanAheadIsNoReasonToAddNodes(t *testing.T) {
+	f := healthy()
+	for _, r := range f.Reports {
+		r.Shards[0].TwinAheadMs = 600_000
+		for _, c := range r.Ranges {
+			if c.Watermarks != nil {
+				c.Watermarks.West -= 30_000
+			}
+		}
+	}
+	if problems := Assess(f).Problems; len(problems) != 1 || !strings.Contains(problems[0].What, "its events wait") {
+		t.Fatal(problems)
+	}
+}

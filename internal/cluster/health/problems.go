@@ -244,6 +244,7 @@ func (a *assessment) checkLag() {
 	}
 	cut, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.TwinClosedMs) && s.TwinAheadMs == 0 })
 	stuck, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return behind(s, s.ClosedMs) && s.ClocksAheadMs == 0 })
+	wrongTime, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.TwinAheadMs > 0 || s.ClocksAheadMs > 0 })
 	switch twin := a.Region.Twin(); {
 	case stuck != nil:
 		a.add(degraded, named+": commits have stalled, which holds the watermark back", "look at the disk, load and clock of "+stuck[0].Node)
@@ -257,7 +258,7 @@ func (a *assessment) checkLag() {
 		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",
 			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)),
 			fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting; if %[1]s is dead, `twinsurge region takeover` prices its zones here", twin))
-	case a.status.LagMs >= partialAfterMs:
+	case a.status.LagMs >= partialAfterMs && wrongTime == nil: // which holds every range back, and checkClocks names
 		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
 			"if it does not catch up, add nodes")
 	}

@@ -24,9 +24,7 @@ const crowded = event.Cell(0x892a100d2c3ffff + 2<<18)
 
 // withASurge plays a script in calm weather, once the region g has priced a crowd at 5.0.
 func withASurge(t *testing.T, seeds uint64, script func(r *run, g *region)) {
-	scenario(t, seeds, func(s *shape) {
-		s.wildClocks, s.weather, s.cluster.MaxAge, s.sendEvery = true, world.Weather{}, time.Hour, 150*ms
-	}, func(r *run, _, _ *region) {
+	scenario(t, seeds, withWildClocks, func(r *run, _, _ *region) {
 		g := r.regions[r.shape.cluster.Home(crowded.Zone())]
 		r.crowd(g, crowded, event.RideRequest)
 		r.pass(15 * time.Second)
@@ -178,24 +176,95 @@ func TestARegionThatRanAheadRefusesAndIsCuredByARebuild(t *testing.T) {
 	})
 }
 
-// The rebuild sets the region's commit time back, behind what its reads have vouched for.
+// ownWatermark reads the region's, at the crowded cell.
+func (g *region) ownWatermark() (mark event.Millis) {
+	r := g.run
+	r.await(func() error {
+		n := g.find(g.plan.Ranges[crowded.Range(r.shape.cluster.Ranges)].Replicas[0])
+		read, ok := r.readCell(n, crowded, g.closed().Second())
+		if mark = read.Watermarks[g.id]; !ok {
+			return fmt.Errorf("%s doesn't serve", n.Name)
+		}
+		return nil
+	})
+	return mark
+}
+
+// loseWithClocksMoved returns how far the region's last watermark is in the future, once it has been rebuilt.
+func (g *region) loseWithClocksMoved(by time.Duration, heal func()) event.Millis {
+	r, given := g.run, g.ownWatermark()
+	r.ledger.LoseRegion(g.id, r.Elapsed())
+	g.wipe()
+	heal()
+	g.restartWithClocksMoved(by)
+	r.await(r.unhealthy)
+	return given - r.Now()
+}
+
+// The rebuild sets the region's commit time back. Ten minutes ahead it still acknowledges events.
 func TestAWatermarkOfARegionThatRanAheadCoversWhatItTakesAfterARebuild(t *testing.T) {
-	bug := known.Bug(t, "LOG-14")
-	withASurge(t, 1, func(r *run, g *region) {
-		replica := func() *server { return g.find(g.plan.Ranges[crowded.Range(r.shape.cluster.Ranges)].Replicas[0]) }
-		g.runAhead(8 * time.Hour)
-		before, _ := r.readCell(replica(), crowded, (r.Now() + 8*3600_000).Second())
-		g.spared = true
-		g.restartWithClocksMoved(-8 * time.Hour)
-		r.watchSurge(8 * time.Second)
-		g.wipe()
-		g.spared = false
-		g.restartWithClocksMoved(0)
-		r.expect(time.Minute, r.unhealthy)
-		if ahead := before.Watermarks[g.id] - r.Now(); ahead > 0 {
+	for _, by := range []time.Duration{10 * time.Minute, 8 * time.Hour} {
+		for name, runAhead := range map[string]func(*region) (heal func()){
+			"at a start": func(g *region) func() { g.runAhead(by); return done },
+			"running": func(g *region) func() {
+				heal := cutRegions(g, 0)
+				g.run.pass(timing.Gone) // after which the twin's word has lapsed
+				g.moveClocks(by)
+				g.run.pass(timing.Stuck)
+				return heal
+			},
+		} {
+			withASurge(t, 1, func(r *run, g *region) {
+				heal := runAhead(g)
+				if g.closed()-r.Now() < 60_000 {
+					r.fail(fmt.Errorf("%s: the log has not run ahead", name))
+				} else if ahead := g.loseWithClocksMoved(-by, heal); ahead > 0 {
+					r.fail(fmt.Errorf("%s: the region takes events %d ms before a watermark that it has given", name, ahead))
+				}
+			})
+		}
+	}
+}
+
+// To the region this is a plain cut, and its twin has restarted since.
+func TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead(t *testing.T) {
+	bug := known.Bug(t, "ROW-5")
+	scenario(t, 1, withWildClocks, func(r *run, g, twin *region) {
+		g.restartWithClocksMoved(time.Minute)
+		twin.restartWithClocksMoved(time.Minute)
+		r.pass(10 * time.Second)
+		heal := cutRegions(g, 0)
+		twin.restartWithClocksMoved(-time.Minute)
+		r.pass(40 * time.Second)
+		if ahead := g.loseWithClocksMoved(-time.Minute, heal); ahead > 0 {
 			bug.Errorf("the region takes events %d ms before a watermark that it has given", ahead)
 		}
 	})
+}
+
+func TestARegionsOwnWatermarkKeepsUpInACutWhoeverLeads(t *testing.T) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, g, _ *region) {
+		for _, n := range g.nodes {
+			n.Kill()
+			n.Drift = 0
+			n.start()
+		}
+		r.await(r.unhealthy)
+		defer cutRegions(g, 0)()
+		for range 4 {
+			leader := g.leader()
+			leader.Kill()
+			r.pass(timing.Stuck)
+			leader.start()
+			if r.pass(timing.Gone); r.Now()-g.ownWatermark() > timing.Late {
+				r.fail(fmt.Errorf("the watermark is %d ms old", r.Now()-g.ownWatermark()))
+			}
+		}
+	})
+}
+
+func withWildClocks(s *shape) {
+	s.wildClocks, s.weather, s.cluster.MaxAge, s.sendEvery = true, world.Weather{}, time.Hour, 150*ms
 }
 
 // Events that are stamped in the future reach the twin when that time comes.

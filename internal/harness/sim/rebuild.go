@@ -87,6 +87,7 @@ func (g *region) attendRebuild() {
 // That takes a sound twin. Without one there is no way out, and only right answers are owed: see TestBothRegionsThatRanAheadServeAgain.
 func (g *region) attendClocks() {
 	r, twin := g.run, g.twin()
+	g.ranAhead = g.ranAhead || r.shape.wildClocks && time.Duration(g.closed()-r.Now())*ms > timing.Silence
 	wrong := func(n *server) bool { return n.ClockError.Abs() > r.shape.skew }
 	if !r.shape.wildClocks || g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
 		return

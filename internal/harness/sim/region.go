@@ -40,6 +40,7 @@ type region struct {
 	unattended  bool                            // nor does anything else that status asks
 	startedOver bool                            // at some time
 	unsureUntil time.Duration                   // an order to start over may still arrive
+	ranAhead    bool                            // its logs have been in the future, at some time
 	diskBudget
 
 	stepsRead    int                  // how many times

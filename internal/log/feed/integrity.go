@@ -24,6 +24,8 @@ type Integrity struct {
 	// Agreed is the commit time up to which both regions' copies were found equal, of the
 	// ranges whose leases the log keeps. It is zero while some differ.
 	Agreed event.Millis
+	// Vouched, unless zero, is where the region's watermark may safely stay, since the log's time has leapt and may be wrong.
+	Vouched event.Millis
 }
 
 // MayLackEvents reports whether acknowledged events may be missing after IntactThrough.
@@ -35,13 +37,14 @@ func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.LacksPrices 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
 		Unheard:     i.Unheard,
-		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed)}
+		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched)}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
 		Unheard:     pb.GetUnheard(),
-		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed())}
+		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
+		Vouched: event.Millis(pb.GetVouched())}
 }
 
 // astray reports whether a position in this log is at an entry that it has gone on without.

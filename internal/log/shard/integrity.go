@@ -80,6 +80,9 @@ func (f *frontier) integrity() feed.Integrity {
 	}
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
 		Unconfirmed: p.GetUnconfirmed(), Unheard: p.GetUnheard(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
+	if f.unvouched > 0 {
+		i.Vouched = max(f.vouched(), 1)
+	}
 	if len(f.verdict.GetDiffering()) == 0 {
 		i.Agreed = event.Millis(f.verdict.GetEqualMs())
 	}

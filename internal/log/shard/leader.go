@@ -54,6 +54,8 @@ type leader struct {
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 
+	vouchOffset event.Millis // how far an entry may vouch, less Uptime
+
 	// What waits for an entry, and for the twin.
 	intake
 	inbox
@@ -100,7 +102,7 @@ type proposal struct {
 func newLeader(s *Shard) *leader {
 	l := &leader{Shard: s, tip: s.ledger.frontier, ledAt: s.env.Uptime(), ledFrom: s.ledger.closed, nonce: s.env.Rand().Uint64() | 1, readers: feed.NewTracker(s.Cluster)}
 	l.received, l.settings = l.tip.twinClosed, s.Cluster.Fingerprint()
-	l.judge = l.newJudge(l.tip.verdict)
+	l.judge, l.vouchOffset = l.newJudge(l.tip.verdict), s.vouchedLessUptime()
 	l.draft, l.amendedAt = l.tip.register, l.tip.closed+1
 	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt, inbox: &l.inbox}
 	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
@@ -271,6 +273,7 @@ func (l *leader) commit() {
 	}
 	l.budgets.chargeOthers(l.ledger.merged-merged, event.Millis(p.Closed))
 	l.accept(p)
+	l.vouch(p, now)
 	l.budgets.writeCharges(p)
 	l.learnZones(p)
 	l.carryOut(p)

@@ -33,6 +33,8 @@ type frontier struct {
 	register                                          *register.Register
 
 	twinLast latest // of what is merged
+
+	unvouched event.Millis // see vouch.go
 }
 
 // latest has the twin's commit times of its last entry with events, and of its last with steps.
@@ -54,6 +56,9 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	}
 	f.closed, f.twinClosed = max(f.closed, event.Millis(e.Closed)), event.Millis(e.TwinClosed)
 	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
+	if e.Closed != 0 {
+		f.unvouched = event.Millis(e.Unvouched)
+	}
 	f.seeded = max(f.seeded, event.Millis(e.Seed.GetThrough()))
 	f.register = f.register.Apply(e.Register)
 	for _, m := range e.Merged {
@@ -168,7 +173,7 @@ func (f *frontier) horizon(cluster *settings.Cluster) event.Millis {
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
-		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps),
+		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps), Unvouched: int64(l.unvouched),
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
 }
 
@@ -200,7 +205,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
 		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register),
-		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}}
+		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}, event.Millis(at.Unvouched)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()

@@ -209,7 +209,8 @@ func (l *leader) commitShadow() {
 		l.mergeEntry(p, theirs)
 		l.propose(p)
 	}
-	if int64(l.tip.checkpointed) >= l.tip.pairing.ShadowFrom && l.tip.closed > l.now()-levelWithin && l.canPropose() {
+	from := event.Millis(l.tip.pairing.ShadowFrom) // the last life may have vouched for a little more: see vouchSlack
+	if l.tip.checkpointed >= from && l.tip.closed > max(l.now()-levelWithin, from+timing.Ahead) && l.canPropose() {
 		p := l.begin()
 		p.Pairing = proto.CloneOf(l.tip.pairing)
 		p.Pairing.Phase, p.Pairing.ShadowTo = shardpb.Phase_PHASE_OPEN, int64(l.tip.closed)

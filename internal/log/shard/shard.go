@@ -6,7 +6,7 @@
 // ledger, and shows them to the feed through its History.
 //
 // reconcile.go counts once what both regions took, and steps.go fences prices.
-// support.go deals with the witness, and time.go with wrong clocks.
+// support.go deals with the witness, and time.go and vouch.go with wrong clocks.
 // integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
@@ -128,6 +128,7 @@ type replica struct {
 
 	warmups   warmups
 	twinClock twinClock
+	appliedAt time.Duration // of the last entry
 
 	// unmuted is true if this process knows that the region has not been wholly
 	// down since it last heard from its twin or the witness. If it has, the twin may have taken
@@ -310,7 +311,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 
 // Apply implements quorum.State.
 func (s *Shard) Apply(c quorum.Committed) error {
-	if c.Current {
+	if s.appliedAt = s.env.Uptime(); c.Current {
 		defer s.history.noteCurrent()
 	}
 	if s.leader != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -60,6 +61,7 @@ func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w
 		return Watermarks{1, 1}, true
 	}
 	w = r.reached(here)
+	w[here] = min(w[here], r.vouched())
 	for _, log := range r.integrity {
 		if mayLack(log) {
 			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
@@ -67,6 +69,14 @@ func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w
 		}
 	}
 	return w, held
+}
+
+// vouched returns the latest time that any of the logs vouches for. One is enough to show that it has come.
+func (r *running) vouched() (latest event.Millis) {
+	for _, log := range r.integrity {
+		latest = max(latest, cmp.Or(log.Vouched, endOfTime))
+	}
+	return latest
 }
 
 func (r *running) watermarks(here event.Region) Watermarks {

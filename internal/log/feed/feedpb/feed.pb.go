@@ -394,6 +394,7 @@ type Integrity struct {
 	Unheard           bool                   `protobuf:"varint,30,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	Agreed            int64                  `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	TwinIntactThrough int64                  `protobuf:"varint,7,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
+	Vouched           int64                  `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -480,6 +481,13 @@ func (x *Integrity) GetAgreed() int64 {
 func (x *Integrity) GetTwinIntactThrough() int64 {
 	if x != nil {
 		return x.TwinIntactThrough
+	}
+	return 0
+}
+
+func (x *Integrity) GetVouched() int64 {
+	if x != nil {
+		return x.Vouched
 	}
 	return 0
 }
@@ -897,7 +905,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
-	"\x06astray\x18\x16 \x03(\rR\x06astray\"\x98\x02\n" +
+	"\x06astray\x18\x16 \x03(\rR\x06astray\"\xb2\x02\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
@@ -906,7 +914,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\babstains\x18\x05 \x01(\bR\babstains\x12\x18\n" +
 	"\aunheard\x18\x1e \x01(\bR\aunheard\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\x03R\x06agreed\x12.\n" +
-	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\"K\n" +
+	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\x12\x18\n" +
+	"\avouched\x18\x14 \x01(\x03R\avouched\"K\n" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +

@@ -164,7 +164,9 @@ type Entry struct {
 	// What clients were charged since the last entry that said.
 	Charges []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
 	// Resent spans that this region accepted before an override. They are shipped again, and not counted again.
-	Reshipped     []byte `protobuf:"bytes,26,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
+	Reshipped []byte `protobuf:"bytes,26,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
+	// How far before closed the region's own watermark must stay. From cluster version 3.
+	Unvouched     int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Entry) GetReshipped() []byte {
 		return x.Reshipped
 	}
 	return nil
+}
+
+func (x *Entry) GetUnvouched() int64 {
+	if x != nil {
+		return x.Unvouched
+	}
+	return 0
 }
 
 type Charge struct {
@@ -1693,6 +1702,7 @@ type Ledger struct {
 	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
 	TwinLastSteps  int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
+	Unvouched      int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	Holdings       []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1815,6 +1825,13 @@ func (x *Ledger) GetTwinLastEvents() int64 {
 func (x *Ledger) GetTwinLastSteps() int64 {
 	if x != nil {
 		return x.TwinLastSteps
+	}
+	return 0
+}
+
+func (x *Ledger) GetUnvouched() int64 {
+	if x != nil {
+		return x.Unvouched
 	}
 	return 0
 }
@@ -2166,7 +2183,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xa1\x05\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xbf\x05\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2187,7 +2204,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
-	"\treshipped\x18\x1a \x01(\fR\treshipped\":\n" +
+	"\treshipped\x18\x1a \x01(\fR\treshipped\x12\x1c\n" +
+	"\tunvouched\x18( \x01(\x03R\tunvouched\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\x03R\aamounts\"\x82\x01\n" +
@@ -2320,7 +2338,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
-	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\"\xb2\x04\n" +
+	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\"\xd0\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -2337,7 +2355,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12(\n" +
 	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x12&\n" +
-	"\x0ftwin_last_steps\x18\f \x01(\x03R\rtwinLastSteps\x125\n" +
+	"\x0ftwin_last_steps\x18\f \x01(\x03R\rtwinLastSteps\x12\x1c\n" +
+	"\tunvouched\x18( \x01(\x03R\tunvouched\x125\n" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\x92\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +

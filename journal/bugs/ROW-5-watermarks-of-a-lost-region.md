@@ -1,0 +1,13 @@
+# ROW-5: A lost region's watermarks don't cover later acks, if both regions' clocks were wrong
+
+**Open.** No fix exists. Row 5 of the review's older failures (seeds 36276 and 98516 at 9233f05) is a region that is lost while its clocks are ahead. [LOG-14](LOG-14-future-watermarks-outlive-a-rebuild.md) fixes that unless its twin's were wrong too.
+
+**How it shows.** Both regions start a minute ahead, and the link is cut. The west restarts with right clocks, and its logs stand still. The east runs on for 40 s, and loses every disk.
+It is rebuilt when the west's time has come, and what it then acknowledges has commit times before its last watermarks, against P7. No count is wrong.
+
+**Why there is no fix.** The east can't tell this from a plain cut with right clocks, in which its own watermark must pass its acks (P22), for as long as the cut lasts.
+The west has restarted, so it knows neither how far its clocks were ahead nor for how long the east ran on. It can't tell this from a run in which the east was lost at once, and no wait before the rebuild (P42) is long enough for every such run.
+
+**The simulator** used to excuse any watermark from the future of a region that was then lost (6652b7b). It now does so only if the twin's logs have been ahead too.
+
+**Shown by** `TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead` in internal/harness/sim.
