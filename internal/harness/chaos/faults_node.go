@@ -176,11 +176,23 @@ func (n *nemesis) regionClockJump() (func() error, error) {
 // wrongClockStart has some or all of a region's nodes start with a wrong time of day, which gets past their filter
 // for jumps. The clocks are put right as they run. It keeps the link up: in a cut, the way out is a rebuild.
 func (n *nemesis) wrongClockStart() (func() error, error) {
+	return n.startWithClocksOff(-time.Hour, 10*time.Minute, 8*time.Hour)
+}
+
+// wrongClockInCut leaves the logs no twin to hold them back, so the clocks are ahead by no more than can be waited for.
+func (n *nemesis) wrongClockInCut() (func() error, error) {
+	n.alone = false // or all that a mere cut owes would be expected
+	heal, cutErr := n.cut()
+	putRight, err := n.startWithClocksOff(20*time.Second, 40*time.Second, -time.Hour)
+	return func() error { return errors.Join(putRight(), heal()) }, errors.Join(cutErr, err)
+}
+
+func (n *nemesis) startWithClocksOff(offsets ...time.Duration) (func() error, error) {
 	n.say("  in %s", n.region)
 	nodes := n.nodesOf(n.region)
 	start, err := n.cutPower(nodes...)
 	nodes = nodes[:1+n.fork().IntN(len(nodes))]
-	offset := []time.Duration{-time.Hour, 10 * time.Minute, 8 * time.Hour}[n.random.IntN(3)]
+	offset := offsets[n.random.IntN(len(offsets))]
 	n.say("  %d of them by %v", len(nodes), offset)
 	n.declare(func(c *record.Conditions) { c.ClockOff = true })
 	set := func(offset time.Duration) (err error) {

@@ -75,6 +75,7 @@ var kinds = map[string]kind{
 	"damaged_etcd":      {start: (*nemesis).damagedEtcd, stage: 8, solo: true},
 	"region_clock_jump": {start: (*nemesis).regionClockJump, stage: 8, solo: true},
 	"wrong_clock_start": {start: (*nemesis).wrongClockStart, stage: 8, claims: theLink, solo: true},
+	"wrong_clock_cut":   {start: (*nemesis).wrongClockInCut, stage: 8, claims: theLink | theNetwork, solo: true},
 	"region_power_loss": {start: (*nemesis).regionPowerLoss, stage: 8, solo: true},
 	"takeover":          {start: (*nemesis).takeover, stage: 8, claims: theLink | theNetwork, solo: true},
 	"region_loss":       {start: (*nemesis).regionLoss, stage: 8, claims: goodCopies | theLink, solo: true},
@@ -179,7 +180,7 @@ func (n *nemesis) shuffle() {
 		// The commonest faults come up twice as often.
 		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut", "partition", "old_disk", "add_node", "remove_node")
 		n.deck = slices.DeleteFunc(n.deck, func(name string) bool {
-			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || (name == "long_outage" || name == "narrow_cut") && n.Duration < 10*time.Minute
+			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || (name == "long_outage" || name == "narrow_cut" || name == "wrong_clock_cut") && n.Duration < 10*time.Minute
 		})
 	}
 	n.random.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })
