@@ -21,6 +21,13 @@ To merge the future and wind the twin's position back at the rebuild was rejecte
 **Still open.** If both regions run ahead, both refuse and say why, but neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
+**Ways out that were looked at,** none of them in code. Nothing can prevent it: to idle regions it looks just like a long outage, after which they must follow their clocks.
+
+- To serve while the logs stand still ahead would leave `partial` false in a cut, and stop every period that goes by commit time, such as budgets and trimming. By then the windows and identities may be forgotten too.
+- To found new logs over the old checkpoints keeps the totals. It needs a floor below which resends are refused, 15 minutes without windows or prices, and new dates for boards, histories and caps.
+- The likeliest: after a leap of more than `--max-age`, no sound sender's event is timely, so nothing is acknowledged. Logs and checkpoints could stay as they were before the leap until the first ack,
+  and an operator could take every node back to that point, as in a restore. Meanwhile nothing could be trimmed, moved or rebuilt. A smaller leap would still have to be waited for.
+
 **Cost.** Three fields in `Knock`, which an earlier release passes over; one knock between each pair of twin replicas every 5 s, and five a second while they disagree or are cut off, or one is of an earlier release. A region that starts in a cut commits up to 3 s later.
 A region whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. For a single node, see [STATE-12](STATE-12-a-clock-behind-stops-prices.md). A rebuild in place is refused while a log is ahead.
 A sound region that was restarted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
@@ -28,4 +35,4 @@ A sound region that was restarted while its twin was down refuses events if the 
 
 **Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRanAheadServeAgain` shows what is open.
 On real processes, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
-The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start`, and holds prices' dates to the clock after it.
+The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start` and `wrong_clock_cut`, and holds prices' dates to the clock after them.
