@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func (c *cluster) setClocks(region string, offset time.Duration) {
@@ -65,10 +66,23 @@ func TestARegionThatRanAheadInACutIsRebuilt(t *testing.T) {
 	c.send(l, east, everyday())
 	c.restartWithClocks(east, 8*time.Hour)
 	eventually(t, "the east's logs have run ahead", func() error {
-		var got reading
-		err := get(c.any(east)+"/v1/cells/"+cells[0], &got)
-		return unless(got.Watermarks.East > time.Now().Add(time.Hour).UnixMilli(), "it answers %+v, %v", got, err)
+		var s struct {
+			Shards []struct {
+				ClosedMs int64 `json:"closed_ms,string"`
+			}
+		}
+		err := get(c.any(east)+"/v1/status", &s)
+		ahead := len(s.Shards) > 0
+		for _, shard := range s.Shards {
+			ahead = ahead && shard.ClosedMs > time.Now().Add(time.Hour).UnixMilli()
+		}
+		return unless(ahead, "it says %+v, %v", s, err)
 	})
+	var got reading
+	eventually(t, "the east serves by that time", func() error { return get(c.any(east)+"/v1/cells/"+cells[0], &got) })
+	if got.Watermarks.East > time.Now().Add(timing.Fresh).UnixMilli() {
+		t.Errorf("the rebuilt region will commit behind the watermark of %+v", got)
+	}
 	c.Heal()
 	c.restartWithClocks(east, 0)
 	c.eastSays("ahead of the clocks", "start them on empty disks")
