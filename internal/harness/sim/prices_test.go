@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -604,7 +605,8 @@ func TestANewHolderGivesNoPriceAboveItsCeiling(t *testing.T) {
 		holder := owner.find(owner.holders(0)[0])
 		holder.Kill()
 		defer holder.start()
-		owner.putRules(1, func() {}, &apiv1.Rule{Max: new(4.9)})
+		live := owner.nodes[slices.IndexFunc(owner.nodes, (*server).Running)] // an operator might try only the dead one in time
+		live.Post(live.addr(actor.Orders, 0), &shard.Command{Order: policyOrder(1, &apiv1.Rule{Max: new(4.9)}), Timeout: timing.Stuck, Done: func(error) {}})
 		for range 5000 {
 			for _, n := range owner.nodes {
 				if n != holder && !r.keepsCeiling(n, cell) {
