@@ -128,7 +128,7 @@ type replica struct {
 
 	warmups   warmups
 	twinClock twinClock
-	appliedAt time.Duration // of the last entry
+	lastSeen  time.Duration // when the last applied entry came
 
 	// unmuted is true if this process knows that the region has not been wholly
 	// down since it last heard from its twin or the witness. If it has, the twin may have taken
@@ -311,7 +311,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 
 // Apply implements quorum.State.
 func (s *Shard) Apply(c quorum.Committed) error {
-	if s.appliedAt = s.env.Uptime(); c.Current {
+	if s.lastSeen = c.Seen; c.Current {
 		defer s.history.noteCurrent()
 	}
 	if s.leader != nil {
