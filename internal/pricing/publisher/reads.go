@@ -22,6 +22,9 @@ var (
 	errAbstains   = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
+// ErrStepDue is a holder's word that a price is about to move. A gateway asks again in a moment.
+var ErrStepDue = refusal.New(refusal.Elsewhere, "the cell's next price is on its way to the log")
+
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
 // moment during the call at which this node owned the cell and the answer was its latest.
 func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
@@ -71,7 +74,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	case out.Value <= ceiling && !p.worthAWait(r, checkedAt, out.Watermark, inTerm):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
-		return board.Publication{}, errNoLease
+		return board.Publication{}, ErrStepDue
 	}
 	return out, nil
 }
