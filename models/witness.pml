@@ -8,6 +8,9 @@
  * from it: a slow commit is the same as a slow message. An ask that is slow only makes its
  * supporter wait longer, so one that gets an answer arrives at once.
  *
+ * A region that was paused can't trust its timers, so it gives a price only if it is exempt, or the twin or
+ * a settled record has just shown no later term. That must hold of every takeover, whatever the timers say.
+ *
  * Time passes in whole periods of support. A timer holds how many are left.
  *
  * Each of these takes one safeguard out, and must break an assertion:
@@ -251,6 +254,8 @@ active [2] proctype leader() provided (!here.dead) {
 #ifdef DEPOSED
 	:: d_step { twin.deposed -> reply.sent = 1; reply.timer = HELD; reply.term = twin.deposed; reply.stance = 0 }
 #endif
+	:: d_step { !here.muted && (here.exempt || other.settled) ->	/* a read is confirmed, by no clock */
+		assert(twin.term % 2 == side || twin.term <= max(here.term, (here.exempt -> 0 : other.term))) }
 	:: d_step { reply.sent -> use(reply); drop(reply); grant(side) }
 	:: d_step { askWitness(fromWitness[side], false) }
 	:: d_step { askWitness(fromWitness[side], true) }
