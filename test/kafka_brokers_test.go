@@ -74,9 +74,7 @@ type trio struct {
 }
 
 func startTrio(t *testing.T) *trio {
-	if os.Getenv("TWINSURGE_BROKERS") == "" {
-		t.Skip("three brokers take minutes: set TWINSURGE_BROKERS")
-	}
+	onRequest(t)
 	k, dir := &trio{broker: &broker{t: t}}, t.TempDir()
 	jvm := []string{tool(t, "java"), "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
 	controllers := []string{freeAddress(t), freeAddress(t), freeAddress(t)}

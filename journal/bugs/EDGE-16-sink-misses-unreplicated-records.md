@@ -11,4 +11,4 @@ The earlier sink's last records lay beyond it, so they were written again.
 
 **Cost.** A request at the start, and that wait. A broker of another make that ignores the replica's ID gives the high watermark, and leaves things as they were.
 
-**Shown by** `TestASinkThatRestartsJustAfterABrokerDiedKeepsOrder`, which needs `TWINSURGE_BROKERS=1`. It failed in two runs of two without the fix.
+**Shown by** `TestASinkThatRestartsJustAfterABrokerDiedKeepsOrder`, which needs `TWINSURGE_SLOW=1`. It failed in two runs of two without the fix.
