@@ -59,7 +59,7 @@ type connection struct {
 	spared     sync.Once // a token has been checked without waiting
 
 	mu     sync.Mutex
-	unread int // what strangers' streams may yet send as bodies. They are charged for no more than unreadBytes.
+	unread map[payer]int // what its streams may yet send as bodies, for which each payer is charged no more than unreadBytes
 }
 
 type connectionKey struct{}
@@ -72,7 +72,7 @@ func connectionOf(ctx context.Context) (*connection, bool) {
 // accepted runs in the server's accept loop.
 func (h holdings) accepted(ctx context.Context, conn net.Conn) context.Context {
 	h.connections.Add(conn)
-	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
+	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, unread: map[payer]int{}})
 }
 
 func (h holdings) changed(conn net.Conn, state http.ConnState) {
@@ -109,7 +109,7 @@ func (g *Gateway) accounted(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		release, refused := g.holdings.holdStream(conn, client, stranger != nil, r)
+		held, refused := g.holdings.holdStream(conn, client, stranger != nil, r)
 		if refused != nil {
 			g.Admission.Refusals.Count(client, refused.Resource, time.Now())
 			if !conn.identified.Load() { // so no client's requests share it
@@ -117,7 +117,13 @@ func (g *Gateway) accounted(next http.Handler) http.Handler {
 			}
 			panic(http.ErrAbortHandler) // resets the stream: a refusal would be one more answer to keep
 		}
-		defer release()
+		defer held.release()
+		if takesBody(r) {
+			r.Body = &chargedBody{r.Body, held, func(refused *refusal.Error) {
+				g.Admission.Refusals.Count(client, refused.Resource, time.Now())
+				http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // resets the stream
+			}}
+		}
 		next.ServeHTTP(w, r)
 		// The server would do this next, and wait uncharged for a client that takes nothing.
 		r.Body.Close()
@@ -133,9 +139,9 @@ func takesBody(r *http.Request) bool {
 func (g *Gateway) identify(conn *connection, address admission.Client, r *http.Request) (*security.Grant, error) {
 	authorization := r.Header.Get("Authorization")
 	if r.ProtoMajor > 1 && g.Credentials.MustVerify(authorization) {
-		release, refused := g.holdings.holdStream(conn, address, true, r)
+		held, refused := g.holdings.holdStream(conn, address, true, r)
 		if refused == nil {
-			defer release()
+			defer held.release()
 			return g.authorize(address, authorization, security.AnyScope)
 		}
 		// Strangers at the same address must not shut out a good token. The connection's handshake has paid for one check.
@@ -144,31 +150,6 @@ func (g *Gateway) identify(conn *connection, address admission.Client, r *http.R
 		}
 	}
 	return g.authorize(address, authorization, security.AnyScope)
-}
-
-// holdStream charges an HTTP/2 stream to its client, until release.
-func (h holdings) holdStream(conn *connection, client admission.Client, stranger bool, r *http.Request) (release func(), _ *refusal.Error) {
-	size := streamBytes(r)
-	if !stranger {
-		return func() { h.streams.Give(client, size) }, h.streams.Take(client, size)
-	}
-	body := 0
-	if takesBody(r) {
-		body = int(min(uint64(r.ContentLength), unreadBytes)) // it is -1 if unknown
-	}
-	buffered := func(more int) int { return min(conn.unread+more, unreadBytes) }
-	conn.mu.Lock()
-	defer conn.mu.Unlock()
-	if refused := h.strangers.Take(client, size+buffered(body)-buffered(0)); refused != nil {
-		return nil, refused
-	}
-	conn.unread += body
-	return func() {
-		conn.mu.Lock()
-		defer conn.mu.Unlock()
-		h.strangers.Give(client, size+buffered(0)-buffered(-body))
-		conn.unread -= body
-	}, nil
 }
 
 // streamBytes counts the headers as decoded. One byte on the wire can repeat a header of 4 KiB.

@@ -12,6 +12,6 @@ A stream makes each message only as it is sent, and is charged for the publicati
 
 **Cost.** A client that holds its whole share of a node's memory for requests now has such calls refused, and its streams ended, as `overloaded`.
 
-**Not covered.** A token's holder can still leave 1 MiB of request bodies unread on each connection, uncharged. That is open, under [SEC-4](SEC-4-unread-bodies.md).
+Request bodies that nobody reads are [SEC-4](SEC-4-unread-bodies.md).
 
 **Tests.** `TestAnswersThatAreNotTakenAreCharged`, `TestAnOrderThatWasCarriedOutIsNotRefusedForItsAnswer` and `TestWhatAStreamHasTakenIsChargedUntilItIsSent` in internal/gateway.

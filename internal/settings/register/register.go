@@ -28,6 +28,8 @@ const Shard event.Shard = 0
 const (
 	// Policies that are no longer in force are kept up to this size, the latest first.
 	maxPastPolicyBytes = 1 << 20
+	// And up to this many rules, which take 200 bytes each once parsed. Only rules without areas can be so many in that size.
+	maxPastRules = 60_000
 	// A copy that is more merges behind than this is sent everything.
 	// So is one that is further behind than this, since steps keep alive what the Register has dropped.
 	maxSteps, maxStepBytes = 64, 2 << 20
@@ -43,9 +45,9 @@ type Register struct {
 }
 
 type step struct {
-	from  uint64 // the digest before
-	added *pb.Records
-	bytes int // of added
+	from         uint64 // the digest before
+	added        *pb.Records
+	bytes, rules int // of added
 }
 
 var empty Register
@@ -83,24 +85,31 @@ func (r *Register) Apply(in *pb.Records) *Register {
 	old := r.orEmpty()
 	next := &Register{horizon: joinHorizons(old.horizon, in.Horizon)}
 	next.caps = mergeCaps(slices.Concat(old.caps, in.Caps), next.horizon)
-	next.policies = mergePolicies(slices.Concat(old.policies, in.Policies))
+	next.policies = mergePolicies(slices.Concat(old.policies, in.Policies), next.horizon)
 	if next.digest = next.sum(); next.digest == old.digest {
 		return r
 	}
 	added := next.less(old)
-	next.steps = append(slices.Clone(latest(old.steps)), step{old.digest, added, proto.Size(added)})
+	next.steps = append(slices.Clone(latest(old.steps)), step{old.digest, added, proto.Size(added), countRules(added.Policies)})
 	return next
 }
 
 // latest returns the steps that are kept beside one more.
 func latest(steps []step) []step {
-	bytes := 0
+	bytes, rules := 0, 0
 	for i, s := range slices.Backward(steps) {
-		if bytes += s.bytes; bytes > maxStepBytes || len(steps)-i == maxSteps {
+		if bytes, rules = bytes+s.bytes, rules+s.rules; bytes > maxStepBytes || rules > maxPastRules || len(steps)-i == maxSteps {
 			return steps[i+1:]
 		}
 	}
 	return steps
+}
+
+func countRules(policies []*apiv1.Policy) (rules int) {
+	for _, p := range policies {
+		rules += len(p.Rules)
+	}
+	return rules
 }
 
 // mergeCaps keeps one version of each cap: a lifted one, and of equals the earliest.
@@ -117,7 +126,8 @@ func mergeCaps(caps []*apiv1.Cap, h *pb.Horizon) []*apiv1.Cap {
 }
 
 // mergePolicies may drop old ones without telling the twin: having lost once, they lose again if they come back.
-func mergePolicies(policies []*apiv1.Policy) []*apiv1.Policy {
+func mergePolicies(policies []*apiv1.Policy, h *pb.Horizon) []*apiv1.Policy {
+	policies = slices.DeleteFunc(policies, func(p *apiv1.Policy) bool { return p.Version < h.GetFirstPolicy() })
 	slices.SortFunc(policies, func(a, b *apiv1.Policy) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.RequestId, a.RequestId))
 	})
@@ -141,7 +151,7 @@ func joinHorizons(a, b *pb.Horizon) *pb.Horizon {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	joined := &pb.Horizon{Before: max(a.Before, b.Before), Kept: map[string]int64{}}
+	joined := &pb.Horizon{Before: max(a.Before, b.Before), Kept: map[string]int64{}, FirstPolicy: max(a.FirstPolicy, b.FirstPolicy)}
 	maps.Copy(joined.Kept, a.Kept)
 	for id, commit := range b.Kept {
 		joined.Kept[id] = max(commit, joined.Kept[id])
@@ -165,6 +175,9 @@ func (r *Register) sum() (digest uint64) {
 	}
 	if r.horizon != nil {
 		add("horizon", r.horizon.Before, 0)
+		if r.horizon.FirstPolicy != 0 {
+			add("first policy", int64(r.horizon.FirstPolicy), 0)
+		}
 		for id, commit := range r.horizon.Kept {
 			add(id, commit, -1)
 		}

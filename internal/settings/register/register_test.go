@@ -48,7 +48,7 @@ func TestRegionsConvergeAndALiftedCapStaysLifted(t *testing.T) {
 		lifted, inForce, forgot := [2]map[string]bool{{}, {}}, map[string]bool{}, false
 		for now := event.Millis(1); now < 600; now++ {
 			i := random.IntN(2)
-			at, reply := Stamp{event.Region(i), now, heard[i]}, new(pb.Reply)
+			at, reply := Stamp{Region: event.Region(i), Commit: now, Settled: heard[i]}, new(pb.Reply)
 			switch caps := regions[i].Caps(now); random.IntN(6) {
 			case 0, 1:
 				if regions[i], reply = regions[i].Amend(setCap(&apiv1.SetCapRequest{Id: CapID(uint64(now)), Areas: bulk}), at); reply.Cap != nil {

@@ -209,6 +209,9 @@ func (r *Register) past() (past rule.Past) {
 			return past
 		}
 	}
+	if r.orEmpty().horizon.GetFirstPolicy() != 0 {
+		return past
+	}
 	return append(past, rule.Succession{})
 }
 

@@ -88,7 +88,9 @@ type Horizon struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Before int64                  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
 	// Their commit times, by ID.
-	Kept          map[string]int64 `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Kept map[string]int64 `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// It also forgets the policies with a lower version than this. From cluster version 3.
+	FirstPolicy   uint64 `protobuf:"varint,10,opt,name=first_policy,json=firstPolicy,proto3" json:"first_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *Horizon) GetKept() map[string]int64 {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Horizon) GetFirstPolicy() uint64 {
+	if x != nil {
+		return x.FirstPolicy
+	}
+	return 0
 }
 
 // Request is a call of the API, on its way to the log. With no call it only reads.
@@ -468,10 +477,12 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\aRecords\x12%\n" +
 	"\x04caps\x18\x01 \x03(\v2\x11.twinsurge.v1.CapR\x04caps\x120\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x14.twinsurge.v1.PolicyR\bpolicies\x125\n" +
-	"\ahorizon\x18\x03 \x01(\v2\x1b.twinsurge.register.HorizonR\ahorizon\"\x95\x01\n" +
+	"\ahorizon\x18\x03 \x01(\v2\x1b.twinsurge.register.HorizonR\ahorizon\"\xb8\x01\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x129\n" +
-	"\x04kept\x18\x02 \x03(\v2%.twinsurge.register.Horizon.KeptEntryR\x04kept\x1a7\n" +
+	"\x04kept\x18\x02 \x03(\v2%.twinsurge.register.Horizon.KeptEntryR\x04kept\x12!\n" +
+	"\ffirst_policy\x18\n" +
+	" \x01(\x04R\vfirstPolicy\x1a7\n" +
 	"\tKeptEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x83\x02\n" +

@@ -8,7 +8,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func liveBytes() int {
@@ -18,9 +17,9 @@ func liveBytes() int {
 	return int(stats.HeapAlloc)
 }
 
-// The register's limits count encoded bytes, of which an empty rule has two.
+// An empty rule has two bytes, encoded, and a hundred times that once parsed.
 func TestPoliciesOfEmptyRulesTakeLittleMemory(t *testing.T) {
-	bug, before := known.Bug(t, "PRICE-6"), liveBytes()
+	before := liveBytes()
 	var r *Register
 	for i := range uint64(maxSteps) {
 		rules := make([]*apiv1.Rule, maxRules)
@@ -30,7 +29,7 @@ func TestPoliciesOfEmptyRulesTakeLittleMemory(t *testing.T) {
 		r, _ = r.Amend(putPolicy(1+i, nil, rules...), Stamp{Commit: event.Millis(1 + i)})
 	}
 	if held, limits := liveBytes()-before, maxPastPolicyBytes+maxStepBytes; held > 8*limits {
-		bug.Errorf("a register whose limits add up to %d MiB holds %d MiB", limits>>20, held>>20)
+		t.Errorf("a register whose limits add up to %d MiB holds %d MiB", limits>>20, held>>20)
 	}
 	runtime.KeepAlive(r)
 }

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// payer is a client, and the budget that its streams count against.
+type payer struct {
+	budget *admission.Budget
+	client admission.Client
+}
+
+// heldStream is what an HTTP/2 stream is charged for: itself, and as much of its body as may be waiting to be read.
+type heldStream struct {
+	payer
+	conn *connection
+	size int
+
+	// conn.mu guards these.
+	unread int  // its part of conn.unread
+	ended  bool // nothing more of the body will be kept
+	body   int  // how much could be
+}
+
+// holdStream charges an HTTP/2 stream to its client, until it is released.
+func (h holdings) holdStream(conn *connection, client admission.Client, stranger bool, r *http.Request) (*heldStream, *refusal.Error) {
+	s := &heldStream{payer: payer{h.streams, client}, conn: conn, size: streamBytes(r)}
+	if stranger {
+		s.budget = h.strangers
+	}
+	if takesBody(r) {
+		s.body = int(min(uint64(r.ContentLength), unreadBytes)) // it is -1 if unknown
+	}
+	if refused := s.budget.Take(client, s.size); refused != nil {
+		return nil, refused
+	}
+	if refused := s.expect(s.body); refused != nil {
+		s.release()
+		return nil, refused
+	}
+	return s, nil
+}
+
+// expect charges the stream for so many unread bytes, in place of what it was. Only a rise can be refused.
+func (s *heldStream) expect(unread int) *refusal.Error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.ended {
+		unread = 0
+	}
+	before := s.conn.unread[s.payer]
+	after := before - s.unread + unread
+	if more := min(after, unreadBytes) - min(before, unreadBytes); more < 0 {
+		s.budget.Give(s.client, -more)
+	} else if refused := s.budget.Take(s.client, more); refused != nil {
+		return refused
+	}
+	if s.unread, s.conn.unread[s.payer] = unread, after; after == 0 {
+		delete(s.conn.unread, s.payer)
+	}
+	return nil
+}
+
+func (s *heldStream) endBody() {
+	s.conn.mu.Lock()
+	s.ended = true
+	s.conn.mu.Unlock()
+	s.expect(0)
+}
+
+func (s *heldStream) release() {
+	s.endBody()
+	s.budget.Give(s.client, s.size)
+}
+
+// chargedBody charges for a body only while it can pile up: not once it has ended, nor while
+// its handler waits for more. So a watch costs nothing for its request, nor an idle stream of sends.
+type chargedBody struct {
+	io.ReadCloser
+	held  *heldStream
+	reset func(why *refusal.Error)
+}
+
+func (b *chargedBody) Read(p []byte) (int, error) {
+	b.held.expect(0)
+	n, err := b.ReadCloser.Read(p)
+	if err != nil {
+		b.Close() // a read that has timed out leaves the rest
+	} else if refused := b.held.expect(b.held.body); refused != nil {
+		b.reset(refused)
+		b.Close()
+		return 0, refused
+	}
+	return n, err
+}
+
+func (b *chargedBody) Close() error {
+	defer b.held.endBody()
+	return b.ReadCloser.Close()
+}
