@@ -630,7 +630,7 @@ components:
             properties:
                 store:
                     type: string
-                    description: '"identities", "windows" or "disk", which are counted in bytes, or "cells".'
+                    description: '"identities", "windows", "disk" or "checkpoints", which are counted in bytes, or "cells".'
                 used:
                     type: string
                 free:

@@ -54,8 +54,8 @@ The review's sender of identities is refused at 8.2M sources and 680 MiB, which 
 
 ## What falls short
 
-- Windows are attributed by events, not by what each cost. Of two clients, the one that sends more is refused first even if the other's events are dearer.
-- A leader judges by its own shard. A client that has a shard to itself, while another fills the windows through the rest, is taken for up to eight times its size.
-- Totals are for all time, so a client that keeps changing cells grows the checkpoints for ever, by a budget's worth of cells each 25 minutes at most. Checkpoints, and the prices that outlive their cells in memory, are charged to nobody.
-- A region doesn't hear of its twin's room. If the twin has smaller machines, it holds back the merge to save its windows, and has no defence for its identities.
+Four faults that were listed here are mended: [the wrong client blamed](bugs/SEC-7-budgets-blame-the-wrong-client.md), [checkpoints](bugs/SEC-5-late-events-fill-disks.md) and
+[totals](bugs/ROW-20-cells-that-ever-existed.md) charged to nobody, and [a smaller twin](bugs/ROW-21-smaller-twin.md). Their files say what the estimates still miss.
+
+- A region doesn't hear how full its twin's windows and disks are. If the twin has smaller machines, it holds back the merge to save them.
 - The simulator runs with no limits on memory.

@@ -1085,7 +1085,7 @@ func (x *ShardStatus) GetDetourTo() string {
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
 type BudgetStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "identities", "windows" or "disk", which are counted in bytes, or "cells".
+	// "identities", "windows", "disk" or "checkpoints", which are counted in bytes, or "cells".
 	Store string `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	Used  int64  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
 	Free  int64  `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`

@@ -62,6 +62,12 @@ func (c *Core) thirdCopyLag() time.Duration {
 	return max(cmp.Or(c.ReplaceAfter, planner.DefaultReplaceAfter), 2*c.CheckpointEvery)
 }
 
+// freeDisk returns how much of the disk events may yet fill.
+func (c *Core) freeDisk() (bytes int64, known bool) {
+	usage, err := c.FS.GetDiskUsage(c.Dir)
+	return int64(usage.AvailBytes) - c.Log.DiskReserve, err == nil
+}
+
 // Assemble makes a node's actors. spawn must call build before it returns.
 func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.Actor)) *Actors {
 	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards)}
@@ -94,7 +100,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
-			Rules: rules, Memory: c.Memory, Busy: c.Busy, Loaders: c.Loaders, Background: c.Background})
+			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, Background: c.Background})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

@@ -1,13 +1,15 @@
-# SEC-5: One sender can fill every disk of both regions
+# SEC-5: One sender could fill every disk of both regions
 
-**Open.** Found at 03d6772.
+**How it showed.** Events that are just too late for the windows met no other limit. On disks of 900 MiB, one client filled 390 MB and was said to hold 4. Every client then got `disk_full`.
 
-**How it shows.** Events that are just too late for the windows meet no other limit. On disks of 900 MiB, one client filled 390 MB and was said to hold 4. Every client then got `disk_full`.
+**Cause.** Only the bytes of the log were charged, and they are forgiven when it is trimmed, which is when they have moved into checkpoints. So the client got a third of what was left, again and again.
 
-**Cause.** Only the bytes of the log are charged, and they are forgiven when it is trimmed, which is when they have moved into checkpoints. So the client gets a third of what is left, again and again.
+**Fix.** Checkpoints are a store of their own. Each node reports their size and its free disk, and a leader divides that among its clients by [the survey](SEC-7-budgets-blame-the-wrong-client.md).
+A flat 9 bytes an event, as was first suggested, is three times what the standard load takes, and would have refused it. So would the third that one client gets of `disk`.
+The room is that of the second fullest node, since the others carry one that alone is full.
 
-**Tried.** Nothing yet.
+**Cost.** One client alone gets three fifths of the room for checkpoints, and is slowed as it nears that, since a checkpoint shows its events up to 15 s late.
+A region goes by its own disks: a twin with smaller ones still fills first, and then holds the merge back.
 
-**To try.** Charge each event's place in the checkpoints too, for `--history` plus 16 minutes.
-
-**Shown by** `TestAClientIsChargedForItsEventsInTheCheckpoints` in internal/log/shard.
+**Tests.** `TestAClientIsChargedForItsEventsInTheCheckpoints` and `TestOneFullDiskAmongTheRangesRefusesNobody` in internal/log/shard.
+The first now reports the checkpoints as a range would, and sends new riders. It sent the same 2,000 events again and again, which a real checkpoint combines.

@@ -13,28 +13,55 @@ type Store int
 
 // The stores. Entries of the log have these numbers in them.
 const (
-	Identities Store = iota // bytes of one shard's dedupe table
-	Cells                   // cells that the region has in memory
-	Windows                 // bytes of one copy of all the region's windows
-	Disk                    // bytes of a log leader's disk
+	Identities  Store = iota // bytes of one shard's dedupe table
+	Cells                    // cells that the region has in memory
+	Windows                  // bytes of one copy of all the region's windows
+	Disk                     // bytes of a log leader's disk
+	Checkpoints              // bytes of one copy of all the region's checkpoints
 
-	Stores = iota
+	// These accounts have no room of their own. They are parts of the stores, and leave them at other times: see Amounts.In.
+	Totals  // cells that were ever seen
+	Unsaved // bytes of the windows that the next checkpoint frees
+
+	Accounts = iota
+	Stores   = int(Totals)
 )
 
-func (s Store) String() string { return [Stores]string{"identities", "cells", "windows", "disk"}[s] }
+func (s Store) String() string {
+	return [Stores]string{"identities", "cells", "windows", "disk", "checkpoints"}[s]
+}
 
 // alpha is a half for what a cut can double: a client alone gets a third, and if it takes that in
 // both regions, the merge still leaves a third for others. Windows are most of a node's memory, so
 // one client must be able to use most of them, and there the merge can wait until events have aged out.
-var alpha = [Stores]float64{Identities: 0.5, Cells: 2, Windows: 2, Disk: 0.5}
+// Checkpoints are likewise most of a disk, but they must leave more: the logs and the waste in packs are on it too.
+var alpha = [Stores]float64{Identities: 0.5, Cells: 2, Windows: 2, Disk: 0.5, Checkpoints: 1.5}
 
 // Allowance returns what a client would hold when it was refused, if nobody else added anything.
 func (s Store) Allowance(r Room, held int64) int64 {
 	return max(0, int64(float64(held+r.Free)*alpha[s]/(1+alpha[s])))
 }
 
-// Amounts has a number for each store.
-type Amounts [Stores]int64
+// Amounts has a number for each account.
+type Amounts [Accounts]int64
+
+// In returns how much of a store they make up.
+func (a Amounts) In(s Store) int64 {
+	switch s {
+	case Windows:
+		return a[Windows] + a[Unsaved] + a[Cells]*CellBytes + a[Totals]*totalsInMemory
+	case Checkpoints:
+		return a[Checkpoints] + a[Totals]*totalsOnDisk
+	}
+	return a[s]
+}
+
+// Add adds b to a.
+func (a *Amounts) Add(b Amounts) {
+	for account, amount := range b {
+		a[account] += amount
+	}
+}
 
 // Room is how full a store is. Free is negative in one that is over its limit.
 type Room struct{ Used, Free int64 }
@@ -43,12 +70,10 @@ type Room struct{ Used, Free int64 }
 var Unlimited = Room{Free: math.MaxInt64 / 4}
 
 const (
-	// EventBytes is a usual event's part of the windows, and MaxEventBytes that of one with a new actor.
-	EventBytes, MaxEventBytes = 6, 48
-	// PingBytes is what a new driver takes besides, where free drivers are counted.
-	PingBytes = 80
 	// CellBytes is a cell's sums, totals and price, and their copies while a checkpoint is made.
 	CellBytes = 512
+	// What a cell that was ever seen keeps for good, in bytes.
+	totalsInMemory, totalsOnDisk = 2, 12
 )
 
 // Memory is what a node has. The zero Memory sets no limits.
@@ -64,9 +89,14 @@ const (
 	maxIdentityBytes = 2 << 30
 )
 
-// ForIdentities returns the room of one dedupe table, on a node with that many. They share an eighth of the memory.
+// IdentityLimit returns how large one dedupe table may be, on a node with that many. They share an eighth of the memory.
+func (m Memory) IdentityLimit(tables int) int64 {
+	return min(m.Limit/8/int64(max(tables, 1)), maxIdentityBytes)
+}
+
+// ForIdentities returns the room of one such table.
 func (m Memory) ForIdentities(bytes int64, tables int) Room {
-	return m.room(bytes, min(m.Limit/8/int64(max(tables, 1)), maxIdentityBytes), 1)
+	return m.room(bytes, m.IdentityLimit(tables), 1)
 }
 
 // ForCells returns a node's room for cells, which may take a quarter of its memory.

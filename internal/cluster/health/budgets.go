@@ -13,10 +13,11 @@ import (
 const warnShare = 0.75
 
 var budgetAdvice = [budget.Stores]struct{ what, refused, nextStep string }{
-	budget.Identities: {"memory for identities", "events", "have it send fewer and larger batches, from fewer sources, or give the nodes more memory"},
-	budget.Cells:      {"memory for cells", "events for new cells", "check the cells that it sends, or add nodes"},
-	budget.Windows:    {"memory for windows", "events", "have it send less, or add nodes"},
-	budget.Disk:       {"log's disk", "events", "restore the link if it is cut, or grow the disks"},
+	budget.Identities:  {"memory for identities", "events", "have it send fewer and larger batches, from fewer sources, or give the nodes more memory"},
+	budget.Cells:       {"memory for cells", "events for new cells", "check the cells that it sends, or add nodes"},
+	budget.Windows:     {"memory for windows", "events", "have it send less, or add nodes"},
+	budget.Disk:        {"log's disk", "events", "restore the link if it is cut, or grow the disks"},
+	budget.Checkpoints: {"disk for checkpoints", "events", "have it send less, or grow the disks"},
 }
 
 // checkBudgets names who is using a store up. While only large holders are refused

@@ -75,7 +75,9 @@ func (s *stage) Apply(f Frame) {
 }
 
 func (s *stage) Room() *feedpb.Room { return nil }
-func (s *stage) Busy() float64      { return s.busy }
+
+func (s *stage) DiskRoom() *feedpb.DiskRoom { return nil }
+func (s *stage) Busy() float64              { return s.busy }
 
 func (s *stage) Serving(r event.Range) bool { return !s.canWait[r] }
 func (s *stage) CanWait(r event.Range) bool { return s.canWait[r] }

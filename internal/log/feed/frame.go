@@ -81,6 +81,8 @@ type Sink interface {
 	Stranded(r event.Range, rebuiltFrom event.Millis)
 	// Room says how much the state holds and could still take, or is nil if nothing limits it.
 	Room() *feedpb.Room
+	// DiskRoom says the same of the node's checkpoints.
+	DiskRoom() *feedpb.DiskRoom
 	// Serving reports whether r has caught up after its load.
 	Serving(r event.Range) bool
 	// CanWait reports whether r is still catching up after a load, while another node serves it.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -101,7 +102,7 @@ func (f *Follower) report(s event.Shard, urgent bool) {
 		}
 	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * timing.Report / time.Millisecond),
-		Applied: applied, Saved: f.saved.cursors(s), Loading: loading, Room: f.room, Busy: last.busy}
+		Applied: applied, Saved: f.saved.cursors(s), Loading: loading, Room: f.room, Disk: f.sink.DiskRoom(), Busy: last.busy}
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas
@@ -227,6 +228,21 @@ func (t *Tracker) Room() (cells, windows budget.Room) {
 		}
 	}
 	return cells, windows
+}
+
+// RoomOnDisk returns the region's room for checkpoints, at the node that has least, or else at the next.
+func (t *Tracker) RoomOnDisk(butOne bool) budget.Room {
+	rooms := []budget.Room{budget.Unlimited, budget.Unlimited}
+	for _, h := range t.nodes {
+		if d := h.Disk; d != nil {
+			rooms = append(rooms, budget.Room{Used: d.Bytes, Free: d.FreeBytes})
+		}
+	}
+	slices.SortFunc(rooms, func(a, b budget.Room) int { return cmp.Or(cmp.Compare(a.Free, b.Free), cmp.Compare(b.Used, a.Used)) })
+	if butOne {
+		return rooms[1]
+	}
+	return rooms[0]
 }
 
 // Strained reports whether some range has only replicas whose checkpoints are falling behind.

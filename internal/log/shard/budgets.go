@@ -8,38 +8,51 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// An event is in a window for eventLife. Its cell leaves memory at the first base piece after that.
-const eventLife, cellLife = 15 * time.Minute, 25 * time.Minute
+const (
+	// An event leaves the checkpoints this long after the history has passed it.
+	savedLife = 16 * time.Minute
+	// savingRounds is how many times over the charges of a second or two may be spent before a checkpoint shows them.
+	savingRounds = 15
+)
 
 // accountant holds a leader's clients to the rule of package budget.
 //
 // It charges its own ledger at once, and the other replicas charge theirs from the log,
 // so that a successor refuses the same clients.
 //
-// Cells and windows are filled through every shard of both regions, and measured at
-// the ranges, a second or two late. In that time a client can send more than a small
-// node holds. So a leader takes each client to be doing through every shard what it does
-// here, and counts what it has just sent as if each event cost as much as one can.
+// Cells, windows and checkpoints are filled through every shard of both regions. The ranges measure them, and
+// they are divided among the clients by a budget.Survey. The measure is a second or two late, or a checkpoint
+// late, and in that time a client can send more than a small node holds. So a leader takes each client to
+// have just sent through every shard what it has sent here.
 type accountant struct {
 	*Shard
 	cells, windows budget.Room // at the node that has least
+	checkpoints    budget.Room
 	known          knownCells
 
 	recent, earlier charges // since charges were last written, and the time before
+
+	found        map[admission.Client]budget.Findings // that the siblings have yet to hear of
+	siblings     map[event.Shard]sibling
+	ours, theirs *shardpb.Limits // this region's, and the twin's as last heard
+	events       []event.Event   // scratch
 }
 
 // charges are what clients have sent since the leader last wrote such a record into the log.
 type charges struct {
 	since  time.Duration
-	usage  map[admission.Client]usage
-	events int64 // of all of them
+	due    map[admission.Client]budget.Amounts // for the log
+	usage  map[admission.Client]usage          // of this shard
+	events int64                               // of all of them
 }
 
 type usage struct {
@@ -47,12 +60,42 @@ type usage struct {
 	events, cells int64 // cells counts each event that may be for a new one
 }
 
+func (u *usage) add(more usage) {
+	u.charged.Add(more.charged)
+	u.events, u.cells = u.events+more.events, u.cells+more.cells
+}
+
+func newCharges(since time.Duration) charges {
+	return charges{since: since, due: map[admission.Client]budget.Amounts{}, usage: map[admission.Client]usage{}}
+}
+
 func newAccountant(s *Shard) accountant {
-	return accountant{Shard: s, cells: budget.Unlimited, windows: budget.Unlimited, recent: charges{usage: map[admission.Client]usage{}}}
+	return accountant{Shard: s, cells: budget.Unlimited, windows: budget.Unlimited, checkpoints: budget.Unlimited, recent: newCharges(0),
+		found: map[admission.Client]budget.Findings{}, siblings: map[event.Shard]sibling{}}
 }
 
 // holdings has the part of a ledger that says who holds each store.
-type holdings [budget.Stores]budget.Holdings
+type holdings [budget.Accounts]budget.Holdings
+
+// of returns what a client holds, and what all do.
+func (h *holdings) of(client admission.Client) (held, all budget.Amounts) {
+	for account := range h {
+		held[account], all[account] = h[account].Held(client), h[account].All()
+	}
+	return held, all
+}
+
+// largest returns the client that holds the most of a store, of those that lead in some account.
+func (h *holdings) largest(store budget.Store) (largest admission.Client) {
+	var most int64
+	for account := range h {
+		client, _ := h[account].Largest()
+		if held, _ := h.of(client); held.In(store) > most {
+			largest, most = client, held.In(store)
+		}
+	}
+	return largest
+}
 
 func (s *Shard) memory() budget.Memory {
 	if s.Memory == nil {
@@ -62,40 +105,47 @@ func (s *Shard) memory() budget.Memory {
 }
 
 // assessRoom takes in what the ranges have reported.
-func (a *accountant) assessRoom(cells, windows budget.Room) {
-	a.cells, a.windows = cells, windows
+func (a *accountant) assessRoom(readers *feed.Tracker) {
+	a.cells, a.windows = readers.Room()
 	a.cells.Free = min(a.cells.Free, a.memory().ForCellSets(a.cells.Used).Free)
+	// The others carry a node that alone is short of disk.
+	if a.checkpoints = readers.RoomOnDisk(len(a.view.Local.Members) >= plan.Copies); a.checkpoints != budget.Unlimited {
+		a.checkpoints.Free -= a.keptForTwin
+	}
+	a.ours = a.limits()
 	if a.watchCells(0) {
 		a.tendCells()
 	}
 }
 
 func (a *accountant) rooms() [budget.Stores]budget.Room {
-	return [...]budget.Room{budget.Identities: a.memory().ForIdentities(int64(a.ledger.dedupe.Bytes()), a.replicasHere),
-		budget.Cells: a.cells, budget.Windows: a.windows, budget.Disk: a.disk}
+	return [...]budget.Room{budget.Identities: a.identities(), budget.Cells: a.cells, budget.Windows: a.windows,
+		budget.Disk: a.disk, budget.Checkpoints: a.checkpoints}
 }
 
 // holding returns how much of a store a client is taken to hold.
 func (a *accountant) holding(store budget.Store, client admission.Client) int64 {
-	h, shards := &a.ledger.holdings[store], int64(a.Cluster.Shards)
-	switch charged := h.Held(client); {
-	case store == budget.Cells:
-		return min(charged*shards, a.cells.Used)
-	case store == budget.Windows && charged > 0:
-		// What an event costs depends on the others, so the windows are divided as the charges
-		// are. The bound spares a client that has this shard to itself while another fills the rest.
-		share := float64(charged) / float64(h.All())
-		return min(int64(share*float64(a.windows.Used)), charged*shards*a.maxEventBytes()/budget.EventBytes)
-	default:
-		return charged
+	if store == budget.Identities || store == budget.Disk {
+		return a.ledger.holdings[store].Held(client)
 	}
+	held := a.estimated(store, a.rooms()[store], client)
+	if store == budget.Cells && a.theirs.GetMostCellsBy() == string(client) {
+		// An event for a known cell is never refused, so a client could keep alive there what it has made here.
+		held = max(held, a.theirs.GetMostCells())
+	}
+	return held
 }
 
-func (a *accountant) maxEventBytes() int64 {
-	if a.Cluster.PingLife > 0 {
-		return budget.MaxEventBytes + budget.PingBytes
+// estimated divides what the ranges have measured as the charges are. The bound spares a client
+// the part that nobody is known to hold, such as that of an earlier release, or of a shard that is not heard.
+func (a *accountant) estimated(store budget.Store, room budget.Room, client admission.Client) int64 {
+	const mostError = 4
+	held, all := a.ledger.holdings.of(client)
+	charged := held.In(store)
+	if charged == 0 {
+		return 0
 	}
-	return budget.MaxEventBytes
+	return min(int64(float64(charged)/float64(all.In(store))*float64(room.Used)), charged*mostError*(1+a.unheard()))
 }
 
 // leaders returns how many let events in at once.
@@ -103,10 +153,11 @@ func (a *accountant) leaders() int64 { return 2 * int64(a.Cluster.Shards) }
 
 // tab is what one request has used, and what it may, while its spans are accepted.
 type tab struct {
-	client      admission.Client
-	used, limit usage
-	refused     error // why some events were left out
-	cuts        int   // spans that were made for that
+	client  admission.Client
+	used    usage
+	limit   [budget.Stores]int64
+	refused error // why some events were left out
+	cuts    int   // spans that were made for that
 
 	identitiesFree int64 // for all clients
 }
@@ -118,19 +169,32 @@ func (a *accountant) openTab(client admission.Client) tab {
 		return store.Allowance(rooms[store], held) - held
 	}
 	t.identitiesFree = rooms[budget.Identities].Free
-	recent, earlier := a.recent.usage[client], a.earlier.usage[client]
-	t.limit.charged = budget.Amounts{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk)}
-	t.limit.events = left(budget.Windows)/a.leaders()/a.maxEventBytes() - recent.events - earlier.events
-	t.limit.cells = left(budget.Cells)/a.leaders() - recent.cells - earlier.cells
+	lately := a.recent.usage[client]
+	lately.add(a.earlier.usage[client])
+	t.limit = [...]int64{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk),
+		budget.Cells:       left(budget.Cells)/a.leaders() - lately.cells,
+		budget.Windows:     left(budget.Windows)/a.leaders() - growth(lately.charged, budget.Windows),
+		budget.Checkpoints: left(budget.Checkpoints)/a.leaders()/savingRounds - growth(lately.charged, budget.Checkpoints)}
 	return t
 }
+
+// growth returns what some charges may have added to a store. It leaves out cells, which have
+// a limit of their own, and for which a new leader charges again though they add nothing.
+func growth(charged budget.Amounts, store budget.Store) int64 {
+	charged[budget.Cells] = 0
+	return charged.In(store)
+}
+
+// spent reports whether the request may add no more to a store.
+func (t *tab) spent(store budget.Store) bool { return growth(t.used.charged, store) >= t.limit[store] }
 
 // These don't name other clients, as status does.
 var (
 	errNoIdentities = refusal.Exhausted("identities", "this client has used up its share of the memory for identities; "+
 		"send fewer and larger batches, from fewer sources, with seqs that count up")
-	errNoWindows = refusal.Exhausted("windows", "this client has used up its share of the memory for windows; resend later")
-	errNoDisk    = refusal.New(refusal.DiskFull, "this client has used up its share of the log's disk; resend later, or to the other region")
+	errNoWindows     = refusal.Exhausted("windows", "this client has used up its share of the memory for windows; resend later")
+	errNoDisk        = refusal.New(refusal.DiskFull, "this client has used up its share of the log's disk; resend later, or to the other region")
+	errNoCheckpoints = refusal.New(refusal.DiskFull, "this client has used up its share of the disk for checkpoints; resend later")
 )
 
 // store adds a span of new events to an entry, as far as the tab allows. A resend of
@@ -139,12 +203,14 @@ func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 	used := &t.used
 	add := func(s *event.Span) {
 		p.Accepted, used.events = a.record(p.Accepted, t, key, s, event.Millis(p.Closed)), used.events+int64(s.Count)
-		used.charged[budget.Windows] += int64(s.Count) * budget.EventBytes
+		used.charged.Add(a.estimate(t.client, s, event.Millis(p.Closed)))
 	}
 	switch {
 	case !t.allowsSpan():
-	case used.events >= t.limit.events:
+	case t.spent(budget.Windows):
 		t.refused = errNoWindows
+	case t.spent(budget.Checkpoints):
+		t.refused = errNoCheckpoints
 	case a.watchCells(used.events + int64(s.Count)):
 		a.known.sift(t, s, add)
 	default:
@@ -170,9 +236,9 @@ func (a *accountant) record(spans []byte, t *tab, key dedupe.Key, s *event.Span,
 // allowsSpan reports whether there is room to log one more, and notes the refusal if there isn't.
 func (t *tab) allowsSpan() bool {
 	switch {
-	case t.used.charged[budget.Identities] >= t.limit.charged[budget.Identities]:
+	case t.spent(budget.Identities):
 		t.refused = errNoIdentities
-	case t.used.charged[budget.Disk] >= t.limit.charged[budget.Disk]:
+	case t.spent(budget.Disk):
 		t.refused = errNoDisk
 	default:
 		return true
@@ -190,27 +256,51 @@ func (a *accountant) closeTab(t *tab, at event.Millis) {
 		return
 	}
 	u := a.recent.usage[t.client]
-	for store, amount := range t.used.charged {
-		a.ledger.holdings[store].Charge(t.client, amount, at)
-		u.charged[store] += amount
-	}
-	u.events, u.cells = u.events+t.used.events, u.cells+t.used.cells
+	u.add(t.used)
 	a.recent.usage[t.client], a.recent.events = u, a.recent.events+t.used.events
+	a.charge(t.client, t.used.charged, at)
 }
 
-// chargeOthers accounts for the twin's events, so that clients here aren't taken to hold them.
-func (a *accountant) chargeOthers(events uint64, at event.Millis) {
-	a.closeTab(&tab{client: budget.Others, used: usage{charged: budget.Amounts{budget.Windows: int64(events) * budget.EventBytes}}}, at)
+func (a *accountant) charge(client admission.Client, amounts budget.Amounts, at event.Millis) {
+	if amounts == (budget.Amounts{}) {
+		return
+	}
+	for account, amount := range amounts {
+		a.ledger.holdings[account].Charge(client, amount, at)
+	}
+	amounts.Add(a.recent.due[client])
+	a.recent.due[client] = amounts
+}
+
+// chargeOthers accounts for the twin's events in an entry, so that clients here aren't taken to hold them.
+func (a *accountant) chargeOthers(p *proposal) {
+	var amounts budget.Amounts
+	for _, m := range p.Merged {
+		_ = eachSpan(m.Fresh, func(s *event.Span) error {
+			amounts.Add(a.estimate(budget.Others, s, event.Millis(p.Closed)))
+			return nil
+		})
+	}
+	a.charge(budget.Others, amounts, event.Millis(p.Closed))
 }
 
 // writeCharges tells the other replicas, though not in every entry: a client's name is as long as a few events.
 func (a *accountant) writeCharges(p *proposal) {
-	if now := a.env.Uptime(); now-a.recent.since >= timing.Report {
-		for _, client := range slices.Sorted(maps.Keys(a.recent.usage)) {
-			p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(a.recent.usage[client].charged)[:]})
-		}
-		a.earlier, a.recent = a.recent, charges{since: now, usage: map[admission.Client]usage{}}
+	now := a.env.Uptime()
+	if now-a.recent.since < timing.Report {
+		return
 	}
+	for _, client := range slices.Sorted(maps.Keys(a.recent.due)) {
+		p.Charges = append(p.Charges, &shardpb.Charge{Client: string(client), Amounts: new(a.recent.due[client])[:]})
+	}
+	if cells, level := a.survey().NewlySeen(); cells != nil {
+		p.CellsSeen = &shardpb.CellsSeen{Salt: a.survey().Salt(), Level: level, Cells: cells}
+	}
+	if limit := a.theirs.GetIdentityBytes(); limit != a.ledger.twinIdentityBytes {
+		p.TwinIdentityBytes = limit
+	}
+	a.earlier, a.recent = a.recent, newCharges(now)
+	a.tellSiblings()
 }
 
 func (h *holdings) apply(e *shardpb.Entry) {
@@ -221,10 +311,11 @@ func (h *holdings) apply(e *shardpb.Entry) {
 	}
 }
 
-// forgetCharges follows what leaves each store.
+// forgetCharges follows what leaves each store. Totals never do.
 func (l *ledger) forgetCharges() {
-	for store, through := range [...]event.Millis{budget.Identities: l.horizon(l.cluster), budget.Cells: l.closed - millis(cellLife),
-		budget.Windows: l.closed - millis(eventLife), budget.Disk: l.history.Extent().Trimmed} {
+	for store, through := range [budget.Accounts]event.Millis{budget.Identities: l.horizon(l.cluster), budget.Cells: l.closed - budget.CellLife,
+		budget.Windows: l.closed - budget.EventLife, budget.Disk: l.history.Extent().Trimmed,
+		budget.Checkpoints: l.closed - millis(l.cluster.History+savedLife), budget.Unsaved: l.closed - budget.UnsavedLife} {
 		l.holdings[store].Forget(through)
 	}
 }
@@ -258,7 +349,7 @@ func restoreHoldings(periods []*shardpb.Holdings) (h holdings) {
 func (a *accountant) describe() (budgets []*apiv1.BudgetStatus) {
 	for i, room := range a.rooms() {
 		if store := budget.Store(i); room.Free < budget.Unlimited.Free {
-			client, _ := a.ledger.holdings[store].Largest()
+			client := a.ledger.holdings.largest(store)
 			held := a.holding(store, client)
 			budgets = append(budgets, &apiv1.BudgetStatus{Store: store.String(), Used: room.Used, Free: max(room.Free, 0),
 				LargestClient: string(client), Held: held, Allowed: store.Allowance(room, held)})

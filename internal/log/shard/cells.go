@@ -82,13 +82,13 @@ func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
 }
 
 // admit reports whether an event for a cell may be stored, and puts a new cell on the tab. While the
-// range's set is missing or full, each event that it doesn't know is taken for a new cell, but not charged.
+// range's set is missing or full, each event that it doesn't know is taken for a new cell.
 func (k *knownCells) admit(t *tab, cell event.Cell) bool {
 	r := &k.ranges[cell.Range(len(k.ranges))]
 	if r.Has(cell) {
 		return true
 	}
-	if t.used.cells >= t.limit.cells {
+	if t.used.cells >= t.limit[budget.Cells] {
 		if r.asked == 0 {
 			r.due = min(r.due, r.takenAt+refreshAfterRefusal)
 		}
@@ -96,8 +96,6 @@ func (k *knownCells) admit(t *tab, cell event.Cell) bool {
 	}
 	if t.used.cells++; r.room > 0 {
 		r.Add(cell)
-		t.used.charged[budget.Cells]++
-		t.used.charged[budget.Windows] += budget.CellBytes
 		if r.room--; r.room == 0 {
 			r.due = 0
 		}

@@ -156,6 +156,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		l.hearSamples(from.Region, msg)
 	case *feedpb.KnownCells:
 		l.budgets.known.take(msg, l.env.Uptime())
+	case *shardpb.Survey:
+		l.budgets.hearSibling(from, msg, l.tip.closed)
 	case *shardpb.Order:
 		if msg.GetRegister() != nil {
 			l.petition(from, msg)
@@ -188,7 +190,7 @@ func (l *leader) tick() {
 		l.lag = max(0, l.lag-feed.OrdinaryLag(l.view.Local))
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
 		l.hearing.Forget(now)
-		l.budgets.assessRoom(l.readers.Room())
+		l.budgets.assessRoom(l.readers)
 	}
 	l.regulate()
 	l.paceBacklog()
@@ -266,12 +268,11 @@ func (l *leader) commit() {
 	p, now := l.begin(), l.env.Uptime()
 	// Past what the twin has merged of this log too, which after a rebuild or an override was another's.
 	p.Closed = int64(max(l.now(), l.tip.closed+1, l.tip.twinSaw+1, l.twinHas+1))
-	merged := l.ledger.merged
 	if err := l.merge(p, now-l.lastAt); err != nil {
 		l.group.Stop(err)
 		return
 	}
-	l.budgets.chargeOthers(l.ledger.merged-merged, event.Millis(p.Closed))
+	l.budgets.chargeOthers(p)
 	l.accept(p)
 	l.vouch(p, now)
 	l.budgets.writeCharges(p)

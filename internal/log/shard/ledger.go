@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
@@ -87,6 +88,9 @@ type ledger struct {
 	clashes   uint64
 	lastClash string
 	holdings  holdings
+	survey    *budget.Survey // only a leader's has more than the cells that were ever seen
+
+	twinIdentityBytes int64 // the limit of its table, as last heard; zero if it never was
 
 	pricing          bool   // as the last entry says
 	accepted, merged uint64 // events applied by this process
@@ -105,6 +109,7 @@ func (l *ledger) Apply(c quorum.Committed) error {
 		return err
 	}
 	stamp := event.Millis(e.Closed)
+	l.recall(e.CellsSeen)
 	l.holdings.apply(e)
 	var err error
 	for _, m := range e.Merged {
@@ -139,6 +144,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		l.forgetEvents()
 	}
 	l.pricing = e.Pricing
+	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
 	_ = eachSpan(e.Accepted, func(s *event.Span) error {
 		l.accepted += uint64(s.Count)
 		return nil
@@ -174,6 +180,7 @@ func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
 		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps), Unvouched: int64(l.unvouched),
+		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes,
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
 }
 
@@ -209,7 +216,8 @@ func (l *ledger) Restore(snapshot []byte) error {
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash = at.Clashes, at.LastClash
 	l.forgetEvents()
-	l.holdings = restoreHoldings(at.Holdings)
+	l.recall(at.CellsSeen)
+	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes
 	return l.dedupe.Load(snapshot)
 }
 
@@ -218,6 +226,6 @@ func (l *ledger) forgetEvents() {
 	if l.dedupe = dedupe.NewTable(); l.dedupeBlock > 0 {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}
-	l.holdings = holdings{}
+	l.holdings, l.survey = holdings{}, budget.NewSurvey(0, l.cluster.PingLife)
 	l.history.reset(&l.frontier)
 }

@@ -62,6 +62,7 @@ func (l *leader) greeting() *shardpb.Greeting {
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.fence.zonesAt), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.WholeAt = int64(l.wholeAt())
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
+	g.Limits = l.budgets.ours
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
 	}
@@ -92,6 +93,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}
 	l.twinRegister, l.twinWholeAt = g.RegisterDigest, g.WholeAt
+	l.budgets.theirs = g.Limits
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {
 		l.answered = l.answered || g.Echo == l.nonce && l.twinHasSaid // or a relapse might not be known yet

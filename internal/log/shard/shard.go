@@ -124,6 +124,7 @@ type replica struct {
 	free   int64 // on the disk
 
 	disk         budget.Room // for this region's events
+	keptForTwin  int64       // of the disk, for its backlog
 	replicasHere int         // of any log, in the plan
 
 	warmups   warmups

@@ -34,7 +34,8 @@ func (s *Shard) checkDisk() {
 	}
 	logBytes, _, _ := s.log.Bytes(0)
 	backlog := s.history.volumeAfter(s.ledger.twinSaw)
-	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - int64(s.replicasHere)*max(backlog.bytes-backlog.merged, 0)}
+	s.keptForTwin = int64(s.replicasHere) * max(backlog.bytes-backlog.merged, 0)
+	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - s.keptForTwin}
 	s.group.SetDiskLow(s.disk.Free < 0)
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,7 +64,7 @@ func (w *twins) start(n *testNode) {
 		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning})
 		return n.Shard
 	})
-	p := &plan.Plan{Raised: w.version, Shards: []plan.Shard{{Nodes: names, Founders: names}}}
+	p := &plan.Plan{Raised: w.version, Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
 	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
 }
 

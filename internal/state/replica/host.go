@@ -43,8 +43,9 @@ type Config struct {
 	MaxUnsaved int64
 	// Memory says what the node has, for its reports to the logs; nil sets no limits.
 	Memory func() budget.Memory
-	// Busy is for those reports too.
-	Busy actor.Busy
+	// FreeDisk and Busy are for those reports too. The first leaves out the disk's reserve.
+	FreeDisk func() (bytes int64, known bool)
+	Busy     actor.Busy
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
 	// Background is for loading a range that others serve meanwhile.

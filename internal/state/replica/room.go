@@ -26,6 +26,25 @@ func (s *sink) Room() *feedpb.Room {
 	return room
 }
 
+// DiskRoom does the same for the checkpoints here, and the disk.
+func (s *sink) DiskRoom() *feedpb.DiskRoom {
+	if s.cfg.Memory == nil || s.cfg.FreeDisk == nil {
+		return nil
+	}
+	var bytes, held int64
+	s.mu.Lock()
+	for _, report := range s.reports {
+		bytes, held = bytes+report.Bytes, held+1
+	}
+	s.mu.Unlock()
+	free, known := s.cfg.FreeDisk()
+	if held == 0 || !known {
+		return nil
+	}
+	ranges := int64(len(s.slots))
+	return &feedpb.DiskRoom{Bytes: bytes * ranges / held, FreeBytes: min(free/held, budget.Unlimited.Free/2/ranges) * ranges}
+}
+
 func (s *sink) Busy() float64 { return s.cfg.Busy.Share() }
 
 // listCells tells a log's leader which cells a range has in memory.

@@ -570,6 +570,7 @@ type Progress struct {
 	// Ranges that are being loaded, or are catching up after that, and will read on from there.
 	Loading []*Cursor `protobuf:"bytes,6,rep,name=loading,proto3" json:"loading,omitempty"`
 	Room    *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
+	Disk    *DiskRoom `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`
 	// As in PullResponse, for this node or the replica that feeds it, whichever is busier.
 	Busy          float32 `protobuf:"fixed32,9,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -662,6 +663,13 @@ func (x *Progress) GetRoom() *Room {
 	return nil
 }
 
+func (x *Progress) GetDisk() *DiskRoom {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 func (x *Progress) GetBusy() float32 {
 	if x != nil {
 		return x.Busy
@@ -739,6 +747,59 @@ func (x *Room) GetFreeBytes() int64 {
 	return 0
 }
 
+// The same for the checkpoints on a node's disk, whose reserve is not free.
+type DiskRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	FreeBytes     int64                  `protobuf:"zigzag64,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskRoom) Reset() {
+	*x = DiskRoom{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskRoom) ProtoMessage() {}
+
+func (x *DiskRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
+func (*DiskRoom) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DiskRoom) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *DiskRoom) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
 // A shard's leader asks a replica of a range for its KnownCells.
 type ListCells struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +813,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +825,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +838,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListCells) GetRange() uint32 {
@@ -814,7 +875,7 @@ type KnownCells struct {
 
 func (x *KnownCells) Reset() {
 	*x = KnownCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +887,7 @@ func (x *KnownCells) String() string {
 func (*KnownCells) ProtoMessage() {}
 
 func (x *KnownCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +900,7 @@ func (x *KnownCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownCells.ProtoReflect.Descriptor instead.
 func (*KnownCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KnownCells) GetRange() uint32 {
@@ -919,7 +980,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +
-	"\x05times\x18\x03 \x03(\rR\x05times\"\xc4\x02\n" +
+	"\x05times\x18\x03 \x03(\rR\x05times\"\xf2\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -929,7 +990,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x03(\v2\x16.twinsurge.feed.CursorR\aapplied\x12,\n" +
 	"\x05saved\x18\x05 \x03(\v2\x16.twinsurge.feed.CursorR\x05saved\x120\n" +
 	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloading\x12(\n" +
-	"\x04room\x18\a \x01(\v2\x14.twinsurge.feed.RoomR\x04room\x12\x12\n" +
+	"\x04room\x18\a \x01(\v2\x14.twinsurge.feed.RoomR\x04room\x12,\n" +
+	"\x04disk\x18< \x01(\v2\x18.twinsurge.feed.DiskRoomR\x04disk\x12\x12\n" +
 	"\x04busy\x18\t \x01(\x02R\x04busy\"p\n" +
 	"\x04Room\x12\x14\n" +
 	"\x05cells\x18\x01 \x01(\x03R\x05cells\x12\x1d\n" +
@@ -937,7 +999,11 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"free_cells\x18\x02 \x01(\x12R\tfreeCells\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x04 \x01(\x12R\tfreeBytes\"I\n" +
+	"free_bytes\x18\x04 \x01(\x12R\tfreeBytes\"?\n" +
+	"\bDiskRoom\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x12R\tfreeBytes\"I\n" +
 	"\tListCells\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04room\x18\x02 \x01(\rR\x04room\x12\x12\n" +
@@ -961,7 +1027,7 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 	return file_twinsurge_feed_feed_proto_rawDescData
 }
 
-var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Position)(nil),          // 0: twinsurge.feed.Position
 	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
@@ -971,30 +1037,32 @@ var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Repeats)(nil),           // 5: twinsurge.feed.Repeats
 	(*Progress)(nil),          // 6: twinsurge.feed.Progress
 	(*Room)(nil),              // 7: twinsurge.feed.Room
-	(*ListCells)(nil),         // 8: twinsurge.feed.ListCells
-	(*KnownCells)(nil),        // 9: twinsurge.feed.KnownCells
-	(*registerpb.Have)(nil),   // 10: twinsurge.register.Have
-	(*leasepb.Step)(nil),      // 11: twinsurge.lease.Step
-	(*registerpb.Update)(nil), // 12: twinsurge.register.Update
+	(*DiskRoom)(nil),          // 8: twinsurge.feed.DiskRoom
+	(*ListCells)(nil),         // 9: twinsurge.feed.ListCells
+	(*KnownCells)(nil),        // 10: twinsurge.feed.KnownCells
+	(*registerpb.Have)(nil),   // 11: twinsurge.register.Have
+	(*leasepb.Step)(nil),      // 12: twinsurge.lease.Step
+	(*registerpb.Update)(nil), // 13: twinsurge.register.Update
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1,  // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
-	10, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
+	11, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
 	0,  // 3: twinsurge.feed.PullResponse.through:type_name -> twinsurge.feed.Position
-	11, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
-	12, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
+	12, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
+	13, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
 	5,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
 	4,  // 7: twinsurge.feed.PullResponse.integrity:type_name -> twinsurge.feed.Integrity
 	1,  // 8: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
 	1,  // 9: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
 	1,  // 10: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
 	7,  // 11: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 12: twinsurge.feed.Progress.disk:type_name -> twinsurge.feed.DiskRoom
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }
@@ -1008,7 +1076,7 @@ func file_twinsurge_feed_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_feed_feed_proto_rawDesc), len(file_twinsurge_feed_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

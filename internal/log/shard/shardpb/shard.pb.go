@@ -166,9 +166,13 @@ type Entry struct {
 	// Resent spans that this region accepted before an override. They are shipped again, and not counted again.
 	Reshipped []byte `protobuf:"bytes,26,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
 	// How far before closed the region's own watermark must stay. From cluster version 3.
-	Unvouched     int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unvouched int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// What has joined that sample since the last entry that said.
+	CellsSeen *CellsSeen `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
+	// Limits.identity_bytes of the twin. Set when it changes.
+	TwinIdentityBytes int64 `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -327,6 +331,20 @@ func (x *Entry) GetUnvouched() int64 {
 	return 0
 }
 
+func (x *Entry) GetCellsSeen() *CellsSeen {
+	if x != nil {
+		return x.CellsSeen
+	}
+	return nil
+}
+
+func (x *Entry) GetTwinIdentityBytes() int64 {
+	if x != nil {
+		return x.TwinIdentityBytes
+	}
+	return 0
+}
+
 type Charge struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -380,6 +398,252 @@ func (x *Charge) GetAmounts() []int64 {
 	return nil
 }
 
+// A sample of the cells that were ever seen: see budget.Survey.
+type CellsSeen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Salt          uint64                 `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	Cells         []uint64               `protobuf:"fixed64,3,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellsSeen) Reset() {
+	*x = CellsSeen{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellsSeen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellsSeen) ProtoMessage() {}
+
+func (x *CellsSeen) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellsSeen.ProtoReflect.Descriptor instead.
+func (*CellsSeen) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CellsSeen) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *CellsSeen) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *CellsSeen) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// A leader tells the region's other leaders what its clients have added to the ranges. From cluster version 3.
+type Survey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Salt          uint64                 `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	Levels        []uint32               `protobuf:"varint,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	Findings      []*Findings            `protobuf:"bytes,3,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Survey) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Survey) GetLevels() []uint32 {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+func (x *Survey) GetFindings() []*Findings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+// See budget.Findings.
+type Findings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Items         []uint64               `protobuf:"fixed64,2,rep,packed,name=items,proto3" json:"items,omitempty"`
+	Unsaved       int64                  `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Findings) Reset() {
+	*x = Findings{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Findings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Findings) ProtoMessage() {}
+
+func (x *Findings) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Findings.ProtoReflect.Descriptor instead.
+func (*Findings) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Findings) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *Findings) GetItems() []uint64 {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *Findings) GetUnsaved() int64 {
+	if x != nil {
+		return x.Unsaved
+	}
+	return 0
+}
+
+// What a leader's twin must know to keep its clients within this region's room.
+type Limits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How large the dedupe table may be.
+	IdentityBytes int64 `protobuf:"varint,1,opt,name=identity_bytes,json=identityBytes,proto3" json:"identity_bytes,omitempty"`
+	// Once half the room for cells is used: the client that holds the most, and how many.
+	MostCellsBy   string `protobuf:"bytes,2,opt,name=most_cells_by,json=mostCellsBy,proto3" json:"most_cells_by,omitempty"`
+	MostCells     int64  `protobuf:"varint,3,opt,name=most_cells,json=mostCells,proto3" json:"most_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limits) Reset() {
+	*x = Limits{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limits) ProtoMessage() {}
+
+func (x *Limits) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limits.ProtoReflect.Descriptor instead.
+func (*Limits) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Limits) GetIdentityBytes() int64 {
+	if x != nil {
+		return x.IdentityBytes
+	}
+	return 0
+}
+
+func (x *Limits) GetMostCellsBy() string {
+	if x != nil {
+		return x.MostCellsBy
+	}
+	return ""
+}
+
+func (x *Limits) GetMostCells() int64 {
+	if x != nil {
+		return x.MostCells
+	}
+	return 0
+}
+
 // What clients were charged for one store, in one period of commit time.
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -394,7 +658,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +670,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[2]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +683,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Holdings) GetStore() uint32 {
@@ -472,7 +736,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +748,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +761,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Merged) GetClosed() int64 {
@@ -586,7 +850,7 @@ type Pairing struct {
 
 func (x *Pairing) Reset() {
 	*x = Pairing{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +862,7 @@ func (x *Pairing) String() string {
 func (*Pairing) ProtoMessage() {}
 
 func (x *Pairing) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +875,7 @@ func (x *Pairing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairing.ProtoReflect.Descriptor instead.
 func (*Pairing) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pairing) GetIncarnation() uint64 {
@@ -835,7 +1099,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1111,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1124,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stretch) GetFrom() int64 {
@@ -901,14 +1165,15 @@ type Greeting struct {
 	// The twin's Pairing.twin_incarnation, as last heard. A new log can only name one that came before it.
 	Succeeds uint64 `protobuf:"varint,21,opt,name=succeeds,proto3" json:"succeeds,omitempty"`
 	// The commit time, if the log has three voters and no doubt of the twin's position. From cluster version 3.
-	WholeAt       int64 `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
+	WholeAt       int64   `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
+	Limits        *Limits `protobuf:"bytes,60,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1185,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1198,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -1034,6 +1299,13 @@ func (x *Greeting) GetWholeAt() int64 {
 	return 0
 }
 
+func (x *Greeting) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 // Shipment holds every event that the sender accepted in (after, through].
 type Shipment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1061,7 +1333,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1345,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1358,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1182,7 +1454,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1466,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1479,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1267,7 +1539,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1551,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1564,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1355,7 +1627,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1639,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1652,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -1464,7 +1736,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1748,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1761,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -1526,7 +1798,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1810,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1823,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Detour) GetFrom() string {
@@ -1623,7 +1895,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1907,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1920,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Knock) GetBack() bool {
@@ -1688,29 +1960,31 @@ func (x *Knock) GetAskedMs() int64 {
 
 // Ledger is a shard's replicated state, less the dedupe table.
 type Ledger struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Closed         int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	TwinClosed     int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
-	TwinSaw        int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
-	Checkpointed   int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
-	Pairing        *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
-	Ownership      *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Clashes        uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
-	LastClash      string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
-	Seeded         int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	Verdict        *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
-	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
-	TwinLastSteps  int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
-	Unvouched      int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
-	Holdings       []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Closed            int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	TwinClosed        int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
+	TwinSaw           int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
+	Checkpointed      int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
+	Pairing           *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	Ownership         *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Clashes           uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	LastClash         string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
+	Seeded            int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Verdict           *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Register          *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	TwinLastEvents    int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
+	TwinLastSteps     int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
+	Unvouched         int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Holdings          []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	CellsSeen         *CellsSeen             `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
+	TwinIdentityBytes int64                  `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1996,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2009,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -1843,6 +2117,20 @@ func (x *Ledger) GetHoldings() []*Holdings {
 	return nil
 }
 
+func (x *Ledger) GetCellsSeen() *CellsSeen {
+	if x != nil {
+		return x.CellsSeen
+	}
+	return nil
+}
+
+func (x *Ledger) GetTwinIdentityBytes() int64 {
+	if x != nil {
+		return x.TwinIdentityBytes
+	}
+	return 0
+}
+
 // Order is an operator's command to a shard's replicas.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1868,7 +2156,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2168,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2181,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2059,7 +2347,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2359,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2372,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2116,7 +2404,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2416,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2429,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2183,7 +2471,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xbf\x05\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xaa\x06\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2205,10 +2493,30 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
 	"\treshipped\x18\x1a \x01(\fR\treshipped\x12\x1c\n" +
-	"\tunvouched\x18( \x01(\x03R\tunvouched\":\n" +
+	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
+	"\n" +
+	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
-	"\aamounts\x18\x02 \x03(\x03R\aamounts\"\x82\x01\n" +
+	"\aamounts\x18\x02 \x03(\x03R\aamounts\"K\n" +
+	"\tCellsSeen\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\x06R\x04salt\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x12\x14\n" +
+	"\x05cells\x18\x03 \x03(\x06R\x05cells\"k\n" +
+	"\x06Survey\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\x06R\x04salt\x12\x16\n" +
+	"\x06levels\x18\x02 \x03(\rR\x06levels\x125\n" +
+	"\bfindings\x18\x03 \x03(\v2\x19.twinsurge.shard.FindingsR\bfindings\"R\n" +
+	"\bFindings\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
+	"\x05items\x18\x02 \x03(\x06R\x05items\x12\x18\n" +
+	"\aunsaved\x18\x03 \x01(\x03R\aunsaved\"r\n" +
+	"\x06Limits\x12%\n" +
+	"\x0eidentity_bytes\x18\x01 \x01(\x03R\ridentityBytes\x12\"\n" +
+	"\rmost_cells_by\x18\x02 \x01(\tR\vmostCellsBy\x12\x1d\n" +
+	"\n" +
+	"most_cells\x18\x03 \x01(\x03R\tmostCells\"\x82\x01\n" +
 	"\bHoldings\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
@@ -2263,7 +2571,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x11twin_term_lead_ms\x18+ \x01(\x03R\x0etwinTermLeadMs\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xdd\x03\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8e\x04\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -2278,7 +2586,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x03ask\x18\x11 \x01(\v2\x16.twinsurge.witness.AskR\x03ask\x121\n" +
 	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\x12\x1a\n" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
-	"\bwhole_at\x182 \x01(\x03R\awholeAt\"\xff\x02\n" +
+	"\bwhole_at\x182 \x01(\x03R\awholeAt\x12/\n" +
+	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\"\xff\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -2338,7 +2647,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
-	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\"\xd0\x04\n" +
+	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\"\xbb\x05\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -2357,7 +2666,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x12&\n" +
 	"\x0ftwin_last_steps\x18\f \x01(\x03R\rtwinLastSteps\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x125\n" +
-	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\"\x92\x03\n" +
+	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\x129\n" +
+	"\n" +
+	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\x92\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -2407,82 +2719,90 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(Loss)(0),                  // 1: twinsurge.shard.Loss
 	(*Entry)(nil),              // 2: twinsurge.shard.Entry
 	(*Charge)(nil),             // 3: twinsurge.shard.Charge
-	(*Holdings)(nil),           // 4: twinsurge.shard.Holdings
-	(*Merged)(nil),             // 5: twinsurge.shard.Merged
-	(*Pairing)(nil),            // 6: twinsurge.shard.Pairing
-	(*Stretch)(nil),            // 7: twinsurge.shard.Stretch
-	(*Greeting)(nil),           // 8: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 9: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 10: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 11: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 12: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 13: twinsurge.shard.Comparison
-	(*Detour)(nil),             // 14: twinsurge.shard.Detour
-	(*Knock)(nil),              // 15: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 16: twinsurge.shard.Ledger
-	(*Order)(nil),              // 17: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 18: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 19: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 20: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 21: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 22: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 23: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 24: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 25: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 26: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 27: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 28: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 29: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 30: twinsurge.register.Reply
+	(*CellsSeen)(nil),          // 4: twinsurge.shard.CellsSeen
+	(*Survey)(nil),             // 5: twinsurge.shard.Survey
+	(*Findings)(nil),           // 6: twinsurge.shard.Findings
+	(*Limits)(nil),             // 7: twinsurge.shard.Limits
+	(*Holdings)(nil),           // 8: twinsurge.shard.Holdings
+	(*Merged)(nil),             // 9: twinsurge.shard.Merged
+	(*Pairing)(nil),            // 10: twinsurge.shard.Pairing
+	(*Stretch)(nil),            // 11: twinsurge.shard.Stretch
+	(*Greeting)(nil),           // 12: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 13: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 14: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 15: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 16: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 17: twinsurge.shard.Comparison
+	(*Detour)(nil),             // 18: twinsurge.shard.Detour
+	(*Knock)(nil),              // 19: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 20: twinsurge.shard.Ledger
+	(*Order)(nil),              // 21: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 22: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 23: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 24: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 25: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 26: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 27: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 28: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 29: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 30: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 31: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 32: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 33: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 34: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
-	5,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
-	6,  // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	20, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	11, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	21, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	22, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	23, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
+	10, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
+	24, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	15, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	25, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	26, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	27, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	22, // 8: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 9: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	1,  // 10: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
-	1,  // 11: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	7,  // 12: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	6,  // 13: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	24, // 14: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	25, // 15: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	26, // 16: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	8,  // 17: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	10, // 18: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	11, // 19: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	23, // 20: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	22, // 21: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	8,  // 22: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	8,  // 23: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	27, // 24: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	9,  // 25: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	12, // 26: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	13, // 27: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	6,  // 28: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	28, // 29: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	21, // 30: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	23, // 31: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	4,  // 32: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	18, // 33: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	29, // 34: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	30, // 35: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	4,  // 8: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	6,  // 9: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
+	26, // 10: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 11: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	1,  // 12: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 13: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	11, // 14: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	10, // 15: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	28, // 16: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	29, // 17: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	30, // 18: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 19: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	12, // 20: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 21: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	15, // 22: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	27, // 23: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	26, // 24: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	12, // 25: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	12, // 26: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	31, // 27: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	13, // 28: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	16, // 29: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	17, // 30: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	10, // 31: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	32, // 32: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	25, // 33: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	27, // 34: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 35: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 36: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	22, // 37: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	33, // 38: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	34, // 39: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -2490,7 +2810,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[15].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[19].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -2506,7 +2826,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

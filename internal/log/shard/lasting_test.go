@@ -1,22 +1,21 @@
-// The race detector would make this simulated hour take minutes, and it has only one goroutine.
+// The race detector would make these simulated hours take minutes, and it has only one goroutine.
 //go:build !race
 
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 )
 
 // A client takes its share of the cells, and keeps them all in memory with an event now and then. It must not get a second share.
 func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
-	bug := known.Bug(t, "SEC-7")
 	const limit, greedy = 6000, admission.Client("greedy")
 	w := newTwins(t, 1)
 	w.Run(10 * time.Second)
@@ -60,6 +59,40 @@ func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
 		}
 	}
 	if len(cells) > limit*4/5 {
-		bug.Errorf("after an hour one client, sending to one region, holds %d of the %d cells that there is room for", len(cells), limit)
+		t.Errorf("after an hour one client, sending to one region, holds %d of the %d cells that there is room for", len(cells), limit)
 	}
+}
+
+// Its events are long gone, and every node has restarted. The totals of its cells are what fills the disk.
+func TestCellsThatWereEverSeenStayCharged(t *testing.T) {
+	w := newTwins(t, 1, func(w *twins) {
+		w.cluster.History, w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 0, 64<<10
+	})
+	w.Run(10 * time.Second)
+	for batch := range 10 {
+		w.wantTaken(east, "mapper", w.events(east, 50_000, newCells(batch)))
+	}
+	w.wantTaken(east, "modest", w.events(east, 50_000, newCells(10)))
+	w.Run(26 * time.Minute)
+	closed := w.leader(east).ledger.closed
+	w.await("the charges to be trimmed", time.Minute, func() bool {
+		w.reportCheckpoints(east)
+		return !slices.ContainsFunc(w.nodes[east], func(n *testNode) bool { return n.history.Extent().Trimmed < closed-60_000 })
+	})
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+		w.start(n)
+	}
+	w.Run(10 * time.Second)
+	before := w.leader(east).ledger.holdings[budget.Totals].Held("modest")
+	w.wantTaken(east, "modest", w.events(east, 50_000, newCells(10)))
+	if after := w.leader(east).ledger.holdings[budget.Totals].Held("modest"); after != before {
+		t.Errorf("it was charged for %d cells, and for %d once they came back", before, after)
+	}
+	w.Run(3 * time.Second)
+	w.reportDisks(east, 550_000*12, 2<<20)
+	w.wantLargest(east, budget.Checkpoints, "mapper", 500_000*12*8/10)
+	_, err := w.try(east, "mapper", w.events(east, 10, newCells(11)))
+	w.wantRefused(err, "checkpoints")
+	w.wantTaken(east, "modest", w.events(east, 10, newCells(10)))
 }

@@ -1,0 +1,192 @@
+package budget
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const (
+	// An event is in a window for EventLife. Its cell leaves memory at the first base piece after that.
+	EventLife, CellLife event.Millis = 15 * 60_000, 25 * 60_000
+	// UnsavedLife is the usual time between two checkpoints.
+	UnsavedLife event.Millis = 15_000
+	// unsavedBytes is an event's entry in memory until then.
+	unsavedBytes = 16
+	// pingBytes is what a driver takes where free drivers are counted.
+	pingBytes = 80
+)
+
+// The kinds of item that events make a range keep. An item has its kind in its low bits, and leaders tell each other of those.
+const (
+	cellItem   = iota
+	tallyItem  // a cell's count of one kind of event in one second
+	actorItem  // an actor in a cell
+	_          // whose id needs over 32 bits
+	runItem    // the same, in one checkpoint and one minute
+	_          // likewise
+	driverItem // where free drivers are counted
+	itemKinds  = 8
+)
+
+// The samples.
+const (
+	everSeen = iota
+	inMemory
+	inWindows
+	sinceSaved
+	samples
+)
+
+var sampleOf = [itemKinds]int{cellItem: inMemory, tallyItem: sinceSaved, actorItem: inWindows, actorItem + 1: inWindows,
+	runItem: sinceSaved, runItem + 1: sinceSaved, driverItem: sinceSaved, driverItem + 1: sinceSaved}
+
+// Survey estimates what events add to the ranges. That depends little on their number: a million pings of one driver take
+// no room, and a million riders take 17 MB. So it counts the distinct cells, actors and seconds in them, from samples.
+//
+// The estimates need only be in proportion, since the ranges measure what they hold in all.
+type Survey struct {
+	salt     uint64 // unknown to senders, who could otherwise keep out of the samples
+	pingLife time.Duration
+	samples  [samples]sample
+	costs    [itemKinds][Accounts]float64
+	owed     [Accounts]float64 // what has been found, and not yet returned. A fraction waits for the next client.
+	fresh    []uint64          // cells that have joined everSeen
+}
+
+// Findings is what one Survey tells another with the same salt, so that each counts what a client sends through both.
+type Findings struct {
+	Items   []uint64
+	Unsaved int64
+}
+
+// NewSurvey returns one that has seen nothing.
+func NewSurvey(salt uint64, pingLife time.Duration) *Survey {
+	return &Survey{salt: salt, pingLife: pingLife,
+		samples: [...]sample{everSeen: {life: forever}, inMemory: {life: CellLife}, inWindows: {life: EventLife}, sinceSaved: {life: UnsavedLife}},
+		costs: [itemKinds][Accounts]float64{cellItem: {Cells: 1}, tallyItem: {Windows: 3, Checkpoints: 3},
+			actorItem: {Windows: 12}, actorItem + 1: {Windows: 17}, runItem: {Checkpoints: 5}, runItem + 1: {Checkpoints: 9},
+			driverItem: {Unsaved: pingBytes, Windows: pingBytes * float64(pingLife.Milliseconds()) / float64(EventLife), Checkpoints: 8}}}
+}
+
+// Salt returns the one that s was made with.
+func (s *Survey) Salt() uint64 { return s.salt }
+
+func mix(x uint64) uint64 {
+	x *= 0x9e3779b97f4a7c15
+	return (x ^ x>>32) * 0xd6e8feb86659fd93
+}
+
+// Take returns what some events add, and notes it in found.
+func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) Amounts {
+	note := func(hash, kind uint64) {
+		if item := hash&^(itemKinds-1) | kind; s.use(item, nil, now) {
+			found.Items = append(found.Items, item)
+		}
+	}
+	ever, memory, windows, unsaved := &s.samples[everSeen], &s.samples[inMemory], &s.samples[inWindows], &s.samples[sinceSaved]
+	for i := range events {
+		e := &events[i]
+		cell := mix(uint64(e.Cell) ^ s.salt)
+		if memory.takes(cell) || ever.takes(cell) {
+			note(cell, cellItem)
+		}
+		if tally := mix(cell ^ (uint64(e.Time)/1000<<2 | uint64(e.Kind))); unsaved.takes(tally) {
+			note(tally, tallyItem)
+		}
+		if s.pingLife > 0 && (e.Kind == event.DriverAvailable || e.Kind == event.DriverBusy) {
+			if driver := mix(e.Actor ^ s.salt); unsaved.takes(driver) {
+				note(driver, driverItem)
+			}
+		}
+		if e.Kind != event.DriverAvailable && e.Kind != event.RideRequest {
+			continue
+		}
+		actor, wide := mix(mix(cell+uint64(e.Kind))^e.Actor), min(e.Actor>>32, 1)
+		if windows.takes(actor) && now-e.Time < EventLife {
+			note(actor, actorItem+wide)
+		}
+		if run := mix(actor ^ uint64(e.Time)/60_000); unsaved.takes(run) {
+			note(run, runItem+wide)
+		}
+	}
+	bytes := int64(len(events)) * unsavedBytes
+	found.Unsaved += bytes
+	return s.settle(bytes)
+}
+
+// Levels says how sparse the samples are, which whoever hears of their findings must know.
+func (s *Survey) Levels() (levels []uint32) {
+	for i := range s.samples {
+		levels = append(levels, s.samples[i].level)
+	}
+	return levels
+}
+
+// Hear returns what another Survey's findings add to this one's.
+func (s *Survey) Hear(found Findings, levels []uint32, now event.Millis) Amounts {
+	for _, item := range found.Items {
+		s.use(item, levels, now)
+	}
+	return s.settle(found.Unsaved)
+}
+
+// use reports whether anything is owed for an item.
+func (s *Survey) use(item uint64, levels []uint32, now event.Millis) bool {
+	lives := func(sample int) float64 {
+		var level uint32
+		if sample < len(levels) {
+			level = min(levels[sample], 64)
+		}
+		return s.samples[sample].use(item, level, now)
+	}
+	kind := item % itemKinds
+	n, firsts := lives(sampleOf[kind]), 0.0
+	if n > 0 {
+		for account, cost := range &s.costs[kind] {
+			s.owed[account] += n * cost
+		}
+	}
+	if kind == cellItem {
+		if firsts = lives(everSeen); firsts > 0 {
+			s.owed[Totals], s.fresh = s.owed[Totals]+firsts, append(s.fresh, item)
+		}
+	}
+	return n+firsts > 0
+}
+
+func (s *Survey) settle(unsaved int64) (due Amounts) {
+	for account, owed := range s.owed {
+		due[account] = int64(owed)
+		s.owed[account] -= float64(due[account])
+	}
+	due[Unsaved] += unsaved
+	return due
+}
+
+// A cell's totals are charged for once and for good, so the sample of the cells that were ever seen must outlast a leader.
+
+// Seen returns that sample.
+func (s *Survey) Seen() (cells []uint64, level uint32) {
+	return slices.Sorted(maps.Keys(s.samples[everSeen].used)), s.samples[everSeen].level
+}
+
+// NewlySeen returns what Take and Hear have added to it since the last call.
+func (s *Survey) NewlySeen() (cells []uint64, level uint32) {
+	cells, s.fresh = s.fresh, nil
+	return cells, s.samples[everSeen].level
+}
+
+// Recall adds what Seen or NewlySeen has returned.
+func (s *Survey) Recall(cells []uint64, level uint32) {
+	ever := &s.samples[everSeen]
+	if level = min(level, 64); level > ever.level {
+		ever.level = level
+		ever.sweep(0)
+	}
+	for _, cell := range cells {
+		ever.use(cell, level, 0)
+	}
+}

@@ -1,0 +1,60 @@
+package budget
+
+import (
+	"math"
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// riders returns a request from each of so many, over a thousand cells.
+func riders(from, n int, at event.Millis) []event.Event {
+	events := make([]event.Event, n)
+	for i := range events {
+		events[i] = event.Event{Time: at, Cell: event.Cell((from + i) % 1000), Kind: event.RideRequest, Actor: uint64(from + i)}
+	}
+	return events
+}
+
+func wantNear(t *testing.T, what string, got, want int64) {
+	t.Helper()
+	if math.Abs(float64(got-want)) > float64(want)/8 {
+		t.Errorf("%s: got %d, want about %d", what, got, want)
+	}
+}
+
+func TestASurveyCountsWhatIsDistinctForAsLongAsItIsKept(t *testing.T) {
+	const n, now = 200_000, event.Millis(1 << 40)
+	for salt := range uint64(5) {
+		s := NewSurvey(salt, 0)
+		take := func(at, age event.Millis) Amounts { return s.Take(riders(0, n, at-age), at, new(Findings)) }
+		first := take(now, 0)
+		wantNear(t, "cells", first[Cells], 1000)
+		wantNear(t, "totals", first[Totals], 1000)
+		wantNear(t, "windows", first[Windows], 12*n)
+		wantNear(t, "checkpoints", first[Checkpoints], 5*n)
+		if again := take(now, 0); again != (Amounts{Unsaved: n * unsavedBytes}) {
+			t.Errorf("the same again is charged %v", again)
+		}
+		later := take(now+EventLife/3, 0)
+		wantNear(t, "windows, for a third of a life more", later[Windows], 4*n)
+		wantNear(t, "cells, for a fifth", later[Cells], 200)
+		wantNear(t, "totals", later[Totals], 0)
+		late := take(now+2*EventLife, EventLife)
+		if wantNear(t, "checkpoints of late events", late[Checkpoints], 5*n); late[Windows] > n/10 {
+			t.Errorf("events that are in no window are charged %d bytes of them", late[Windows])
+		}
+	}
+}
+
+func BenchmarkSurvey(b *testing.B) {
+	const n = 10_000
+	s, events := NewSurvey(1, 0), riders(0, n, 0)
+	for b.Loop() {
+		for i := range events {
+			events[i].Actor, events[i].Cell = events[i].Actor+n, (events[i].Cell+n)%3_000_000
+		}
+		s.Take(events, 0, new(Findings))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/event")
+}
