@@ -26,6 +26,9 @@ In the simulator, for a price that moves at every tick, with a slow link to age 
 
 A price must be durable before it is given, so one that moves is always older than its inputs by a commit. Where those two add up to 2 s, as in the last row, it is partial and says so.
 
+On real processes, the oldest multiplier in `rescale_with_policies` fell from 1.36 s to 1.17 s, where the oldest windows were 0.56 s and 0.58 s. That is one run each way.
+`test/outside/drive.py --witness` had no late answer with the seeds 1166049258 and 1778683116, whose oldest watermarks in calm or a rescale were 0.77 s and 0.90 s.
+
 **Cost.** Those waits, of a commit or at a new holder a tick more, in place of an older answer.
 
 **Tests**, in the simulator: `TestAMovingPriceKeepsUpWithItsWindowsAsItsLeaseChangesHands` and `TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh`.
