@@ -435,7 +435,9 @@ paths:
         post:
             tags:
                 - Admin
-            description: Lets waiting logs go on without the named nodes. What only they held is lost.
+            description: |-
+                Lets waiting logs go on without the named nodes. What only they held is lost.
+                 It is refused if one of them answers, or if the other region hears such a log running.
             operationId: Admin_AbandonReplicas
             requestBody:
                 content:

@@ -52,6 +52,8 @@ spec:
           image: twinsurge # your build of the Dockerfile
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # Missing only until the cluster is founded. It keeps pods on empty or wrong volumes from serving.
+            - {name: TWINSURGE_CLUSTER, valueFrom: {configMapKeyRef: {name: cluster, key: name, optional: true}}}
           args:
             - node
             - --name=$(POD)

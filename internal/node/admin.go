@@ -80,9 +80,12 @@ func (a admin) RebuildTwin(context.Context, *connect.Request[apiv1.RebuildTwinRe
 	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}))
 }
 
-func (a admin) AbandonReplicas(_ context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
+func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
 	if len(r.Msg.Nodes) == 0 && !r.Msg.LostEntries {
 		return nil, refusal.New(refusal.Invalid, "nodes must name the nodes to go on without")
+	}
+	if stopped, err := a.node.coordinator.ConfirmLost(ctx, r.Msg.Nodes); err != nil || !stopped {
+		return respond(&apiv1.AbandonReplicasResponse{}, err)
 	}
 	what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}, AfterTerm: r.Msg.AfterTerm}}

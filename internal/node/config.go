@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -29,6 +30,7 @@ type Config struct {
 	Advertise                      string // the host under which others reach those
 	AdvertiseWAN                   string // where the other region reaches PeerListen, if not there
 
+	ClusterName   identity.Name // the only one that it may be of; zero for any
 	Join, Twin    []string
 	Expect        int
 	LogReplicas   int

@@ -15,6 +15,15 @@ import (
 // clusterPrefix starts the name of the empty file that says which cluster a data directory is of.
 const clusterPrefix = "cluster."
 
+// ClusterVariable is the environment's stand-in for the flag that gives Config.ClusterName.
+const ClusterVariable = "TWINSURGE_CLUSTER"
+
+// ClusterOf returns the name of the cluster that a data directory is of, or zero.
+func ClusterOf(dir string) identity.Name {
+	name, _ := storedName(vfs.Default, dir)
+	return name
+}
+
 // storedName returns zero for a directory that has none yet.
 func storedName(disk vfs.FS, dir string) (name identity.Name, err error) {
 	files, err := disk.List(dir)

@@ -123,6 +123,7 @@ func (n *node) build() error {
 		return err
 	}
 	n.guard = identity.NewGuard(identity.Badge{Node: n.Name, Region: n.Region, Cluster: name}, n.logger)
+	n.guard.Require(n.ClusterName)
 	start := betweenSends(time.Now())
 	n.clock = clock.New(n.faults.Wall, func() time.Duration { return time.Since(start) })
 	n.stalls = watchStalls(n.faults.FS(vfs.Default), func() time.Duration { return time.Since(start) })

@@ -1,6 +1,6 @@
 # STATE-1: a region that booted once without its volumes deleted its real logs
 
-**Open.** Fixed but for a region whose twin is empty too: see below.
+**Open.** Fixed for nodes that have `--cluster`. Without it, a region whose twin is empty too is left, and no fix can exist: see below.
 
 **How it showed.** All three nodes started on empty directories, and were given their own disks back one at a time. Each deleted its logs, and 50 of 150 acknowledged events were gone.
 Three new nodes that founded a region of their own did the same to the real one, at its next rolling restart.
@@ -19,10 +19,15 @@ Every message between replicas has two more fields. An older program passes over
 A pledge now says that its replica is empty. If most voters are, the log waits for a disk, or for `region abandon --lost-entries`. So a log that really loses two disks at once now needs an operator, where it used to go on and might lose events.
 An older program neither says nor heeds that, so it holds once the nodes are upgraded. `models/restart.pml` doesn't have it: it only adds a reason to wait.
 
-**What is left.** If a region starts empty while its twin is empty too, the two are a new cluster, and serve as one. No node has anything that would tell it otherwise, so only a step by which an operator founds a cluster could.
-The real disks lose nothing, but what the new cluster acknowledged is not on them. The simulator's fault leaves this case out, and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo` shows it.
+**Both regions empty.** They were a new cluster, and served as one. The real disks lost nothing, but what the new cluster acknowledged was not on them.
+`--cluster` now names the cluster apart from its data (`internal/cluster/identity/require.go`). A node on an empty directory waits until one with the data vouches for it, and two regions that both lack the name never speak, so they can't pair.
+`cluster up` notes the name and passes it on, and the files in deploy/ have a place for it. It costs one step after a founding, and a region on empty disks no longer forms until it hears its twin.
+
+**Without the flag there is no fix.** Take the first start of a new cluster, and a start of an old one with no volume mounted in either region. The command lines are the same, every directory is empty, and so every message is the same.
+A witness keeps nothing on disk, an etcd of one's own is optional, and a node has no other place to write. The first must take events with no further step, as the README promises, and the second must not.
+The simulator's fault leaves this case out, and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo` shows it.
 
 **The simulated operator** abandons a replica that keeps an earlier history while its node runs. The command refuses that, and the runbook says to stop the node first.
 In one of 5,000 seeds that were heavy with overrides, it so abandoned two nodes that had just elected a leader, the region had two, and a read in the twin lacked events. That was not followed further. The operator should stop such nodes.
 
-**Tests.** The simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.
+**Tests.** `TestNodesThatKnowTheirClusterFoundNoOther`, the scenario `both_regions_without_volumes`, the simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.

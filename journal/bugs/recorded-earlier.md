@@ -7,8 +7,6 @@ None was reproduced again, before or after the fixes in this folder. None has a 
 
 | | what | recorded in |
 |---|---|---|
-| 7 | `region abandon` at a stale node that can reach nobody starts a second log. `POST /v1/region:abandon` makes no check at all. From seed 78426. | [edge cases](../../docs/reference/edge-cases.md) |
-| 14 | If every seed is wiped while the other nodes are down, the seeds found a new region. The twin refuses to pair with it. | [control-plane](../control-plane.md) |
 
 ## Work that stops
 

@@ -69,6 +69,7 @@ type AdminClient interface {
 	// Refills the other region, which has started over or on empty disks, from this one.
 	RebuildTwin(context.Context, *connect.Request[v1.RebuildTwinRequest]) (*connect.Response[v1.RebuildTwinResponse], error)
 	// Lets waiting logs go on without the named nodes. What only they held is lost.
+	// It is refused if one of them answers, or if the other region hears such a log running.
 	AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error)
 	// Pages through the totals of every cell of one range.
 	ScanRange(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
@@ -216,6 +217,7 @@ type AdminHandler interface {
 	// Refills the other region, which has started over or on empty disks, from this one.
 	RebuildTwin(context.Context, *connect.Request[v1.RebuildTwinRequest]) (*connect.Response[v1.RebuildTwinResponse], error)
 	// Lets waiting logs go on without the named nodes. What only they held is lost.
+	// It is refused if one of them answers, or if the other region hears such a log running.
 	AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error)
 	// Pages through the totals of every cell of one range.
 	ScanRange(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)

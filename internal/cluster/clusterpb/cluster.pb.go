@@ -893,7 +893,11 @@ type InspectResponse struct {
 	// From any node: how the settings of those that it has lately met differ, by their names.
 	Disputes map[string]string `protobuf:"bytes,5,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// From any node: those of other clusters that it has lately refused, in words.
-	Strangers     []string `protobuf:"bytes,6,rep,name=strangers,proto3" json:"strangers,omitempty"`
+	Strangers []string `protobuf:"bytes,6,rep,name=strangers,proto3" json:"strangers,omitempty"`
+	// For a caller of the other region: where it can reach the logs' replicas of both, by this node's plans.
+	LogAddrs []string `protobuf:"bytes,7,rep,name=log_addrs,json=logAddrs,proto3" json:"log_addrs,omitempty"`
+	// From any node of a region that was founded again: the strangers that have the data of its former life.
+	Elders        []string `protobuf:"bytes,8,rep,name=elders,proto3" json:"elders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +970,20 @@ func (x *InspectResponse) GetDisputes() map[string]string {
 func (x *InspectResponse) GetStrangers() []string {
 	if x != nil {
 		return x.Strangers
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetLogAddrs() []string {
+	if x != nil {
+		return x.LogAddrs
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetElders() []string {
+	if x != nil {
+		return x.Elders
 	}
 	return nil
 }
@@ -1676,7 +1694,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\xdb\x02\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\x90\x03\n" +
 	"\x0fInspectResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.twinsurge.cluster.ReportR\areports\x12\x18\n" +
 	"\aplanner\x18\x02 \x01(\tR\aplanner\x12\x1d\n" +
@@ -1684,7 +1702,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"settled_at\x18\x03 \x01(\x04R\tsettledAt\x121\n" +
 	"\bproblems\x18\x04 \x03(\v2\x15.twinsurge.v1.ProblemR\bproblems\x12L\n" +
 	"\bdisputes\x18\x05 \x03(\v20.twinsurge.cluster.InspectResponse.DisputesEntryR\bdisputes\x12\x1c\n" +
-	"\tstrangers\x18\x06 \x03(\tR\tstrangers\x1a;\n" +
+	"\tstrangers\x18\x06 \x03(\tR\tstrangers\x12\x1b\n" +
+	"\tlog_addrs\x18\a \x03(\tR\blogAddrs\x12\x16\n" +
+	"\x06elders\x18\b \x03(\tR\x06elders\x1a;\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +

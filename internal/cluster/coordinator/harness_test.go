@@ -34,7 +34,8 @@ type testRegion struct {
 	tweak   func(*Config)
 	sides   sync.Map // by peer address; nodes on different sides can't call each other
 
-	unpaired atomic.Bool // its logs are refused by the twin's
+	unpaired atomic.Bool                              // its logs are refused by the twin's
+	distort  atomic.Pointer[func(*apiv1.ShardStatus)] // changes what its nodes report
 }
 
 type testNode struct {
@@ -45,6 +46,7 @@ type testNode struct {
 	view                  atomic.Pointer[plan.View]
 	calls                 atomic.Int64  // served
 	stored                atomic.Uint64 // the cluster's name, as its directory has it
+	meantFor              identity.Name // as its flags have it
 	stop                  func()
 	exited                chan error
 }
@@ -113,6 +115,7 @@ func (n *testNode) config() Config {
 		Logger:     slog.New(slog.NewTextHandler(n.r.t.Output(), nil)).With("node", n.name)}
 	n.r.tweak(&cfg)
 	cfg.Guard = identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Region: cfg.Region, Cluster: identity.Name(n.stored.Load())}, cfg.Logger)
+	cfg.Guard.Require(n.meantFor)
 	cfg.StoreName = func(name identity.Name) error {
 		n.stored.Store(uint64(name))
 		return nil
@@ -203,6 +206,11 @@ func (n *testNode) sample() (node *apiv1.NodeStatus, shards []*apiv1.ShardStatus
 			shards = append(shards, &apiv1.ShardStatus{Shard: uint32(i), Role: "leader", Voters: s.Nodes, ClosedMs: now, TwinClosedMs: now, Pairing: pairing})
 		} else if slices.Contains(s.Nodes, n.name) {
 			shards = append(shards, &apiv1.ShardStatus{Shard: uint32(i), Role: "follower", ClosedMs: now})
+		}
+	}
+	for _, s := range shards {
+		if n.r != nil && n.r.distort.Load() != nil {
+			(*n.r.distort.Load())(s)
 		}
 	}
 	for i, g := range v.Local.Ranges {

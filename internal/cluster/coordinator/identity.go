@@ -23,6 +23,7 @@ import (
 // A node's flags say which cluster it is meant for, and its directory which one it is of. Before
 // it follows any plan it asks its seeds, and it waits for as long as they outvote its directory.
 // It doesn't exit, since it may be the seeds that are on the wrong disks, and about to be mended.
+// One that was told its cluster's name also waits until its directory, or a node that has it, bears that out.
 //
 // The planners name the cluster (see nameCluster), and the name spreads on every call (see identity.Guard).
 
@@ -46,9 +47,14 @@ func (c *Coordinator) askSeeds(ctx context.Context) (reason string) {
 	self, listed := c.local.latest().member(c.self.Name)
 	v := vote{own: c.guard.Badge(), moved: listed && self.PeerAddr != c.self.Addr, pending: len(addrs)}
 	gather(ctx, addrs, c.badgeAt, func(b *identity.Badge) bool {
-		v.count(b)
-		return !v.moved && v.lead() > v.pending
+		if v.count(b); b != nil {
+			c.guard.Meet(*b)
+		}
+		return !v.moved && v.lead() > v.pending && c.guard.Doubt() == ""
 	})
+	if doubt := c.guard.Doubt(); doubt != "" {
+		return doubt
+	}
 	if v.own.Blank() {
 		c.guard.Expect(v.favourite())
 	}

@@ -46,6 +46,7 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	}
 	for _, reply := range c.inspectRegion(ctx, local) {
 		facts.Strangers = append(facts.Strangers, reply.GetStrangers()...)
+		facts.Elders = distinct(append(facts.Elders, reply.GetElders()...))
 		for _, r := range reply.GetReports() {
 			facts.Reports[r.GetMember().GetName()] = r
 		}

@@ -133,6 +133,12 @@ func (s service) Fetch(_ context.Context, r *connect.Request[pb.FetchRequest]) (
 }
 
 func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest]) (*connect.Response[pb.InspectResponse], error) {
+	if twin := s.c.cfg.Region.Twin(); r.Msg.From.GetRegion() == uint32(twin) { // see ConfirmLost
+		if err := s.admit(r.Msg.From, twin); err != nil {
+			return nil, err
+		}
+		return connect.NewResponse(&pb.InspectResponse{Reports: []*pb.Report{s.c.report()}, LogAddrs: s.c.logAddrs()}), nil
+	}
 	if err := s.admit(r.Msg.From, s.c.cfg.Region); err != nil {
 		return nil, err
 	}
@@ -140,7 +146,7 @@ func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest
 }
 
 func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
-	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers()}, c.term.Load()
+	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers(), Elders: c.guard.Elders()}, c.term.Load()
 	if t != nil && all {
 		for _, r := range t.census.fresh(len(c.local.latest().members())) {
 			reply.Reports = append(reply.Reports, r.Report)

@@ -35,6 +35,7 @@ type Facts struct {
 
 	Cluster      string   // its name, if it has one
 	Strangers    []string // the nodes of other clusters that were lately refused, in words
+	Elders       []string // those of them that have the data of this region, which was founded again without them
 	ApartBecause string   // why this node takes no part; it then has no Plan
 
 	Planner          string // empty if none answered

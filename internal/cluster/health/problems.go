@@ -36,7 +36,12 @@ const (
 func (a *assessment) findProblems() {
 	if a.ApartBecause != "" {
 		a.add(unavailable, "this node takes no part, and changes nothing: "+a.ApartBecause,
-			"give each node its own data directory, and check --join and --twin; it goes on by itself once most of its seeds agree; see Another cluster in docs/guides/runbook.md")
+			"give each node its own data directory, and check --cluster, --join and --twin; it goes on by itself once they agree with it; see Another cluster in docs/guides/runbook.md")
+		return
+	}
+	if len(a.Elders) > 0 { // nothing else is advised, least of all a rebuild
+		a.add(unavailable, "this region was founded again on empty directories, but its data is still on "+list(a.Elders)+", and a rebuild would drop what never crossed the link",
+			"stop the nodes that began empty, give each its own disk or an empty one, and start them again; to rebuild all the same, start "+list(a.Elders)+" on empty directories first")
 		return
 	}
 	a.checkStrangers()

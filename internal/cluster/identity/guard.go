@@ -20,10 +20,17 @@ const (
 )
 
 // StrangerError is the refusal of a peer. It names both sides.
-type StrangerError struct{ Ours, Theirs Badge }
+type StrangerError struct {
+	Ours, Theirs Badge
+	Required     Name // if that is the reason; see Guard.Require
+}
 
 func (e *StrangerError) Error() string {
-	return fmt.Sprintf("%s is of %s, but %s is of %s", cmp.Or(e.Theirs.Node, "a node"), e.Theirs.Belonging(), e.Ours.Node, e.Ours.Belonging())
+	ours := "is of " + e.Ours.Belonging()
+	if e.Required != 0 {
+		ours = "is meant for cluster " + e.Required.String()
+	}
+	return fmt.Sprintf("%s is of %s, but %s %s", cmp.Or(e.Theirs.Node, "a node"), e.Theirs.Belonging(), e.Ours.Node, ours)
 }
 
 // Guard holds a node's badge, and checks those of its peers.
@@ -34,9 +41,12 @@ type Guard struct {
 	mu        sync.Mutex
 	own       Badge
 	expected  Badge                   // see Expect
+	required  Name                    // see Require
+	vouched   bool                    // see Meet
 	lastMet   Badge                   // of those in its region that have a name and a plan
+	twinName  Name                    // as last shown by a node of the other region
 	upgraded  map[*upgrade]struct{}   // connections that are open
-	strangers map[Badge]strangerVisit // by node and cluster
+	strangers map[Badge]strangerVisit // by node, region and cluster
 }
 
 // An upgrade is a connection that outlives its one check, and so must end if its caller becomes a stranger.
@@ -121,8 +131,10 @@ func (g *Guard) adopt(name Name) {
 
 // admit refuses a stranger. From a node that follows the same plan, it learns the cluster's name.
 func (g *Guard) admit(peer Badge) error {
-	if ours := g.presumed(); ours.Stranger(peer) {
-		err := &StrangerError{ours, peer}
+	g.Meet(peer)
+	ours := g.presumed()
+	if required := g.barring(peer); required != 0 || ours.Stranger(peer) {
+		err := &StrangerError{ours, peer, required}
 		g.noteStranger(err)
 		return err
 	}
@@ -132,6 +144,8 @@ func (g *Guard) admit(peer Badge) error {
 		g.adopt(peer.Cluster)
 	} else if peer.Region == g.own.Region && peer.Cluster != 0 && peer.Lineage != 0 {
 		g.lastMet = peer
+	} else if peer.Region != g.own.Region && peer.Cluster != 0 {
+		g.twinName = peer.Cluster
 	}
 	return nil
 }
@@ -139,7 +153,7 @@ func (g *Guard) admit(peer Badge) error {
 func (g *Guard) noteStranger(e *StrangerError) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	who := Badge{Node: e.Theirs.Node, Cluster: e.Theirs.Cluster}
+	who := Badge{Node: e.Theirs.Node, Region: e.Theirs.Region, Cluster: e.Theirs.Cluster}
 	if _, known := g.strangers[who]; known || len(g.strangers) < maxStrangers {
 		if g.strangers[who] = (strangerVisit{e.Error(), time.Now()}); !known {
 			g.log.Warn("refusing a stranger: " + e.Error())
@@ -156,6 +170,18 @@ func (g *Guard) Strangers() (refusals []string) {
 		refusals = append(refusals, v.what)
 	}
 	return refusals
+}
+
+// Elders names the strangers that have this region's data, if it was founded again without them: they have its twin's name.
+func (g *Guard) Elders() (nodes []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for who, v := range g.strangers {
+		if g.own.Cluster == 0 && who.Region == g.own.Region && who.Cluster != 0 && who.Cluster == g.twinName && time.Since(v.at) <= timing.Gone {
+			nodes = append(nodes, who.Node)
+		}
+	}
+	return nodes
 }
 
 // Show puts the node's badge on a request.

@@ -143,6 +143,7 @@ func Launch(config Config) (c *Cluster, err error) {
 		c.Down()
 		return nil, err
 	}
+	go c.watchForName()
 	return c, nil
 }
 
@@ -228,6 +229,7 @@ func (c *Cluster) start(members ...*member) error {
 	if c.stopping {
 		return errors.New("the cluster is down")
 	}
+	c.layout.learnName()
 	for _, m := range members {
 		node := c.layout.describe(m)
 		if node.Running {
@@ -240,7 +242,7 @@ func (c *Cluster) start(members ...*member) error {
 		if c.config.NodeCores != "" {
 			cmd = exec.Command("taskset", append([]string{"-c", c.config.NodeCores}, cmd.Args...)...)
 		}
-		cmd.Env, cmd.SysProcAttr = append(os.Environ(), c.config.NodeEnv...), dependent()
+		cmd.Env, cmd.SysProcAttr = slices.Concat(os.Environ(), c.layout.environment(), c.config.NodeEnv), dependent()
 		p, err := startProcess(cmd, node.Log)
 		if err != nil {
 			return fmt.Errorf("starting %s: %w", m.Name, err)
@@ -258,6 +260,7 @@ func (c *Cluster) Ended() <-chan struct{} { return c.ended }
 
 func (c *Cluster) shutDown() {
 	var nodes sync.WaitGroup
+	c.noteName()
 	c.mu.Lock()
 	c.stopping = true
 	for _, m := range c.layout.everyone() {

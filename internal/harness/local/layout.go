@@ -19,6 +19,7 @@ import (
 // layout is what a cluster keeps in DIR/cluster.json, to come back the same
 // after Down. The nodes' data is in DIR/data/NAME and their logs in DIR/logs.
 type layout struct {
+	Cluster   string        `json:"cluster,omitempty"` // its name, once it has one; see learnName
 	RTT       time.Duration `json:"rtt_ns"`
 	Founders  int           `json:"founders"` // the nodes that each region began with
 	NodeFlags []string      `json:"node_flags"`
