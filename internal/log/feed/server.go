@@ -159,6 +159,9 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	if extent.Head.behindTwin() || slices.ContainsFunc(pull.Cursors, replays) {
 		answer.busy = float32(s.busy.Share())
 	}
+	if extent.Dated { // its last entries may be of a history that was given up, and a range that took them could not go back
+		answer.head = 0
+	}
 	if answer.head == 0 {
 		return answer
 	}

@@ -49,6 +49,31 @@ func TestEventsTakenAfterAnOverrideInACutReachTheTwin(t *testing.T) {
 	}
 }
 
+// With a slow clock, the log that goes on passes through the commit times of the entries that it lost.
+func TestALossIsFoundThoughAnotherEntryHasTheSameCommitTime(t *testing.T) {
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.kill(c)
+	w.Run(20 * time.Second)
+	w.send(east, []event.Span{span("s", 0, 5)})
+	w.Run(time.Second)
+	lost := w.leader(west).ledger.twinLast.events
+	w.cut = true
+	w.kill(a)
+	w.kill(b)
+	w.Skew = -15 * time.Second
+	w.goOnAlone(c)
+	l := w.leader(east)
+	p := l.begin()
+	p.Closed = int64(lost)
+	l.propose(p)
+	w.Run(time.Second)
+	w.Skew, w.cut = 0, false
+	if w.Run(5 * time.Second); !w.leader(east).history.Extent().Integrity.LacksEvents {
+		t.Fatal("the log vouches for events that it has lost")
+	}
+}
+
 // giveUpAndLose has the east give up events 0 to 9 with an override, and then lose the one disk that knew of it.
 func (w *twins) giveUpAndLose(meanwhile func()) {
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
