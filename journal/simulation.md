@@ -47,6 +47,14 @@ None was in Raft's normal path, the dedupe table, the windows or the checkpoints
 
 Those came from about 25,000 seeds, on the code as it changed. `scripts/simulate` prints how many seeds reached each fault.
 
+## Two histories
+
+Every seventh seed also gets one of the faults in `faults_history.go`: a disk from before an override, a rebuild or a restore, or an override in a cut with a slow clock.
+They found [STATE-13](bugs/STATE-13-later-disk-spoils-checkpoints.md), [LOG-16](bugs/LOG-16-loss-hidden-by-a-commit-time.md) and [LOG-17](bugs/LOG-17-reuse-logged-again-is-dropped.md).
+A restore releases both regions from what the backup lacks, and readers from their epochs, as the guide says. After the slow clock every acknowledgement is owed, but not by the watermarks from before the override, which is [LOG-3](bugs/LOG-3-override-with-a-slow-clock.md).
+
+Another cluster's disk is not among them. Only the cluster's name keeps it out, and that is the coordinator's, which isn't simulated: with the name the node is merely down, and without it most seeds gave the other cluster's counts.
+
 ## 100,000 seeds
 
 Seeds 1 to 100,000 were run on 9233f05. **Four failed**, for three reasons.

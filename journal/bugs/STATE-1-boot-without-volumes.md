@@ -27,7 +27,7 @@ An older program neither says nor heeds that, so it holds once the nodes are upg
 A witness keeps nothing on disk, an etcd of one's own is optional, and a node has no other place to write. The first must take events with no further step, as the README promises, and the second must not.
 The simulator's fault leaves this case out, and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo` shows it.
 
-**The simulated operator** abandons a replica that keeps an earlier history while its node runs. The command refuses that, and the runbook says to stop the node first.
-In one of 5,000 seeds that were heavy with overrides, it so abandoned two nodes that had just elected a leader, the region had two, and a read in the twin lacked events. That was not followed further. The operator should stop such nodes.
+**The simulated operator** used to abandon a replica that keeps an earlier history while its node ran, which the command refuses. In one of 5,000 seeds that were heavy with overrides, the region so had two leaders, and a read lacked events.
+It now stops the node first, as the runbook says. The real API did allow the same loss: see [ROW-7](ROW-7-abandon-beside-a-running-log.md).
 
 **Tests.** `TestNodesThatKnowTheirClusterFoundNoOther`, the scenario `both_regions_without_volumes`, the simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.

@@ -37,7 +37,7 @@ func (r *run) attend() {
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp || g.overridden && n.holdsOut(s.Shard) {
+				if n := g.find(name); n.gone || n.givenUp || n.stopped || g.overridden && n.holdsOut(s.Shard) {
 					missing = append(missing, name)
 				}
 			}
@@ -45,6 +45,7 @@ func (r *run) attend() {
 		if g.bad != nil && g.bad.Running() {
 			g.alone = slices.ContainsFunc(g.bad.shards(), func(s *apiv1.ShardStatus) bool { return slices.Equal(s.Voters, []string{g.bad.Name}) })
 		}
+		g.attendHistories()
 		g.attendRebuild()
 		g.attendClocks()
 		g.noteLeftBehind()
@@ -56,6 +57,9 @@ func (r *run) attend() {
 				g.forfeit()
 			}
 			g.overridden, g.badUntil = true, r.Elapsed()+abandonLasts
+			for _, name := range missing {
+				g.find(name).stopToAbandon()
+			}
 			g.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: missing, LostEntries: lost}}}, func(error) {})
 		}
 		g.tidy()
@@ -70,6 +74,37 @@ func (n *server) holdsOut(shard uint32) bool {
 		n.region.run.Reached["a replica keeps an earlier history"] = 1
 	}
 	return holds
+}
+
+// attendHistories follows the runbook for two histories that nothing else has settled: the node with the wrong disk starts on an empty one.
+// Only a restore or an override may leave that to an operator.
+func (g *region) attendHistories() {
+	r := g.run
+	split := func(s *apiv1.ShardStatus) bool { return len(s.LaterHistoryOn)+len(s.EarlierHistoryOn) > 0 }
+	if !g.restored && g.givenOut == 0 || g.bad == nil || !g.bad.Running() || !slices.ContainsFunc(g.shards(), split) {
+		g.oneHistoryAt = r.Elapsed()
+	} else if r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil {
+		r.Reached["one of two histories is emptied"]++
+		g.bad.restore(diskCopy{})
+		g.bad.start()
+	}
+}
+
+// stopToAbandon follows the runbook, as a node that answers can't be abandoned: it stays down until every log has a leader.
+// If that doesn't come, it has a log's last replica, and status asks for it back.
+func (n *server) stopToAbandon() {
+	if !n.Running() {
+		return
+	}
+	g, release, latest := n.region, n.hold(), n.region.run.Elapsed()+abandonLasts
+	g.run.Note("%s is stopped, to be abandoned", n.Name)
+	g.run.Reached["a node is stopped to be abandoned"]++
+	n.stopped = true
+	n.Kill()
+	g.run.when(func() bool { return g.led() || g.run.Elapsed() > latest }, func() {
+		n.stopped = false
+		release()
+	})
 }
 
 // tidy switches off the nodes that have been removed, and removes those that were destroyed.

@@ -40,6 +40,9 @@ func (g *region) forfeit() {
 	g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
 }
 
+// mayDiffer reports whether the region may be found to have lost something. After an override it can't tell what a restore gave up from what that did.
+func (g *region) mayDiffer() bool { return g.forfeited || g.restored && g.overridden }
+
 // attendRebuild does what "region rebuild" would, if status asks for it.
 func (g *region) attendRebuild() {
 	r, status := g.run, g.status()
@@ -53,7 +56,7 @@ func (g *region) attendRebuild() {
 		r.Reached["a log has forgotten only prices"] = 1
 	}
 	if len(status.GetDifferingRanges()) > 0 || forgetful || lacksPrices {
-		if r.Reached["regions found to differ"] = 1; !g.forfeited && !g.twin().forfeited {
+		if r.Reached["regions found to differ"] = 1; !g.mayDiffer() && !g.twin().mayDiffer() {
 			r.fail(fmt.Errorf("false alarm: the %v says that the regions differ: %v", g.id, status.Shards))
 		}
 	}
@@ -78,7 +81,7 @@ func (g *region) attendRebuild() {
 		if !g.established {
 			g.twin().order(rebuildTwinOrder, g.wipeIfTold)
 		}
-	case g.forfeited || g.startedOver:
+	case g.mayDiffer() || g.startedOver:
 		g.startOver()
 	}
 }

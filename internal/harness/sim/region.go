@@ -43,6 +43,10 @@ type region struct {
 	ranAhead    bool                            // its logs have been in the future, at some time
 	diskBudget
 
+	restored     bool          // from a backup, at some time
+	oneHistoryAt time.Duration // when status last showed no two
+	givenOut     event.Millis  // watermarks up to here don't cover later acknowledgements: see overrideInCut
+
 	stepsRead    int                  // how many times
 	stepsThrough map[int]event.Millis // by shard
 }
@@ -131,6 +135,17 @@ func (g *region) shards() (statuses []*apiv1.ShardStatus) {
 		statuses = append(statuses, n.shards()...)
 	}
 	return statuses
+}
+
+// led reports whether every log has a leader.
+func (g *region) led() bool {
+	led := map[uint32]bool{}
+	for _, s := range g.shards() {
+		if s.Role == "leader" {
+			led[s.Shard] = true
+		}
+	}
+	return len(led) == g.run.shape.cluster.Shards
 }
 
 // closed returns the latest commit time in any of the region's logs.

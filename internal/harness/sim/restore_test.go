@@ -216,3 +216,21 @@ func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
 		stray.start()
 	})
 }
+
+// The restored log waits to hear its twin's time, so the ranges stand at the backup, and the later disk has entries to give them.
+func TestADiskFromAfterTheBackupSpoilsNoCheckpoint(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		calmRegions(3, 1)(s)
+		s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = time.Second, 0, 512
+	}, func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		stray := east.find(east.plan.Ranges[0].Replicas[0])
+		later := east.restoreAfter(time.Second)
+		r.pass(time.Second + r.shape.weather.StraggleFor)
+		r.await(east.leaderless)
+		east.bad = stray
+		stray.restore(later[stray])
+		stray.start()
+		r.pass(20 * time.Second)
+	})
+}

@@ -24,6 +24,7 @@ type server struct {
 	holds   int  // faults that keep it down
 	gone    bool // for good
 	givenUp bool // the operator would go on without it
+	stopped bool // by the operator, who goes on without it
 
 	upAt       event.Millis // when it was last seen running
 	leftBehind bool         // since then, a log has been trimmed past it while it held a range
@@ -42,6 +43,10 @@ type diskCopy struct {
 	image world.Image
 	view  *plan.View
 }
+
+func (n *server) copyDisk() diskCopy { return diskCopy{n.Disk.Copy(), n.view} }
+
+func (n *server) clockIsWrong() bool { return n.ClockError.Abs() > n.region.run.shape.skew }
 
 func (n *server) addr(service actor.Service, s event.Shard) actor.Addr {
 	return actor.Addr{Region: n.Region, Node: n.Name, Service: service, Shard: s}

@@ -115,6 +115,14 @@ func (s *shape) addOutages() {
 	}
 }
 
+// addHistories has two histories of a log meet, in one way for each seed.
+func (s *shape) addHistories() {
+	f := historyFaults[int(s.stormFor/ms)/6%len(historyFaults)]
+	for range 1 + len(s.faults)/4 {
+		s.faults = append(s.faults, f)
+	}
+}
+
 func (s *shape) String() string {
 	described := *s
 	described.faults = nil

@@ -55,6 +55,9 @@ type run struct {
 // caller has pinned that too.
 func Run(seed uint64, transcript io.Writer) Result {
 	return play(seed, transcript, func(s *shape) {
+		if seed%7 == 0 {
+			s.addHistories()
+		}
 		if seed%4 == 0 {
 			s.addOutages()
 		}
@@ -128,6 +131,17 @@ func (r *run) every(interval time.Duration, fn func()) {
 	r.After(r.Between(interval/2, interval*3/2), func() {
 		fn()
 		r.every(interval, fn)
+	})
+}
+
+// when calls fn once, at the first stride at whose end it is due.
+func (r *run) when(due func() bool, fn func()) {
+	r.After(stride, func() {
+		if due() {
+			fn()
+		} else {
+			r.when(due, fn)
+		}
 	})
 }
 

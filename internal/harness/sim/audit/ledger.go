@@ -90,6 +90,20 @@ func (l *Ledger) LoseRegion(r event.Region, at time.Duration) {
 	})
 }
 
+// BackUp notes what a backup of a region is bound to hold, if taken now. The function that
+// it returns releases both regions from every other acknowledgement, as that backup is restored.
+func (l *Ledger) BackUp(r event.Region) (restore func(at time.Duration)) {
+	held := map[*Send]bool{}
+	l.eachSend(func(s *Send) { held[s] = s.commit != 0 && (s.region == r || s.commit <= l.shown[s.region]) })
+	return func(at time.Duration) {
+		l.eachSend(func(s *Send) {
+			if !held[s] {
+				s.voidAt = min(s.voidAt, at)
+			}
+		})
+	}
+}
+
 // LoseFutureWatermarks releases a lost region's next life from the watermarks that
 // wrong clocks had carried beyond now, the true time. If the twin never heard of
 // one, only the time of day keeps that life from committing behind it.

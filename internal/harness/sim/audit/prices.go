@@ -72,6 +72,13 @@ func NewPrices(step rule.Tenths) *Prices {
 		values: map[cellVersion]rule.Tenths{}, chains: map[chainID]*chain{}}
 }
 
+// Restored returns the judge of a cluster that has been put back on a backup, and whose readers have begun anew.
+func (p *Prices) Restored() *Prices {
+	next := NewPrices(p.step)
+	next.Unordered, next.overrides, next.moves, next.homings = p.Unordered, p.overrides, p.moves, p.homings
+	return next
+}
+
 // Override says that a takeover or a rebuild may take effect between those
 // times. A change of a zone's term across that span may miss publications.
 func (p *Prices) Override(from, to time.Duration) {
