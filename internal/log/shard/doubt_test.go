@@ -49,6 +49,29 @@ func TestEventsTakenAfterAnOverrideInACutReachTheTwin(t *testing.T) {
 	}
 }
 
+// Both versions were acknowledged as new, so both count.
+func TestAReuseThatIsLoggedAgainCountsInTheTwin(t *testing.T) {
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.kill(c)
+	w.Run(20 * time.Second)
+	first := span("s", 0, 1)
+	w.send(east, []event.Span{first})
+	w.Run(time.Second)
+	w.cut = true
+	w.kill(a)
+	w.kill(b)
+	w.Skew = -15 * time.Second
+	w.goOnAlone(c)
+	changed, _ := event.DecodeBlock(nil, first.Block)
+	changed[0].FareCents++
+	w.send(east, []event.Span{event.NewSpan("s", 0, changed)})
+	w.Skew, w.cut = 0, false
+	if w.Run(10 * time.Second); w.leader(west).ledger.clashes != 1 {
+		t.Fatal("the west has dropped the second version")
+	}
+}
+
 // With a slow clock, the log that goes on passes through the commit times of the entries that it lost.
 func TestALossIsFoundThoughAnotherEntryHasTheSameCommitTime(t *testing.T) {
 	w := newTwins(t, 1)

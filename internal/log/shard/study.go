@@ -124,14 +124,7 @@ func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
 		}
 	}
 	for _, r := range overlaps {
-		if !s.reshipped || !rc.fromTwin(r) {
-			rc.study.todo = append(rc.study.todo, match{r, s})
-			continue
-		}
-		// The twin took these for duplicates whatever their content, and counts the first version alone.
-		for i, to := r.Within(s.FirstSeq, s.Count); i < to; i++ {
-			s.repeated[i] = dedupe.Duplicate
-		}
+		rc.study.todo = append(rc.study.todo, match{r, s})
 	}
 }
 
