@@ -27,6 +27,5 @@ None was reproduced again, before or after the fixes in this folder. None has a 
 | 26 | `chaos` reported `stale`, `paused` and `stuck` on starved cores. The last two have no explanation beyond the starving. | [second-round](../runs/second-round.md) |
 | 27 | At the full load, acks took up to 8.6 s, and a multiplier was 2.9 s old. The disk is suspected. | [second-round](../runs/second-round.md) |
 | 28 | Twenty machines stalled for 2.2 s before a cut, for a reason not found. | [catch-up](../runs/catch-up.md) |
-| 29 | In a flood's first seconds an ordinary client's write was refused, and reads were partial. | [admission](../admission.md) |
 | 30 | A restarted region refuses a few requests after 60 s, and takes up to 111 s to be healthy. Acks took 11 s in a slow restart. | [faults](../runs/faults.md) |
 | 31 | At 16a0b70 an add held a multiplier for 2.6 s, and one waited 2.45 s with no fault. Pricing has been rewritten since. | [faults](../runs/faults.md) |

@@ -1,4 +1,4 @@
-// The race detector would make these simulated hours take minutes, and it has only one goroutine.
+// The race detector would make these take minutes, and each has only one goroutine.
 //go:build !race
 
 package shard
@@ -95,4 +95,28 @@ func TestCellsThatWereEverSeenStayCharged(t *testing.T) {
 	_, err := w.try(east, "mapper", w.events(east, 10, newCells(11)))
 	w.wantRefused(err, "checkpoints")
 	w.wantTaken(east, "modest", w.events(east, 10, newCells(10)))
+}
+
+func TestARegionKeepsToTheRoomForIdentitiesOfItsSmallerTwin(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		w := newTwins(t, 1, smallMachines)
+		larger := func() {
+			for _, n := range w.nodes[east] {
+				n.Memory = func() budget.Memory { return budget.Memory{Limit: 8 * w.memory.Limit, Available: 8 * w.memory.Limit} }
+			}
+		}
+		larger()
+		w.Run(10 * time.Second)
+		if w.cut = cut; cut { // so that its leader has never heard the twin
+			for _, n := range w.nodes[east] {
+				w.kill(n)
+				w.start(n)
+			}
+			larger()
+		}
+		w.fill(east, "greedy", "identities", tinySources("a"))
+		w.cut = false
+		w.settle()
+		w.wantTaken(west, "modest", tinySources("b")(0)...)
+	}
 }

@@ -171,27 +171,3 @@ func TestCellsThatAreKeptAliveInTheTwinAreHeldHereToo(t *testing.T) {
 	w.wantRefused(err, "cells")
 	w.wantTaken(east, "modest", w.events(east, 10, newCells(1)))
 }
-
-func TestARegionKeepsToTheRoomForIdentitiesOfItsSmallerTwin(t *testing.T) {
-	for _, cut := range []bool{false, true} {
-		w := newTwins(t, 1, smallMachines)
-		larger := func() {
-			for _, n := range w.nodes[east] {
-				n.Memory = func() budget.Memory { return budget.Memory{Limit: 8 * w.memory.Limit, Available: 8 * w.memory.Limit} }
-			}
-		}
-		larger()
-		w.Run(10 * time.Second)
-		if w.cut = cut; cut { // so that its leader has never heard the twin
-			for _, n := range w.nodes[east] {
-				w.kill(n)
-				w.start(n)
-			}
-			larger()
-		}
-		w.fill(east, "greedy", "identities", tinySources("a"))
-		w.cut = false
-		w.settle()
-		w.wantTaken(west, "modest", tinySources("b")(0)...)
-	}
-}

@@ -20,6 +20,7 @@ type plant struct {
 	applied, refused int
 	average          int // bytes a second
 	twinWaits        bool
+	shared           bool
 }
 
 const (
@@ -43,7 +44,7 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 			hogging = 0
 		}
 		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
-			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits})
+			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits, shared: p.shared})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))

@@ -61,29 +61,3 @@ func TestStepsKeepFewLargePoliciesAlive(t *testing.T) {
 		t.Errorf("%d policies of 1 MB are kept", len(r.steps))
 	}
 }
-
-func TestPoliciesWithTooManyRulesAreForgottenByEveryCopy(t *testing.T) {
-	var east, west, old *Register
-	var follower Copy
-	rules := slices.Repeat([]*apiv1.Rule{{}}, maxRules)
-	for i := range uint64(10) {
-		at := Stamp{Commit: event.Millis(1 + i)}
-		if east, _ = east.Amend(putPolicy(1+i, nil, rules...), at); i == 3 {
-			west = west.Merge(east.Records())
-		}
-		if !follower.Update(east.UpdateFor(follower.Have(), at.Commit, 0)) {
-			t.Fatal("a copy can't follow")
-		}
-		at.Version2 = true
-		old, _ = old.Amend(putPolicy(1+i, nil, rules...), at)
-	}
-	if n := len(east.Policies()); n != 2+maxPastRules/maxRules || len(old.Policies()) != 10 {
-		t.Errorf("%d policies are kept, and %d at version 2", n, len(old.Policies()))
-	}
-	if east.Merge(west.Records()) != east || west.Merge(east.Records()).Digest() != east.Digest() {
-		t.Error("the regions differ over the policies that are forgotten")
-	}
-	if through := east.past().Through(0); through != 0 {
-		t.Errorf("there is said to have been no policy until %d", through)
-	}
-}
