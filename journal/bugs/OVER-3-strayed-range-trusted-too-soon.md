@@ -8,7 +8,7 @@ or a history lacked publications before its watermark. Scripts then showed four 
 | A copy that had strayed was cleared once the regions had been *compared* without a difference. But copies that differ only in what both regions took prove nothing while senders give events to both, and a strayed copy that passed over an echo differs in just that. | The verdict has a new field, `equal_ms`, and only that clears a copy. | `TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing` |
 | It was cleared by a comparison of other copies, made while it was stopped or behind. | The mark moves up to the present whenever the copy has been away. | `TestAStrayedRangeIsNotClearedByAComparisonThatItMissed` |
 | Its watermarks were held where the *log* is intact. After a second override that undoes the first, the copy left that history earlier. | Its watermarks are 1. | `TestARangeThatFollowedAnotherHistoryIsNotVouchedForByThisOne` |
-| In that case it may lack only prices, which no digest covers. If the first override was in a cut, the twin knows of no loss either. | It reports the lost entry that it stood at, as in [PRICE-14](PRICE-14-histories-differ-after-override.md), so status asks for a rebuild. It is not cleared meanwhile. | `TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts` |
+| In that case it may lack only prices, which no digest covers. If the first override was in a cut, the twin knows of no loss either. | It reports the lost entry that it stood at, as in [PRICE-14](PRICE-14-histories-differ-after-override.md), so status asks for a rebuild. Meanwhile a comparison clears only its counts. | `TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts` |
 
 **Cost.** `equal_ms` is written from cluster version 3 on, and a checkpoint's positions have one more field, which an older node passes over. A price from a strayed copy has a watermark of 1.
 

@@ -437,6 +437,9 @@ func TestARangeThatMissedPricesRemembersThatThroughARestart(t *testing.T) {
 			r.pass(time.Second)
 			r.readHistory(holders[1], cell)
 		}
+		if _, ok := r.readCell(holders[1], cell, r.Now().Second()); !ok {
+			r.fail(errors.New("it refuses counts that have been found equal"))
+		}
 		east.spared = false
 		release()
 	})

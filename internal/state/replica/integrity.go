@@ -39,9 +39,6 @@ func (r *running) leaseShard() event.Shard { return r.id.LeaseShard(len(r.at)) }
 
 // agreedAfter reports whether the range was found to count what the twin does after that time, and has no resend to fear.
 func (r *running) agreedAfter(t event.Millis) bool {
-	if r.at[r.leaseShard()].Missed { // no digest covers prices
-		return false
-	}
 	return r.unheard == nil && r.integrity[r.leaseShard()].Agreed > t && !slices.ContainsFunc(r.integrity, feed.Integrity.MayLackEvents)
 }
 
@@ -54,6 +51,9 @@ func (r *running) strayedAt() (t event.Millis) {
 }
 
 func (r *running) strayed() bool { return r.strayedAt() != 0 }
+
+// missed outlasts the comparison that clears the counts, since no digest covers prices.
+func (r *running) missed() bool { return r.at[r.leaseShard()].Missed }
 
 // vouch returns the range's watermarks, held before any hole of that kind.
 func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w Watermarks, held bool) {
@@ -94,11 +94,14 @@ func (r *running) lacksEvents() bool {
 // PriceWatermarks returns the times up to which the Prices have each region's steps, as a
 // node of that region has them, and whether they are held before steps that may be lost.
 func (l Locked) PriceWatermarks(here event.Region) (_ Watermarks, held bool) {
+	if l.r.missed() {
+		return Watermarks{1, 1}, true
+	}
 	return l.r.vouch(here, feed.Integrity.MayLackPrices)
 }
 
-// Strayed reports whether the Windows may count an event twice.
-func (l Locked) Strayed() bool { return l.r.strayed() }
+// Strayed reports whether the Windows may count an event twice, or the Prices lack a step.
+func (l Locked) Strayed() bool { return l.r.strayed() || l.r.missed() }
 
 // Missed reports whether the range may have missed steps, and the log has yet to record a loss of prices.
 func (l Locked) Missed() bool {

@@ -59,7 +59,12 @@ func (l Locked) Prices() Prices { return l.r.prices }
 func (l Locked) At() checkpoint.Positions { return l.r.at }
 
 // Watermark returns the older of the range's two.
-func (l Locked) Watermark() event.Millis { return l.r.watermark() }
+func (l Locked) Watermark() event.Millis {
+	if l.r.missed() {
+		return 1
+	}
+	return l.r.watermark()
+}
 
 // Retired reports whether the range has moved away, and is served only until routes catch up.
 func (l Locked) Retired() bool { return l.r.retired }
