@@ -1,22 +1,25 @@
 # LOAD-2: copies of checkpoints filled a disk to its last byte
 
-**Open.** Found at 03d6772. Copies no longer fill a disk, but a keeper that is deep in its reserve may never finish switching.
+**Open.** Found at 03d6772. Copies no longer fill a disk, but a keeper that has no room for even one range's checkpoint can't switch.
 
 **How it showed.** Half a minute after a node died, a survivor had 0 bytes free, with nothing sent, and its logs stopped. A rescale seemed to do the same.
 
 **Cause.** A keeper whose source is silent turns to the other replica, which shares almost no pieces with it. It fetched all its ranges at once, and never looked at the free space. What it had fetched stayed pinned after the write failed.
 
 **Fix.** A transfer starts only if there is room for it beside those under way (`internal/state/checkpoint/room.go`). A move leaves the whole reserve, and ends if something else takes its room.
-A copy that restores a range's third, or second, can't wait for that, as the logs wait for it and fill the disk up to the reserve. It borrows a quarter of what is free in each three rounds, and never the last 64 MiB.
+A copy that restores a range's third, or second, can't wait for that, as the logs wait for it and fill the disk up to the reserve. It borrows a quarter of what is free in each three sweeps, and never the last 64 MiB.
 A keeper's copy of an ordinary round needs no loan, but leaves those 64 MiB too: when it only had to fit, the ranges that had switched filled the disk, and no pack could then be emptied.
 A node that is into its reserve empties packs that waste a ninth, not two thirds, so that what a copy replaces comes back. A full disk unpins what was fetched.
+While a copy waits for room, packs are emptied and swept five times a round. With once, the ranges that had switched used up what came back, and a keeper of twelve with half its reserve had not finished in 100 rounds. It now takes about ten.
 Status warns of a node that couldn't copy again all that it keeps, and the sizing guide counts that.
 
 **Cost.** A move to a node without room waits until it has some. On a short disk a keeper takes minutes to switch, and the region may refuse events meanwhile.
+A replaced checkpoint there stays readable for 3 s and not 15, so a slow copy from that node may have to ask again.
 
-**What is left.** The old packs come back only as they are emptied, and the ranges that have switched use that room for their rounds. In the package's rig, where the checkpoints are as large as the reserve, a keeper of twelve ranges
-switches with three quarters of its reserve free, and not in 100 rounds with half. Its region's logs are not trimmed until the dead node returns or the keeper is given room.
+**What is left.** A range's new checkpoint must fit beside its old one, above the last 64 MiB: the old one is one of the last two, and is of use only whole. The logs wait for the keeper, and merging goes on until 128 MiB are free,
+so a range of over 64 MiB can be left without that room. Its region's logs are then not trimmed until the dead node returns or the keeper is given room.
+In the package's rig, where the checkpoints are as large as the reserve, keepers of 4, 12 and 24 ranges switch with three eighths of it free. With a quarter they mostly can't follow even a source that lives.
 
-**To try.** Switch at no cost in room, by having the two replicas cut the same pieces.
+**To try.** Switch at no cost in room: have the two replicas cut the same pieces, or have the keeper run one range at a time from its own checkpoint, which costs memory that the sizing guide doesn't count.
 
-**Test.** `TestAKeeperThatLosesItsSourceSwitchesAsRoomAllows` and `TestAMoveWaitsForRoomAboveTheReserve` in `internal/state/checkpoint`. `TestAKeeperWithHalfItsReserveSwitchesToo` shows what is left.
+**Test.** `room_test.go` in `internal/state/checkpoint`, where `TestAKeeperWithoutRoomForOneRangeSwitchesToo` shows what is left.

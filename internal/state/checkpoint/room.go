@@ -3,7 +3,6 @@ package checkpoint
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -15,16 +14,17 @@ import (
 //     without them. A keeper's copy of a round is part of it.
 //   - A copy of what three other nodes hold can wait, and leaves the reserve alone.
 //   - One that restores a range's copies can't: the logs may be waiting for it, and so have
-//     filled the disk up to the reserve. It borrows, a little at a time.
+//     filled the disk up to the reserve. It borrows, a little at a time, and while it waits
+//     the writer empties and deletes packs between rounds too, so that the room soon comes back.
 //   - No copy takes the last eighth. The logs need it, and so does emptying the packs that copies leave behind.
 
-// loanRounds is long enough for what a copy replaces to be relocated from, and swept.
-const loanRounds = 3
+// loanSweeps are enough for what a copy replaces to be relocated from, and deleted.
+const loanSweeps = 3
 
 // loan is what copies have lately borrowed from the reserve.
 type loan struct {
-	bytes int64
-	until time.Duration
+	bytes  int64
+	sweeps int // until that has come back
 }
 
 // free returns the room on the disk. If that can't be told, writes will find out.
@@ -79,8 +79,8 @@ func (c *Manager) heldElsewhere(m *Manifest, offers []offer) bool {
 // borrow lends a quarter of what is free, or else enough for one range, and no more until that has had time to come back.
 func (c *Manager) borrow(need, free int64) bool {
 	l := &c.loan
-	if now := c.env.Uptime(); now >= l.until {
-		*l = loan{until: now + loanRounds*c.cfg.Interval}
+	if l.sweeps <= 0 {
+		*l = loan{sweeps: loanSweeps}
 	} else if l.bytes+need > (free+l.bytes)/4 {
 		return false
 	}

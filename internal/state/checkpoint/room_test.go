@@ -87,8 +87,21 @@ func TestAKeeperThatLosesItsSourceSwitchesAsRoomAllows(t *testing.T) {
 }
 
 func TestAKeeperWithHalfItsReserveSwitchesToo(t *testing.T) {
-	bug := known.Bug(t, "LOAD-2")
 	if !loseSource(t, 12, reserve/2) {
+		t.Errorf("the keeper didn't turn to the other replica")
+	}
+}
+
+func TestAKeeperWithLittleMoreRoomThanItsRoundsNeedSwitchesToo(t *testing.T) {
+	if !loseSource(t, 12, reserve*3/8) {
+		t.Errorf("the keeper didn't turn to the other replica")
+	}
+}
+
+// Each of two ranges takes about half the reserve.
+func TestAKeeperWithoutRoomForOneRangeSwitchesToo(t *testing.T) {
+	bug := known.Bug(t, "LOAD-2")
+	if !loseSource(t, 2, reserve*3/8) {
 		bug.Errorf("the keeper didn't turn to the other replica")
 	}
 }

@@ -53,6 +53,7 @@ func (c *Manager) startTransfer(h *holding, m *Manifest, sources []actor.Addr, o
 	missing := c.store.lacking(m)
 	floor, found := c.findRoom(h, m, sizeOf(missing), offers)
 	if !found {
+		c.writer.cramped = c.writer.cramped || floor < c.cfg.DiskReserve // a move can wait
 		c.makeRoom(h, offers)
 		return
 	}

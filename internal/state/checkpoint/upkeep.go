@@ -78,23 +78,24 @@ type effort struct {
 	bytes  int64
 	pieces int
 	waste  float64 // a pack is emptied if it wastes more than this for each byte that is needed
+	least  int64   // and more than this in all
 }
 
-var usualEffort = effort{bytes: relocateBytes, pieces: relocatePieces, waste: 2}
+var usualEffort = effort{bytes: relocateBytes, pieces: relocatePieces, waste: 2, least: minWasteBytes}
 
 // effortFor spends writes to win room once the disk is into its reserve, but never so many that the round wouldn't fit.
 func effortFor(free, reserve int64) effort {
 	if free >= reserve {
 		return usualEffort
 	}
-	return effort{bytes: free / 4, pieces: math.MaxInt, waste: 1.0 / 8}
+	return effort{bytes: free / 4, pieces: math.MaxInt, waste: 1.0 / 8, least: min(minWasteBytes, free/64)}
 }
 
 // relocate copies into the batch what is still needed of packs that are wasteful
 // or partly damaged, so that a later sweep can delete them.
 func (b *batch) relocate(pinned []*Manifest, limit effort) {
 	var moved int64
-	for i, e := range b.store.stragglers(pinned, limit.waste) {
+	for i, e := range b.store.stragglers(pinned, limit) {
 		if moved >= limit.bytes || i >= limit.pieces {
 			return
 		}
@@ -106,7 +107,7 @@ func (b *batch) relocate(pinned []*Manifest, limit effort) {
 	}
 }
 
-func (s *store) stragglers(pinned []*Manifest, waste float64) (all []extent) {
+func (s *store) stragglers(pinned []*Manifest, limit effort) (all []extent) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	needed := s.needed(pinned)
@@ -118,7 +119,7 @@ func (s *store) stragglers(pinned []*Manifest, waste float64) (all []extent) {
 				live, liveBytes = append(live, e), liveBytes+storedSize(e.size)
 			}
 		}
-		if p.suspect || p.size-liveBytes > max(int64(waste*float64(liveBytes)), minWasteBytes) {
+		if p.suspect || p.size-liveBytes > max(int64(limit.waste*float64(liveBytes)), limit.least) {
 			all = append(all, live...)
 		}
 	}

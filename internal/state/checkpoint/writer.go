@@ -19,6 +19,8 @@ type writer struct {
 	lastRound time.Duration // when it began
 	hurryAt   time.Duration // the earliest time for an extra round
 	flushAt   time.Duration // when finished transfers stop waiting for the others; zero if none has
+	sweepAt   time.Duration // the earliest time for the next sweep, so that reads of what the last one found unused can finish
+	cramped   bool          // a copy waits for room, so upkeep and sweeps don't wait for a round
 	slow      bool          // the last round took so long that the next does no upkeep
 	scrubbing bool
 	storing   int64 // fetched bytes in the running commit
@@ -30,7 +32,7 @@ type job struct {
 	pieces  [][]byte
 	entries []*entry
 	pinned  []*Manifest
-	round   bool
+	sweep   bool
 	upkeep  bool
 	effort  effort // of that
 	giveWay func()
@@ -55,11 +57,16 @@ func (c *Manager) write() {
 	}
 	round := c.due(w.roundAt)
 	hurry := slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.hurry && h.advancing() }) && c.due(w.hurryAt)
-	if !round && !hurry && !c.flushDue() {
+	sweep := (round || w.cramped) && c.due(w.sweepAt)
+	if !round && !hurry && !sweep && !c.flushDue() {
 		return
 	}
-	j, start := c.gather(round, hurry), c.env.Uptime()
+	j, start := c.gather(round, hurry, sweep), c.env.Uptime()
 	w.busy, w.flushAt = true, 0
+	if sweep {
+		w.sweepAt, w.cramped = start+c.cfg.Interval/5, false
+		c.loan.sweeps--
+	}
 	if round {
 		w.lastRound, w.roundAt = start, start+c.untilTurn()
 	}
@@ -107,9 +114,12 @@ func (c *Manager) flushDue() bool {
 	return c.fetcher.size >= stagedBytes || finished && (!running || c.due(c.writer.flushAt))
 }
 
-func (c *Manager) gather(round, hurry bool) *job {
-	j := &job{store: c.store, pieces: c.fetcher.staged, round: round, upkeep: round && !c.writer.slow,
+func (c *Manager) gather(round, hurry, sweep bool) *job {
+	j := &job{store: c.store, pieces: c.fetcher.staged, sweep: sweep, upkeep: (round || sweep) && !c.writer.slow,
 		effort: effortFor(c.unclaimed(), c.cfg.DiskReserve)}
+	if !round { // upkeep in haste stays clear of the room without which the logs would stop
+		j.effort.bytes = min(j.effort.bytes, c.unclaimed()-c.cfg.DiskReserve/12)
+	}
 	// A commit between rounds can wait until the next round is near, unless a rebuild waits for it.
 	until := c.writer.roundAt - c.patience
 	urgent := round || slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.stuck.rebuiltFrom != 0 })
@@ -164,7 +174,7 @@ func (j *job) run() {
 			e.cut.End(e.set && j.err == nil)
 		}
 	}
-	if j.round {
+	if j.sweep {
 		j.store.sweep(j.pinned)
 	}
 }
