@@ -44,6 +44,17 @@ type ownCopy struct {
 	events []event.Event // once unpacked
 }
 
+func (c *copies) keep(id copyID, block []byte) {
+	if c.spans == nil {
+		c.spans = map[copyID]*ownCopy{}
+	}
+	c.spans[id], c.bytes = &ownCopy{block: block}, c.bytes+len(block)+copyOverhead
+}
+
+func idOf(s *event.Span, stamp event.Millis) copyID {
+	return copyID{stamp, s.Source, s.FirstSeq, s.Count, s.Digest}
+}
+
 // copyOf names the span that a record describes, given another of the same page.
 func copyOf(s *event.Span, r dedupe.Record) copyID {
 	return copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), r.Size(), r.Digest}
@@ -93,7 +104,7 @@ func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Eve
 	if rc.own.bytes > rc.CopiesBytes {
 		rc.makeRoom()
 	}
-	if rc.own.spans[id] == nil {
+	if rc.own.spans[id] == nil && !rc.readPart(id, rc.outlines[outlineID{id.stamp, accepted}]) {
 		if err := rc.readCopies(id.stamp, accepted); err != nil {
 			return nil, err
 		}
@@ -113,13 +124,13 @@ func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Eve
 }
 
 // makeRoom empties the cache of all but what the twin's next entries will need, if that leaves half of it free.
-// Otherwise each of them could have the whole log read again, for a few events from all over it.
+// That is many times cheaper than to fetch each copy by itself later: see outline.
 func (rc *reconciler) makeRoom() {
-	coming, kept := rc.coming(rc.CopiesBytes/2/loneCopyBytes), copies{spans: map[copyID]*ownCopy{}}
+	coming, kept := rc.coming(rc.CopiesBytes/2/loneCopyBytes), copies{}
 	for id, c := range rc.own.spans {
 		if coming.hasAny(id.source, id.firstSeq, id.count) {
 			id.source = strings.Clone(id.source) // or it would keep its whole entry in memory, as would the block
-			kept.spans[id], kept.bytes = &ownCopy{block: bytes.Clone(c.block)}, kept.bytes+len(c.block)+copyOverhead
+			kept.keep(id, bytes.Clone(c.block))
 		}
 	}
 	rc.work -= len(rc.own.spans) + len(coming)
@@ -152,19 +163,21 @@ func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) erro
 	if err != nil {
 		return err
 	}
-	if rc.work -= entryWork; rc.own.spans == nil {
-		rc.own.spans = map[copyID]*ownCopy{}
+	lists, work := [][]byte{e.Accepted, e.Reshipped}, entryWork
+	if accepted != rc.ledger.region {
+		lists = nil
+		for _, m := range e.Merged {
+			lists = append(lists, m.Fresh, m.Echoes)
+		}
 	}
-	keep := func(s *event.Span) error {
-		rc.own.spans[copyID{stamp, s.Source, s.FirstSeq, s.Count, s.Digest}] = &ownCopy{block: s.Block}
-		rc.own.bytes, rc.work = rc.own.bytes+len(s.Block)+copyOverhead, rc.work-copyWork-len(s.Block)/bytesPerWork
-		return nil
+	for _, list := range lists {
+		err = errors.Join(err, eachSpan(list, func(s *event.Span) error {
+			rc.own.keep(idOf(s, stamp), s.Block)
+			work += copyWork + len(s.Block)/bytesPerWork
+			return nil
+		}))
 	}
-	if accepted == rc.ledger.region {
-		return eachSpan(ownSpans(e), keep)
-	}
-	for _, m := range e.Merged {
-		err = errors.Join(err, eachSpan(m.Fresh, keep), eachSpan(m.Echoes, keep))
-	}
+	rc.work -= work
+	rc.noteRead(outlineID{stamp, accepted}, lists, work)
 	return err
 }

@@ -196,6 +196,19 @@ func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
 	return e, err
 }
 
+// bytesAt returns up to size bytes of the entry at a commit time, as it is stored. The caller must check them.
+func (h *History) bytesAt(closed event.Millis, at, size int) ([]byte, error) {
+	h.mu.Lock()
+	log, i := h.log, h.after(closed-1)
+	if i == len(h.lines) || h.lines[i].closed != closed {
+		h.mu.Unlock()
+		return nil, wal.ErrTrimmed
+	}
+	index := h.lines[i].index
+	h.mu.Unlock()
+	return log.Peek(index, at, size)
+}
+
 // Read implements feed.Log.
 func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.Step, _ error) {
 	e, err := h.entry(closed)

@@ -30,10 +30,3 @@ func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *t
 		bug.Errorf("the cluster lacks events that were acknowledged while its last disks were away")
 	}
 }
-
-func TestResendsAmongManyOtherEventsShareOneReadingOfTheLog(t *testing.T) {
-	bug := known.Bug(t, "LOG-10")
-	if reads, entries := failOver(t, 10, 2000); reads > 2*entries {
-		bug.Errorf("the east read %d entries, and has %d", reads, entries)
-	}
-}

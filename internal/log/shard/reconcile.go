@@ -16,18 +16,19 @@ import (
 // seconds, so that is done first, by a study that goes on over as many of the leader's steps as it needs.
 type reconciler struct {
 	*Shard
-	entryAt func(commit event.Millis) (*shardpb.Entry, error)
-	inbox   *inbox // only read, to see which copies will be needed
-	own     copies
-	study   *study // of the twin's next entry
-	work    int    // what is left of Tuning.StepWork
-	busy    bool   // that ran out in this step
+	entryAt  func(commit event.Millis) (*shardpb.Entry, error)
+	inbox    *inbox // only read, to see which copies will be needed
+	own      copies
+	outlines map[outlineID]*outline // of the entries that have been read
+	study    *study                 // of the twin's next entry
+	work     int                    // what is left of Tuning.StepWork
+	busy     bool                   // that ran out in this step
 }
 
 func (rc *reconciler) beginStep() { rc.work, rc.busy = rc.StepWork, false }
 
 // forget drops all that was read from the log.
-func (rc *reconciler) forget() { rc.own, rc.study = copies{}, nil }
+func (rc *reconciler) forget() { rc.own, rc.outlines, rc.study = copies{}, nil, nil }
 
 // reconcile adds the spans of the twin's entry to merged, once its study is complete.
 func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged) {

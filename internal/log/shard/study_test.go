@@ -345,3 +345,9 @@ func TestResendsInManyOfTheTwinsEntriesShareOneReadingOfTheLog(t *testing.T) {
 		t.Errorf("the east read %d entries, and has %d", reads, entries)
 	}
 }
+
+func TestResendsAmongManyOtherEventsShareOneReadingOfTheLog(t *testing.T) {
+	if reads, entries := failOver(t, 10, 2000); reads > 2*entries {
+		t.Errorf("the east read %d entries, and has %d", reads, entries)
+	}
+}

@@ -59,15 +59,23 @@ func (s *segment) close() {
 	}
 }
 
-func (s *segment) readEntry(at int64, size int, id ID) (Entry, error) {
+func (s *segment) read(at int64, size int) ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.file == nil {
-		return Entry{}, ErrTrimmed
+		return nil, ErrTrimmed
 	}
-	buf := make([]byte, recordOverhead+size)
+	buf := make([]byte, size)
 	if n, err := s.file.ReadAt(buf, at); n < len(buf) {
-		return Entry{}, fmt.Errorf("read entry %d: %w", id.Index, err)
+		return nil, fmt.Errorf("read %s: %w", segmentName(s.number), err)
+	}
+	return buf, nil
+}
+
+func (s *segment) readEntry(at int64, size int, id ID) (Entry, error) {
+	buf, err := s.read(at, recordOverhead+size)
+	if err != nil {
+		return Entry{}, err
 	}
 	kind, body, _ := parseRecord(buf)
 	if e, ok := parseEntry(kind, body); ok && e.ID == id {

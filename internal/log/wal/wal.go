@@ -163,6 +163,22 @@ func (l *Log) Entry(index uint64) (Entry, error) {
 	return found.in.readEntry(found.at, found.size, found.ID)
 }
 
+// Peek returns up to size bytes of an entry's data, from an offset. Unlike Entry, it doesn't notice damage.
+func (l *Log) Peek(index uint64, offset, size int) ([]byte, error) {
+	l.mu.Lock()
+	s := l.slot(index)
+	if s == nil || offset > s.size {
+		l.mu.Unlock()
+		return nil, ErrTrimmed
+	}
+	found := *s
+	l.mu.Unlock()
+	if size = min(size, found.size-offset); len(found.Data) == found.size {
+		return found.Data[offset:][:size], nil
+	}
+	return found.in.read(found.at+recordOverhead+int64(offset), size)
+}
+
 // Append adds entries, replacing any from the first one's index on.
 func (l *Log) Append(seen time.Duration, entries ...Entry) {
 	l.mu.Lock()
