@@ -106,7 +106,7 @@ The check of the database stays, since without it a damaged leader would keep ev
 
 ## Limits
 
-- A member that has only lagged is sent the leader's database unchecked, so damage can end that member once. Damage within a value passes the check, and keeps newcomers out of etcd until the leader changes.
+- A member that has only lagged is sent the leader's database unchecked, so damage can end that member once. Damage within a value is [found too](bugs/ROW-22-damaged-value-in-etcd.md), but only before an invitation.
 - If every seed is wiped at once while all the other nodes are down, the seeds found a new region. The twin refuses to pair with it.
 - A founder on a disk from before a rebuild reckons its majority by its old plan. If that had twice as many nodes, the region waits a minute for a planner, and until three nodes are up.
 - A node is marked down after 2.5 report intervals: 2.5 s up to 333 nodes, 3.75 s at 500, and in proportion beyond.

@@ -138,30 +138,48 @@ func TestTheProcessOutlivesADamagedDatabase(t *testing.T) {
 	}
 }
 
-// The newcomer used to be sent the database, and its process ended on opening it.
+// The newcomer used to be sent the database, and its process ended on opening it, or it called a leader that wasn't there.
 func TestALeaderWithADamagedDatabaseStopsInsteadOfInviting(t *testing.T) {
 	t.Parallel()
+	for name, damage := range map[string][2]string{ // none of which the leader notices by itself
+		"an unused bucket's name is out of order": {"alarm", "zlarm"},
+		"a member can't be parsed":                {`"peerURLs":`, `"peerURLs";`},
+		"a member has another address":            {"http://127.", "http://126."},
+		"the version can't be parsed":             {"clusterVersion3.", "clusterVersion3/"},
+		"a key's record can't be parsed":          {"\x0a\x07planner", "\x0f\x07planner"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			err := inviteAfterDamage(t, damage[0], damage[1])
+			if err == nil || !strings.Contains(err.Error(), "unfit") && !strings.Contains(err.Error(), "freepages") { // bbolt may find it first
+				t.Fatalf("etcd ended with %v", err)
+			}
+		})
+	}
+}
+
+// inviteAfterDamage replaces bytes in a leader's database, has it invite a newcomer, and returns why it ended.
+func inviteAfterDamage(t *testing.T, sound, damaged string) error {
 	h := newHost(t)
-	err := leadOnce(t, h, func(ctx context.Context, e *Embedded, _ *Term) {
+	return leadOnce(t, h, func(ctx context.Context, e *Embedded, _ *Term) {
 		time.Sleep(2 * h.config(nil).BackendBatchInterval) // until the database is in its file
 		path := filepath.Join(h.Dir, database)
 		data, err := os.ReadFile(path)
+		for ; err == nil && !bytes.Contains(data, []byte(sound)) && ctx.Err() == nil; data, err = os.ReadFile(path) {
+			time.Sleep(h.config(nil).BackendBatchInterval)
+		}
 		f, openErr := os.OpenFile(path, os.O_WRONLY, 0)
 		if err := errors.Join(err, openErr); err != nil {
 			t.Fatal(err)
 		}
 		defer f.Close()
-		// An unused bucket's name is now out of order, which the leader never notices.
-		if _, err := f.WriteAt(bytes.ReplaceAll(data, []byte("alarm"), []byte("zlarm")), 0); err != nil {
+		if _, err := f.WriteAt(bytes.ReplaceAll(data, []byte(sound), []byte(damaged)), 0); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := e.Step(ctx, []Node{{Name: "a", Wanted: true}, {Name: "b", Wanted: true, Heard: true, URL: newHost(t).URL()}}); err == nil {
 			t.Fatal("it has invited a newcomer")
 		}
 	})
-	if err == nil || !strings.Contains(err.Error(), "unfit") && !strings.Contains(err.Error(), "freepages") { // bbolt may find it first
-		t.Fatalf("etcd ended with %v", err)
-	}
 }
 
 // It used to hang and keep its port, and the other nodes waited for it to become the planner.
