@@ -17,4 +17,16 @@
 **What is left.** If two of three nodes are full, their log has no majority, so nothing is trimmed and neither has two ahead of it. They wait until one is given room, and nothing is lost.
 Either could only make room by deleting one of the last two copies. `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves` shows it.
 
+**How they get there.** By a cut that outlasts the disks. Room is already held back for mending: events are refused while the reserve and as much again as the region's own backlog are free. But prices and empty entries go on, and can't be trimmed either.
+In the simulator, with 500 KiB on all six nodes and a reserve of 128, the regions mended after cuts of 40, 50 and 60 s, and not after 70, 80 and 100. With 200 to 500 KiB on two or three eastern nodes, none of ten runs mended after two minutes.
+`TestRegionsMendAfterACutThatOutlastsTheirDisks` shows that.
+
+**Why more room held back doesn't end it.** Nothing is trimmed until the twin's whole backlog has been merged, so that is what the room must hold, and no fixed amount, such as a ballast file, is enough for every cut.
+
+- To keep the room from its own prices, a region would have to stop them, with much of its disk still free, in a cut that might end the next second. Prices are promised to go on when events are refused.
+- Even that would leave a twin with larger disks, whose backlog a region can neither see nor limit in a cut.
+
+**To try.** Merge without keeping the whole backlog: drop the twin's entries from the middle of the log once they are checkpointed, or move this region's own entries of the cut aside, so that the log can be trimmed past them. Either changes the log's format.
+A few bytes would also have to be held back for the election and the first entries.
+
 **Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself` and `TestALogThatOutgrowsOneDiskIsTakenUpAgain` in `internal/harness/sim`, and `room_test.go` in `internal/log/wal`.
