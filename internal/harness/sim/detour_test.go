@@ -52,3 +52,40 @@ func TestOneBrokenPathDoesNotCutTheRegionsOff(t *testing.T) {
 		})
 	}
 }
+
+func TestPricesAreConfirmedRoundABrokenPathAsTheWitnessDies(t *testing.T) {
+	scenario(t, 1, calmWithPauses(true), func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		r.awaitWitness()
+		a, b := east.leader().Machine, west.leader().Machine
+		defer r.Network.Sever(func(from, to *world.Machine) bool { return from == a && to == b || from == b && to == a })()
+		r.pass(5 * time.Second)
+		r.awaitWitness()
+		defer killWitness(east, 0)()
+		east.expectConfirmed(cells[0], 4*time.Second, 150*ms)
+	})
+}
+
+// Of the nine paths only one works, between two followers. The west's way to the east's first leader also leads to its second.
+func TestADetourIsFoundAnewAfterAChangeOfLeader(t *testing.T) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, east, west *region) {
+		r.pass(15 * time.Second)
+		follower := func(g *region) *world.Machine {
+			return g.nodes[slices.IndexFunc(g.nodes, func(n *server) bool { return n != g.leader() })].Machine
+		}
+		a, b, first := follower(east), follower(west), east.leader()
+		defer r.Network.Sever(func(from, to *world.Machine) bool {
+			return from.Region != to.Region && !(from == a && to == b || from == b && to == a)
+		})()
+		r.pass(3 * time.Second)
+		first.Kill()
+		defer first.start()
+		r.pass(6 * time.Second)
+		for _, n := range west.nodes {
+			if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()+1); ok && r.Now()-read.Watermarks.Least() >= timing.Partial {
+				r.fail(fmt.Errorf("at %s the watermark is %d ms old", n.Name, r.Now()-read.Watermarks.Least()))
+			}
+		}
+	})
+}

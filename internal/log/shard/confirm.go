@@ -50,7 +50,7 @@ func (l *leader) sendCheck(seq uint64, late bool) {
 		nodes = l.twinReplicas()
 	}
 	for _, node := range nodes {
-		l.env.Send(l.twinAt(node), check)
+		l.sendToTwin(l.twinAt(node), check)
 	}
 	if l.HasWitness {
 		l.env.Send(actor.TheWitness, check)
@@ -61,7 +61,7 @@ func (l *leader) sendCheck(seq uint64, late bool) {
 func (l *leader) answerCheck(from actor.Addr, check *witnesspb.Ask) {
 	if l.open() && proto.Equal(check.Pair, l.support.Pair) {
 		l.group.Confirm(func() {
-			l.env.Send(from, &witnesspb.Answer{Ask: check.Ticket, OnlyZones: true, Zones: l.ledger.ownership.Zones()})
+			l.sendToTwin(from, &witnesspb.Answer{Ask: check.Ticket, OnlyZones: true, Zones: l.ledger.ownership.Zones()})
 		})
 	}
 }

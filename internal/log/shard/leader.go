@@ -133,7 +133,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		return
 	}
 	if from.Region != l.env.Self().Region {
-		l.heardDirectly(msg)
+		l.heardTwin(msg)
 		l.receiveFromTwin(from, msg)
 		return
 	}

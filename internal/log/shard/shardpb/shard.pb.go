@@ -1789,9 +1789,18 @@ type Detour struct {
 	// `far` has passed it on to its leader.
 	Crossed bool `protobuf:"varint,4,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	// One of these.
-	Shipment      *Shipment   `protobuf:"bytes,5,opt,name=shipment,proto3" json:"shipment,omitempty"`
-	Receipt       *Receipt    `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Comparison    *Comparison `protobuf:"bytes,7,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	Shipment   *Shipment         `protobuf:"bytes,5,opt,name=shipment,proto3" json:"shipment,omitempty"`
+	Receipt    *Receipt          `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Comparison *Comparison       `protobuf:"bytes,7,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	Check      *witnesspb.Ask    `protobuf:"bytes,8,opt,name=check,proto3" json:"check,omitempty"`
+	Checked    *witnesspb.Answer `protobuf:"bytes,9,opt,name=checked,proto3" json:"checked,omitempty"`
+	// It asks whether the sender's other messages fail to come, of which one may take so long to cross.
+	Scout      bool  `protobuf:"varint,10,opt,name=scout,proto3" json:"scout,omitempty"`
+	PatienceMs int64 `protobuf:"varint,11,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// It says that they do, and goes back the way that the scout came.
+	Found bool `protobuf:"varint,12,opt,name=found,proto3" json:"found,omitempty"`
+	// The leader that the enclosed message is for.
+	To            string `protobuf:"bytes,13,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1882,48 @@ func (x *Detour) GetComparison() *Comparison {
 		return x.Comparison
 	}
 	return nil
+}
+
+func (x *Detour) GetCheck() *witnesspb.Ask {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+func (x *Detour) GetChecked() *witnesspb.Answer {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+func (x *Detour) GetScout() bool {
+	if x != nil {
+		return x.Scout
+	}
+	return false
+}
+
+func (x *Detour) GetPatienceMs() int64 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *Detour) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *Detour) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
 }
 
 // Knock keeps a connection between twins open. It is knocked back, because the
@@ -2631,7 +2682,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\x84\x02\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\xc4\x03\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x12\n" +
 	"\x04near\x18\x02 \x01(\tR\x04near\x12\x10\n" +
@@ -2641,7 +2692,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\areceipt\x18\x06 \x01(\v2\x18.twinsurge.shard.ReceiptR\areceipt\x12;\n" +
 	"\n" +
 	"comparison\x18\a \x01(\v2\x1b.twinsurge.shard.ComparisonR\n" +
-	"comparison\"\x84\x01\n" +
+	"comparison\x12,\n" +
+	"\x05check\x18\b \x01(\v2\x16.twinsurge.witness.AskR\x05check\x123\n" +
+	"\achecked\x18\t \x01(\v2\x19.twinsurge.witness.AnswerR\achecked\x12\x14\n" +
+	"\x05scout\x18\n" +
+	" \x01(\bR\x05scout\x12\x1f\n" +
+	"\vpatience_ms\x18\v \x01(\x03R\n" +
+	"patienceMs\x12\x14\n" +
+	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\x84\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
@@ -2789,20 +2848,22 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	13, // 28: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
 	16, // 29: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
 	17, // 30: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	10, // 31: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	32, // 32: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	25, // 33: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	27, // 34: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 35: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 36: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	22, // 37: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	33, // 38: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	34, // 39: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 31: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	30, // 32: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 33: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	32, // 34: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	25, // 35: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	27, // 36: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 37: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 38: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	22, // 39: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	33, // 40: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	34, // 41: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
