@@ -64,6 +64,8 @@ const (
 	Report = 5 * Heartbeat
 	// Housekeeping is the period of work that no request waits for.
 	Housekeeping = 5 * Report
+	// Compare is how often, in commit time, the regions' totals are compared.
+	Compare = event.Millis(Housekeeping / time.Millisecond)
 )
 
 // How long a peer may say nothing.

@@ -8,7 +8,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/digest"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // suspicion is how strong a reason there is to rebuild a region, if the two differ.
@@ -157,7 +157,7 @@ func (a *assessment) checkPrices() {
 }
 
 // clearedWithin is how many milliseconds of comparisons it takes to clear a copy, if they can.
-const clearedWithin = int64(3 * digest.Period)
+const clearedWithin = int64(3 * timing.Compare)
 
 // checkStrayed finds the copies that refuse their counts, in regions that are not known to differ. Comparisons
 // prove nothing while senders give events to both regions, so the one that was overridden may be rebuilt instead.

@@ -7,10 +7,13 @@
 // samples of both regions.
 package digest
 
-import "github.com/twinsurge/twinsurge/internal/event"
+import (
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
 
 // Period is the time from one mark to the next.
-const Period event.Millis = 5000
+const Period = timing.Compare
 
 // MarkAfter returns the first mark that a reader at commit time t has yet to reach.
 func MarkAfter(t event.Millis) event.Millis { return (t/Period + 1) * Period }
