@@ -11,6 +11,7 @@ A region on a backup, or on [its disks from before a rebuild](PROM-6-old-disks-a
 That ends when the twin says what it has. A loss is then known, as in [LOG-4](LOG-4-older-history-returns.md), and status asks for a rebuild.
 
 **Cost.** After such a restart in a cut, the region's own entry in `watermarks` stands still until the twin is heard or rebuilt. Reads show new events as ever, but a sender can't prove by that entry that its own are in.
+Nor can a node tell by it which replica is fresh, so every read asks both.
 `watermark_ms` and `partial` were held by the twin's entry already. One field in `Pairing`, from cluster version 3, and one in the feed's `Integrity`.
 
 Nodes that were abandoned while they ran, as in a partition, hold nothing: the operator's word was false, and they may never have stopped.

@@ -13,7 +13,7 @@ it sends the twin its register, and all its events that were never confirmed, wi
 - The old disks lack what the later log acknowledged, so their own watermark [is held](LOG-13-forgotten-override-in-a-cut.md).
 - The twin forgets identities by that position, so a cut of any length loses nothing.
 
-The twin leaves out events that are past `--max-age` at that position, since it may have had them and forgotten. Those were only on disks that were lost for longer than that, while the region ran on others.
+The twin leaves out events that are past `--max-age` at that position, since it may have had them and forgotten. Those were acknowledged before the rebuild: see [LOG-18](LOG-18-disks-away-past-the-age-limit.md).
 Prices that the old disks published are not sent.
 
 **Cost.** Two fields between twins, which an older program passes over; the rebuild then waits for the upgrade. One shipment is on its way at a time, which is about 1 MB a second for each shard.

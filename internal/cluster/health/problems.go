@@ -168,6 +168,8 @@ func (a *assessment) checkPairing() {
 		{"stranded", degraded, fmt.Sprintf("the regions differ: this one has lost events that %s no longer has in its log", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
 		{"rebuilding", unavailable, fmt.Sprintf("being refilled from %s", twin), "wait: events are taken again once that is done"},
 		{"pairing", unavailable, fmt.Sprintf("not yet paired with %s, so no events are taken", twin), fmt.Sprintf("start %s, and check --twin", twin)},
+		{"both_empty", unavailable, "neither region has its data: one was waiting to be refilled when the other started on empty disks",
+			"give a region its own disks back: look for a volume that isn't mounted; if there are none, stop both regions, and restore a backup or start them all on empty disks"},
 		{"twin_lost", degraded, fmt.Sprintf("%s has lost data that it once had", twin), fmt.Sprintf("refill it from this region with `twinsurge region rebuild %s`", twin)},
 	} {
 		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == state.pairing }); shards != nil {

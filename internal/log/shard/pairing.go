@@ -17,7 +17,8 @@ import (
 
 // A log draws an incarnation when it starts from nothing, and takes no events
 // until its twin has recorded that one. A twin that has recorded another
-// refuses: this region has lost its data, and must be rebuilt.
+// refuses: this region has lost its data, and must be rebuilt. It remembers
+// that, or it would found a new cluster if the twin booted without its volumes.
 //
 // On an operator's word the survivor records the newcomer at some commit time X.
 // The newcomer copies the survivor's identities up to X (seeding), then copies
@@ -28,8 +29,9 @@ import (
 
 // What a leader may find wrong between itself and its twin, as status shows it.
 const (
-	disowned = "refused"
-	twinLost = "twin_lost"
+	disowned  = "refused"
+	twinLost  = "twin_lost"
+	bothEmpty = "both_empty"
 )
 
 const maxSeedBytes = 4 << 20
@@ -79,11 +81,15 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	l.theirs, l.succeeds, l.heardAt, l.discord = theirs, g.Succeeds, l.env.Uptime(), ""
 	known := theirs.Incarnation == ours.TwinIncarnation
 	switch {
+	case supersedes(ours, theirs):
+		l.discord = twinLost
 	case supersedes(theirs, ours),
 		theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !l.open()):
 		l.discord = disowned
 	case !known && ours.Phase != shardpb.Phase_PHASE_PAIRING:
 		l.discord = twinLost
+	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (ours.AwaitsRefill || theirs.AwaitsRefill):
+		l.discord = bothEmpty
 	}
 	if !known || theirs.TwinIncarnation != ours.Incarnation {
 		return false
@@ -132,7 +138,12 @@ func (l *leader) nextPairing() *shardpb.Pairing {
 	}
 	next, theirs := proto.CloneOf(l.tip.pairing), l.theirs
 	switch {
-	case theirs == nil || l.discord != "" || next.Phase != shardpb.Phase_PHASE_PAIRING:
+	case theirs == nil || next.Phase != shardpb.Phase_PHASE_PAIRING:
+		return nil
+	case l.discord == disowned && !next.AwaitsRefill:
+		next.AwaitsRefill = true
+		return next
+	case l.discord != "":
 		return nil
 	case theirs.TwinIncarnation == next.Incarnation && theirs.TwinRebuiltAt != 0:
 		next.Phase, next.ShadowFrom = shardpb.Phase_PHASE_SEEDING, theirs.TwinRebuiltAt

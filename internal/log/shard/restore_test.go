@@ -56,11 +56,13 @@ func (w *twins) trimEast() {
 // Both regions are restored as the guide says. A machine that was given up then returns, with its disk from after the backup.
 func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ aheadBefore, aheadAfter, trimmed bool }{
+	for name, c := range map[string]struct{ aheadBefore, aheadAfter, trimmed, early bool }{
 		"with right clocks":                          {},
 		"though clocks were ahead before the backup": {aheadBefore: true},
 		"though its terms are the later ones":        {aheadAfter: true},
 		"though the log is trimmed past it":          {trimmed: true},
+		"before the twin's rebuild":                  {early: true},
+		"likewise, though clocks were ahead":         {early: true, aheadBefore: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTwins(t, 1, quickTrims)
@@ -74,7 +76,9 @@ func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
 			}
 			w.wipe(west)
 			later := w.restartEast(backup)
-			w.refill(west)
+			if !c.early {
+				w.refill(west)
+			}
 			w.send(east, []event.Span{span("s", 0, 10)})
 			if w.Run(30 * time.Second); c.trimmed {
 				w.trimEast()
@@ -85,6 +89,9 @@ func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
 			w.swap(stray, later[i])
 			if w.Run(10 * time.Second); stray.ledger.closed > w.leader(east).ledger.closed-1000 && stray.holds(givenUp) {
 				t.Errorf("a replica follows the log, and holds events that the others don't")
+			}
+			if c.early {
+				w.refill(west)
 			}
 			if w.awaitVote(stray); !stray.holds(span("s", 0, 10)) || len(stray.astrayFiles()) == 0 {
 				t.Errorf("it has not taken the log of the others, or has kept nothing of its own")

@@ -13,7 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// A region may start on its disks from before a rebuild. To it that is a restart in a cut, so it acknowledges
+// A region may start on its disks from before a rebuild, its own or its twin's. To it that is a restart in a cut, so it acknowledges
 // events and caps until it hears the twin. It then takes no more, and gives the twin its register and
 // all the events that were never confirmed, a shipment at a time. Only after that does it count as drained.
 //
@@ -31,10 +31,10 @@ type salvage struct {
 	offerDue    time.Duration
 }
 
-// supersedes reports whether a log has been through a rebuild that one of the other region knows nothing of, and no longer knows that one.
+// supersedes reports whether a log has been through a rebuild that one of the other region knows nothing of, be it of either region.
 func supersedes(later, earlier *shardpb.Pairing) bool {
 	return later.GetPhase() == shardpb.Phase_PHASE_OPEN && earlier.GetPhase() == shardpb.Phase_PHASE_OPEN &&
-		later.TwinIncarnation != earlier.Incarnation && lastRebuild(later) > lastRebuild(earlier)
+		(later.TwinIncarnation != earlier.Incarnation || later.Incarnation != earlier.TwinIncarnation) && lastRebuild(later) > lastRebuild(earlier)
 }
 
 // lastRebuild returns the commit time at which either region was last rebuilt, or zero.

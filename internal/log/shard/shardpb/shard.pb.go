@@ -844,8 +844,10 @@ type Pairing struct {
 	// The most by which this log has found the zones' terms ahead of its time, and the same of the twin's. See shard/terms.go.
 	TermLeadMs     int64 `protobuf:"varint,42,opt,name=term_lead_ms,json=termLeadMs,proto3" json:"term_lead_ms,omitempty"`
 	TwinTermLeadMs int64 `protobuf:"varint,43,opt,name=twin_term_lead_ms,json=twinTermLeadMs,proto3" json:"twin_term_lead_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The log has started over, or has been refused. Its data is the twin's, so it founds nothing with one that is empty too.
+	AwaitsRefill  bool `protobuf:"varint,70,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -1086,6 +1088,13 @@ func (x *Pairing) GetTwinTermLeadMs() int64 {
 		return x.TwinTermLeadMs
 	}
 	return 0
+}
+
+func (x *Pairing) GetAwaitsRefill() bool {
+	if x != nil {
+		return x.AwaitsRefill
+	}
+	return false
 }
 
 // Event times, both included.
@@ -2578,7 +2587,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xe1\b\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x86\t\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2619,7 +2628,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\x12 \n" +
 	"\fterm_lead_ms\x18* \x01(\x03R\n" +
 	"termLeadMs\x12)\n" +
-	"\x11twin_term_lead_ms\x18+ \x01(\x03R\x0etwinTermLeadMs\"7\n" +
+	"\x11twin_term_lead_ms\x18+ \x01(\x03R\x0etwinTermLeadMs\x12#\n" +
+	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8e\x04\n" +
