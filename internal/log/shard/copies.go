@@ -103,6 +103,7 @@ func (s *twinSpan) compareWithRecord(r dedupe.Record, verdicts []dedupe.Verdict)
 func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Event, err error) {
 	if rc.own.bytes > rc.CopiesBytes {
 		rc.makeRoom()
+		rc.dropTrimmedOutlines()
 	}
 	if rc.own.spans[id] == nil && !rc.readPart(id, rc.outlines[outlineID{id.stamp, accepted}]) {
 		if err := rc.readCopies(id.stamp, accepted); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -109,6 +110,12 @@ func (rc *reconciler) readPart(id copyID, o *outline) bool {
 		}
 	}
 	return false
+}
+
+// dropTrimmedOutlines is for a merge that goes on for long without ever catching up.
+func (rc *reconciler) dropTrimmedOutlines() {
+	trimmed := rc.history.Extent().Trimmed
+	maps.DeleteFunc(rc.outlines, func(id outlineID, _ *outline) bool { return id.stamp <= trimmed })
 }
 
 // noteRead follows the reading of a whole entry, which took so much work. Few are read twice, so only those are outlined.
