@@ -9,7 +9,9 @@
 **Fix.** A page gets a directory only once searching it has cost as much as listing it would, and the directory covers the draft and outlives a seal (log/dedupe/directory.go).
 The table counts its work. A request that uses up `Tuning.StepWork` goes back to the head of its client's queue, with its remaining spans in order of page, and is answered after its last entry.
 That work is charged to the client's turn, so others go first. The merge has the same bound: see [LOG-1](LOG-1-rebatched-resend-stops-the-merge.md).
+At first each part also waited for the throttle. Beside another client a quiet shard's rate is about 100 KB a second, so 50,000 batches took from 4.6 s to over the gateway's 5, and were then refused as `unavailable`.
+A request now waits for the throttle once, and its client's next one waits until all of it has been earned.
 
 **Cost.** Such a request takes several entries, and so its ack comes later. Ordinary requests take one, as before.
 
-**Tests.** `TestAResendAcrossManyFullPagesIsCheap` and `TestFillingAPageOutOfOrderIsCheap` in log/dedupe. `TestAResendThatTakesFullPagesInTurnIsCheap`, `TestARequestThatTakesManyEntriesGetsOneAnswer` and `TestACostlyRequestDoesNotHoldUpAnotherClient` in log/shard.
+**Tests.** `TestAResendAcrossManyFullPagesIsCheap` and `TestFillingAPageOutOfOrderIsCheap` in log/dedupe. `TestAResendThatTakesFullPagesInTurnIsCheap`, `TestARequestThatTakesManyEntriesGetsOneAnswer`, `TestARequestThatHasBegunDoesNotWaitForTheThrottleAgain` and `TestACostlyRequestDoesNotHoldUpAnotherClient` in log/shard.

@@ -351,3 +351,22 @@ func TestResendsAmongManyOtherEventsShareOneReadingOfTheLog(t *testing.T) {
 		t.Errorf("the east read %d entries, and has %d", reads, entries)
 	}
 }
+
+// Beside another client a quiet shard's rate is low, and the gateway would give up before the last part was let in.
+func TestARequestThatHasBegunDoesNotWaitForTheThrottleAgain(t *testing.T) {
+	w := newTwins(t, 1, func(w *twins) { w.tuning.StepWork = 40_000 })
+	for s := range 10 {
+		w.send(east, singles(fmt.Sprint("source-", s), 0, 2000))
+	}
+	w.Run(2 * usualSpan)
+	var resent []event.Span
+	for s := range 10 {
+		resent = append(resent, singles(fmt.Sprint("source-", s), 0, 2000)...)
+	}
+	w.Tell(w.leader(east).env.Self(), &Append{Client: "other", Spans: singles("other", 0, 1), Done: func(Ack, error) {}})
+	w.Run(100 * time.Millisecond)
+	start := w.Now()
+	if _, err := w.answer(east, resent); err != nil || w.Now()-start > 1000 {
+		t.Errorf("the resend got %v after %d ms", err, w.Now()-start)
+	}
+}

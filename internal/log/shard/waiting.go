@@ -111,9 +111,10 @@ func (i *intake) next() *share {
 }
 
 // mayAccept reports whether a request is waiting that the throttle lets in.
+// One that has begun was let in whole, and overdraws the bucket as it would have in one step.
 func (i *intake) mayAccept() bool {
 	next := i.next()
-	return next != nil && i.allows(next.Client)
+	return next != nil && (next.Backlog.list[0].begun != nil || i.allows(next.Client))
 }
 
 // turnAway refuses a request for want of intake.
