@@ -3,20 +3,6 @@
 A review of 03d6772 went through the journal for every failure that is not clearly fixed. These are the ones that have no file of their own.
 None was reproduced again, before or after the fixes in this folder. None has a test, and nothing has been tried beyond what its page says. The numbers are the review's.
 
-## Loss, wrong answers and order
-
-| | what | recorded in |
-|---|---|---|
-
-## Work that stops
-
-| | what | recorded in |
-|---|---|---|
-| 17 | A steady load of 0.3 on three cores was overloaded for 20 minutes, and shed 91M events. The cause was not found. | [second-round](../runs/second-round.md) |
-| 18 | After an overload on 360 machines, some logs took only a trickle for 90 s in an idle region. It may be the same as 17. | [scaling](../runs/scaling.md) |
-| 19 | A ten-minute cut at the full load shed 101M events for want of disk. It was not run again with enough. | [catch-up](../runs/catch-up.md) |
-| 23 | In a start that overlapped the last cluster, 178 of 180 nodes joined. It was not looked into. | [scaling](../runs/scaling.md) |
-
 ## Freshness and time
 
 | | what | recorded in |
