@@ -3,6 +3,7 @@ package dedupe
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -25,12 +26,46 @@ const (
 // A digest that differs is proof that an identity has been given to two events, so no other
 // record's times outrank it. Another's digest does: a batch that either region took is a duplicate.
 func Sift(firstSeq uint64, events []event.Event, overlaps []Record) []Verdict {
-	byDigests, verdicts := make([]Verdict, len(events)), make([]Verdict, len(events))
+	byDigests, verdicts := judge(firstSeq, events, overlaps)
+	for i := range verdicts {
+		verdicts[i] = cmp.Or(byDigests[i], verdicts[i])
+	}
+	return verdicts
+}
+
+// SiftAfterClash is Sift for records that may hold two versions, both acknowledged. A digest that differs may then be the
+// other version's doing, so it outranks that one's times only in a span that may have the bounds of the record's batch.
+func SiftAfterClash(firstSeq uint64, events []event.Event, overlaps []Record) []Verdict {
+	byDigests, verdicts := judge(firstSeq, events, overlaps)
+	decisive := mayHaveBeenABatch(firstSeq, byDigests, overlaps)
+	for i, verdict := range byDigests {
+		if decisive && verdict != New || verdict > verdicts[i] {
+			verdicts[i] = verdict
+		}
+	}
+	return verdicts
+}
+
+// mayHaveBeenABatch reports whether the span is all known without the records that overlap one which differs.
+// A batch's record leaves out what was known when it came, and no record of that overlaps it.
+func mayHaveBeenABatch(firstSeq uint64, byDigests []Verdict, overlaps []Record) bool {
+	known := slices.Clone(byDigests)
+	for _, r := range overlaps {
+		if from, to := r.Within(firstSeq, len(known)); !slices.Contains(byDigests[from:to], Reused) {
+			raise(known[from:to], Duplicate)
+		}
+	}
+	return !slices.Contains(known, New)
+}
+
+// judge returns what the records say that the span covers wholly, and what the others do.
+func judge(firstSeq uint64, events []event.Event, overlaps []Record) (byDigests, byTimes []Verdict) {
+	byDigests, byTimes = make([]Verdict, len(events)), make([]Verdict, len(events))
 	for _, r := range overlaps {
 		switch from, to := r.Within(firstSeq, len(events)); {
 		case r.Size() > to-from:
 			for i := from; i < to; i++ {
-				verdicts[i] = max(verdicts[i], r.JudgeTime(events[i].Time))
+				byTimes[i] = max(byTimes[i], r.JudgeTime(events[i].Time))
 			}
 		case r.Differs(firstSeq, events):
 			raise(byDigests[from:to], Reused)
@@ -38,10 +73,7 @@ func Sift(firstSeq uint64, events []event.Event, overlaps []Record) []Verdict {
 			raise(byDigests[from:to], Duplicate)
 		}
 	}
-	for i := range verdicts {
-		verdicts[i] = cmp.Or(byDigests[i], verdicts[i])
-	}
-	return verdicts
+	return byDigests, byTimes
 }
 
 func raise(verdicts []Verdict, to Verdict) {

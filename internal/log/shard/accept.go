@@ -209,7 +209,11 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
-	verdicts := dedupe.Sift(s.FirstSeq, events, overlaps)
+	sift := dedupe.Sift
+	if l.ledger.clashes > 0 {
+		sift = dedupe.SiftAfterClash
+	}
+	verdicts := sift(s.FirstSeq, events, overlaps)
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:

@@ -97,6 +97,23 @@ func TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed(t *testing.T) {
 	}
 }
 
+// The east has the batch's first half from an earlier one, so its record is narrower than it was.
+func TestAReuseOfABatchThatWasPartlyKnownIsRefusedAfterAClash(t *testing.T) {
+	w := newTwins(t, 1)
+	w.clash()
+	w.cut = true
+	w.send(east, []event.Span{span("echoed", 90, 105)})
+	w.send(east, []event.Span{span("echoed", 100, 110)})
+	w.send(west, []event.Span{span("echoed", 100, 120)})
+	w.cut = false
+	w.settle()
+	changed, _ := event.DecodeBlock(nil, span("echoed", 100, 110).Block)
+	changed[7].Actor = 99
+	if ack, err := w.answer(east, []event.Span{event.NewSpan("echoed", 100, changed)}); refusal.ReasonOf(err) != refusal.IdentityReused {
+		t.Errorf("got %+v, %v", ack, err)
+	}
+}
+
 // The twin's side in the bounds of ours can't be told from a third version. It is refused, as it was before the heal, and still counts.
 func TestEitherSideOfAClashCanBeResentAndNoOtherContentPassesInItsBounds(t *testing.T) {
 	w := newTwins(t, 1)
@@ -108,7 +125,8 @@ func TestEitherSideOfAClashCanBeResentAndNoOtherContentPassesInItsBounds(t *test
 	w.send(west, []event.Span{event.NewSpan("s", 0, theirs)})
 	w.cut = false
 	w.settle()
-	for _, s := range []event.Span{span("s", 0, 10), event.NewSpan("s", 0, theirs), event.NewSpan("s", 0, theirs[:9]), event.NewSpan("s", 1, theirs[1:10])} {
+	for _, s := range []event.Span{span("s", 0, 10), event.NewSpan("s", 0, theirs), event.NewSpan("s", 0, theirs[:9]), event.NewSpan("s", 1, theirs[1:10]),
+		event.NewSpan("s", 0, theirs[:15])} {
 		for region := range event.Region(2) {
 			if ack, err := w.answer(region, []event.Span{s}); err != nil || ack.Duplicates != s.Count {
 				t.Errorf("%v answers a resend with %+v, %v", region, ack, err)
