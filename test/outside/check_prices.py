@@ -105,10 +105,13 @@ def check_history(record, tally, name):
     for row in record.answered["history"]:
         if row["cell"] == name:
             listed = [price_of(row, m) for m in row["body"]["publications"]]
-            times = [int(m.get("reaffirmed_ms", 0)) or int(m["published_ms"]) for m in row["body"]["publications"]]
-            tally.check("history_order", all(row["from_ms"] <= t <= row["to_ms"] for t in times) and times == sorted(times), row["t1"], name, row["node"], times)
+            reaffirmed = [int(m.get("reaffirmed_ms", 0)) for m in row["body"]["publications"]]
+            times = [t or p.published for t, p in zip(reaffirmed, listed)]
+            inside = all(row["from_ms"] <= t <= row["to_ms"] for t in times)
+            explained = all(p.published <= t and any(f["kind"] in REGION_FAULTS and f["start_ms"] <= t for f in record.faults) for t, p in zip(reaffirmed, listed) if t)
+            tally.check("history_order", inside and explained and times == sorted(times), row["t1"], name, row["node"], times)
             if not row["body"]["partial"]:
-                have = set(map(identity, listed))
+                have = {identity(p) for t, p in zip(reaffirmed, listed) if not t}
                 missing = [p for p in kept if row["from_ms"] <= p.published <= row["to_ms"] and p.t1 < row["t0"] and identity(p) not in have]
                 tally.check("history_whole", not missing, row["t1"], name, row["node"], "asked", clock(row["t0"]), "lacks", len(missing), missing[:1])
                 if row.get("final"):

@@ -7,6 +7,9 @@ import { el } from "./view.js";
 const spanMs = 10 * 60_000;
 const leastSpanMs = 60_000;
 
+// A price that is reaffirmed after a takeover was published earlier, or never.
+const since = (p) => +(p.reaffirmed_ms ?? p.published_ms);
+
 // readSeries returns times in seconds, multipliers, demands and supplies. The last two are known only at publications.
 export async function readSeries(region, status, cell) {
   const now = +status.now_ms;
@@ -15,9 +18,9 @@ export async function readSeries(region, status, cell) {
     ask(region, `/v1/cells/${cell}/multiplier?${new URLSearchParams({ at_ms: from, product })}`),
     ask(region, `/v1/cells/${cell}/multipliers?${new URLSearchParams({ from_ms: from + 1, product })}`)]);
   // Until there is more to show, it begins a little before the cell's first publication.
-  const start = +first.published_ms ? from : Math.max(from, Math.min((publications[0]?.published_ms ?? now) - 5000, now - leastSpanMs));
+  const start = +first.published_ms ? from : Math.max(from, Math.min((publications.length ? since(publications[0]) : now) - 5000, now - leastSpanMs));
   const last = publications.at(-1) ?? first;
-  const points = [[start, first], ...publications.map((p) => [+p.published_ms, p]), [Math.max(Date.now(), +last.published_ms + 1), last]];
+  const points = [[start, first], ...publications.map((p) => [since(p), p]), [Math.max(Date.now(), since(last) + 1), last]];
   const input = (name) => points.map(([, p]) => (+p.published_ms ? +p[name] : null));
   return [points.map(([ms]) => ms / 1000), points.map(([, p]) => p.multiplier), input("demand"), input("supply")];
 }
