@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 )
 
 type publication struct {
@@ -150,4 +152,41 @@ func TestExportDoesNotSucceedForASpanThatHasNotEnded(t *testing.T) {
 	if early := time.Until(to); o.err == nil && early > 0 {
 		t.Errorf("it succeeded %v before the span's end:\n%s", early, o)
 	}
+}
+
+// The surge's publications don't cross the link before the takeover, and a cap keeps the new owner at 1.0.
+func TestAListAndAnExportEndASurgeThatATakeoverEnded(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c, cell := startCluster(t, "--ranges", "8"), cells[0]
+	c.Cut()
+	c.crowd(cell)
+	c.priceWhen(cell, "it surges", func(p steeredPrice) bool { return p.Multiplier > 1 })
+	c.kill(c.names(east)...)
+	must(t, c.steer(west, http.MethodPost, "/v1/caps", `{"max": 1}`, new(priceCap)))
+	c.run("region", "takeover", "--by", west, "--yes")
+	c.Heal()
+	c.start(c.names(east)...)
+
+	type row struct {
+		Multiplier   float64 `parquet:"multiplier"`
+		Epoch        uint64  `json:",string" parquet:"epoch"`
+		ReaffirmedMs int64   `json:"reaffirmed_ms,string" parquet:"reaffirmed_ms,optional"`
+	}
+	var list struct{ Publications []row }
+	for _, region := range regions {
+		eventually(t, "the list in "+region+" ends the surge", func() error {
+			list.Publications = nil
+			err := get(c.any(region)+"/v1/cells/"+cell+"/multipliers", &list)
+			rows := list.Publications
+			return unless(len(rows) > 1 && rows[0].ReaffirmedMs == 0 && rows[len(rows)-1].ReaffirmedMs != 0 && rows[len(rows)-1].Multiplier == 1, "it is %+v, %v", rows, err)
+		})
+	}
+	contains(t, c.run("history", cell, "--from", "10m"), "never, in force after a takeover")
+	file := filepath.Join(t.TempDir(), "prices.parquet")
+	eventually(t, "the export ends the surge", func() error {
+		exported := execute("", "export", file, "--dir", c.dir)
+		rows, err := parquet.ReadFile[row](file)
+		return unless(slices.Contains(rows, list.Publications[len(list.Publications)-1]), "it has %+v, %v\n%s", rows, err, exported)
+	})
 }

@@ -208,6 +208,8 @@ func TestSecuredCluster(t *testing.T) {
 			{"/v1/events", oneEventFrom("app/x"), admin},
 			{"/v1/events", oneEventFrom("other/x"), writer},
 			{"/twinsurge.v1.Surge/Send", oneEventFrom("other/x"), writer},
+			{"/v1/batches?source=app/x", "", reader},
+			{"/v1/batches?source=other/x", "", writer},
 			{"/v1/cells/" + cells[0], "", writer},
 			{"/v1/cells/" + cells[0] + "/multiplier", "", writer},
 			{"/v1/cells:read", "{}", writer},
@@ -239,6 +241,10 @@ func TestSecuredCluster(t *testing.T) {
 			}
 		}
 		expect(t, 200, "east-1", admin, "/debug/pprof/heap", "")
+		file := fmt.Sprintf("time_ms,cell,kind,actor\n%d,892a1072893ffff,RIDE_REQUEST,0\n", time.Now().UnixMilli())
+		if sent := execute(file, c.as(writer, "east-1", "send", "-", "--source", "app/file")...); sent.err != nil {
+			t.Errorf("a token that can only write can't send a file:\n%s", sent)
+		}
 		expect(t, 404, "east-1", admin, "/east/twinsurge.relay.Relay/Ping", "{}")
 	})
 

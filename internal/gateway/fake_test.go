@@ -23,6 +23,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -201,7 +202,13 @@ func (w *world) events() (stored map[identity]event.Event) {
 var errElsewhere = refusal.New(refusal.Elsewhere, "not here")
 
 func (n *node) Batches(_ event.Shard, _ string, _ uint64, done func(shard.Batches, error)) {
-	done(shard.Batches{}, nil)
+	var err error
+	n.world.set(func() {
+		if n.world.leader[n.Region] != n.index {
+			err = errElsewhere
+		}
+	})
+	done(shard.Batches{Records: []dedupe.Record{{Last: 1<<event.PageBits - 1, Digest: 7}}}, err)
 }
 
 func (n *node) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {

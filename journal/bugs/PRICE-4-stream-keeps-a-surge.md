@@ -17,4 +17,4 @@ It is no publication, since one from the surge to 1.0 would break the limit on s
 **Cost.** A field each in a step, a board, a segment's index and a `Multiplier`, and a column in the export. Steps reaffirm from cluster version 3.
 The row is dated when the new owner has heard of the overruled publications, which keeps earlier answers final. So a span that ends before the heal has them without it, and `at_ms` says what was in force then.
 
-**Tests.** `TestTheHistoryEndsASurgeThatATakeoverEnded` in internal/harness/sim, and `TestAStreamEndsASurgeThatATakeoverEnded` in internal/gateway.
+**Tests.** `TestTheHistoryEndsASurgeThatATakeoverEnded` in internal/harness/sim, and `TestAStreamEndsASurgeThatATakeoverEnded` in internal/gateway. `TestAListAndAnExportEndASurgeThatATakeoverEnded` has real processes.

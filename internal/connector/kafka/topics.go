@@ -15,6 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const startRetryEvery = time.Second
@@ -125,16 +127,29 @@ func settledEnds(ctx context.Context, kafka *kgo.Client, topic string, partition
 	if err != nil {
 		return nil, err
 	}
-	ends, err := kadm.NewClient(kafka).ListEndOffsets(ctx, topic)
-	err = cmp.Or(err, ends.Error())
+	// The logs' ends are not asked for again meanwhile, or another sink's writes could keep them ahead for good.
+	for began := time.Now(); ; time.Sleep(timing.Poll) {
+		ends, err := kadm.NewClient(kafka).ListEndOffsets(ctx, topic)
+		if err = cmp.Or(err, ends.Error()); err != nil {
+			return nil, err
+		}
+		if err = shortOf(logs, ends); err == nil || time.Since(began) > timing.Fresh {
+			return ends, err
+		}
+	}
+}
+
+func shortOf(logs *kmsg.ListOffsetsResponse, ends kadm.ListedOffsets) error {
 	for _, answer := range logs.Topics {
 		for _, log := range answer.Partitions {
-			if err = cmp.Or(err, kerr.ErrorForCode(log.ErrorCode)); err == nil && log.Offset > ends[topic][log.Partition].Offset {
-				err = fmt.Errorf("the last records of partition %d have not reached its replicas yet", log.Partition)
+			if err := kerr.ErrorForCode(log.ErrorCode); err != nil {
+				return err
+			} else if log.Offset > ends[answer.Topic][log.Partition].Offset {
+				return fmt.Errorf("the last records of partition %d have not reached its replicas yet", log.Partition)
 			}
 		}
 	}
-	return ends, err
+	return nil
 }
 
 func pollBriefly(ctx context.Context, kafka *kgo.Client) ([]*kgo.Record, error) {

@@ -79,7 +79,10 @@ func TestABacklogDrainsOnMachinesThatOthersKeepBusy(t *testing.T) {
 	busy := func(float64) (float64, event.Millis) { return 1, 0 }
 	w.drainBeside(2*time.Second, busy)
 	for range 4 {
-		speed += w.drainBeside(2*time.Second, busy) / 4
+		sample := w.drainBeside(2*time.Second, busy)
+		if speed += sample / 4; sample < 1.25-0.06 || sample > 2 {
+			t.Errorf("for a while it drains at %.2f", sample)
+		}
 	}
 	if speed < 1.25 || speed > 2 {
 		t.Errorf("it drains at %.2f", speed)
