@@ -9,9 +9,12 @@ A cap was set meanwhile, and no drop was published, so the last that streams gav
 
 **Fix.** The register keeps earlier policies, and a node that lacks one indexes it from there (`books.recall`). It then prices as a holder that had run all along: reads are answered, and a cap drops the price under the earlier rule.
 
-The rule can't be recalled if over 64 policies, or 1 MiB of them, have smoothed the cell since that range went down. Nor is it for a range that has just been loaded from the twin's checkpoint, whose prices have left it behind.
+The rule can't be recalled if over 64 policies, or 1 MiB of them, have smoothed the cell since that range went down. Nor is it for a range whose rings a rebuild has emptied, since its prices have left it behind.
 Reads are then refused as before, but the drop is made all the same, under the latest policy and with no `neighbours_target`, as for a lowered `max`. The judges in `chaos` and test/outside were not changed, and would report such a drop.
+
+The first fix noted that in memory alone. So a region that restarted just after its rebuild took the empty rings for a first wait, and published by a rule from before any smoothing, however old.
+The rings now keep what the twin's had reached (`Rings.Reached`), in one more field of the checkpoint.
 
 **Cost.** A node that starts during such a wait compiles the earlier policies' targets once, in its publisher's tick.
 
-**Tests**, in the simulator: `TestACapBringsDownAPriceThatHasNoRuleToGoBy` and `TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted`.
+**Tests**, in the simulator: `TestACapBringsDownAPriceThatHasNoRuleToGoBy`, `TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted` and `TestARebuiltRegionThatRestartsRecallsNoRuleThatItsPricesHaveLeft`.

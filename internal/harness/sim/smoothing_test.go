@@ -731,3 +731,28 @@ func (g *region) neighboursApart(cells []event.Cell) (a, b event.Cell) {
 	g.run.fail(fmt.Errorf("this plan doesn't suit the test: %v", g.plan.Ranges))
 	panic(errFailed)
 }
+
+// The rebuild empties the rings, and the restart loads them so. Prices used to go by the default policy until they were full again.
+func TestARebuiltRegionThatRestartsRecallsNoRuleThatItsPricesHaveLeft(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 8), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		release()
+		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.1), Target: new("3.0")}))
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(40 * time.Second)
+		before := east.awaitPrice(cells[0])
+		r.ledger.LoseRegion(east.id, r.Elapsed())
+		east.wipe()
+		east.restartWithClocksMoved(0)
+		for deadline := r.Elapsed() + time.Minute; r.Elapsed() < deadline; r.pass(10 * ms) {
+			if shards := east.status().GetShards(); shards != nil && shards[0].Pairing == "paired" {
+				break
+			}
+		}
+		east.restartWithClocksMoved(0)
+		r.pass(15 * time.Second)
+		if after := east.awaitPrice(cells[0]); after.Version != before.Version {
+			r.fail(fmt.Errorf("the price moved from %+v: %+v", before, east.published(cells[0], before.Published+1)))
+		}
+	})
+}

@@ -23,6 +23,8 @@ type Rings struct {
 	policies []uint64 // by range: the version of the highest under which it has announced all its targets
 	least    uint64   // of policies
 	heard    []bool   // by range: it has been Complete since the neighbours' targets last aged
+
+	inherited uint64 // the policy that the other region's were complete for, when KeepFor emptied them
 }
 
 type ringEntry struct {
@@ -59,13 +61,15 @@ func (r *Ring) Neighbours(cell event.Cell) rule.Mean {
 }
 
 // KeepFor empties Rings that are another region's, as they are in a checkpoint that a rebuild has fetched.
-// It then returns the CompleteForAll that they had.
-func (t *Rings) KeepFor(region event.Region) (complete uint64) {
+func (t *Rings) KeepFor(region event.Region) {
 	if t.region != region {
-		complete, *t = t.least, Rings{region: region}
+		*t = Rings{region: region, inherited: t.Reached()}
 	}
-	return complete
 }
+
+// Reached returns the latest policy that they, or those that KeepFor emptied, were complete for.
+// The range's prices have left every earlier rule behind.
+func (t *Rings) Reached() uint64 { return max(t.least, t.inherited) }
 
 // Len returns the number of cells that have a Ring.
 func (t *Rings) Len() int { return len(t.entries) }
@@ -180,7 +184,7 @@ func (r *Ring) age(neighbours bool) (stirred bool) {
 
 // encode is hardly slower than a copy would be, and its result is under half the size.
 func (t *Rings) encode() *boardpb.Rings {
-	if len(t.entries)+len(t.policies) == 0 {
+	if len(t.entries)+len(t.policies) == 0 && t.inherited == 0 {
 		return nil
 	}
 	const usualBytes = 11
@@ -196,7 +200,7 @@ func (t *Rings) encode() *boardpb.Rings {
 			rows = binary.AppendUvarint(rows, uint64(a<<2|a/oneAge))
 		}
 	}
-	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies)}
+	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies), Inherited: t.inherited}
 }
 
 // offPar has a bit for each side with an announcement. Which those are is too random for a branch.
@@ -208,7 +212,7 @@ func (r *Ring) offPar() (sides uint8) {
 }
 
 func (t *Rings) restore(pb *boardpb.Rings) error {
-	*t = Rings{region: event.Region(pb.GetRegion()), policies: pb.GetPolicies()}
+	*t = Rings{region: event.Region(pb.GetRegion()), policies: pb.GetPolicies(), inherited: pb.GetInherited()}
 	if len(t.policies) > 0 {
 		t.least = slices.Min(t.policies)
 	}

@@ -45,7 +45,7 @@ func (b books) followedBy(book *rule.Book, through event.Millis) books {
 // neededBy returns those that a range must go by, given the policy that its rings are complete for. They last as long as its lock.
 func (b books) neededBy(r *priced) books {
 	complete := r.Rings.CompleteForAll()
-	for len(b.earlier) > 0 && b.earlier[0].Version < complete {
+	for len(b.earlier) > 0 && b.earlier[0].Version < r.Rings.Reached() {
 		b.earlier = b.earlier[1:]
 	}
 	oldest := b.oldest()

@@ -38,7 +38,7 @@ func Loader(cluster *settings.Cluster, region event.Region, share *history.Share
 		if err != nil {
 			return nil, fmt.Errorf("loading a checkpoint's prices: %w", err)
 		}
-		r.twinComplete = r.Rings.KeepFor(region)
+		r.Rings.KeepFor(region)
 		return r, nil
 	}
 }

@@ -29,9 +29,6 @@ type priced struct {
 	lateAt time.Duration
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
 	checkedAt event.Millis
-	// twinComplete is the policy that the twin's rings were complete for, if it was loaded from the
-	// twin's checkpoint. Its own are empty then, but its prices have left every earlier rule behind.
-	twinComplete uint64
 	holding
 }
 

@@ -163,7 +163,7 @@ func (p *Publisher) tick() {
 				r.ageRings()
 			}
 			if books.neededBy(r).unready {
-				books.recall(max(r.Rings.CompleteForAll(), r.twinComplete))
+				books.recall(r.Rings.Reached())
 			}
 			own := books.neededBy(r)
 			needed = max(needed, len(own.earlier))

@@ -344,7 +344,9 @@ type Rings struct {
 	Region uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
 	Rows   []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	// By range: the version of the highest policy under which it has announced all its targets.
-	Policies      []uint64 `protobuf:"varint,3,rep,packed,name=policies,proto3" json:"policies,omitempty"`
+	Policies []uint64 `protobuf:"varint,3,rep,packed,name=policies,proto3" json:"policies,omitempty"`
+	// The least of those in the other region's rings, when a rebuild emptied them.
+	Inherited     uint64 `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *Rings) GetPolicies() []uint64 {
 		return x.Policies
 	}
 	return nil
+}
+
+func (x *Rings) GetInherited() uint64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
 }
 
 type Board_Last struct {
@@ -500,11 +509,12 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
-	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\"O\n" +
+	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\"m\n" +
 	"\x05Rings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1a\n" +
-	"\bpolicies\x18\x03 \x03(\x04R\bpoliciesB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
+	"\bpolicies\x18\x03 \x03(\x04R\bpolicies\x12\x1c\n" +
+	"\tinherited\x18\x04 \x01(\x04R\tinheritedB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
 
 var (
 	file_twinsurge_board_board_proto_rawDescOnce sync.Once
