@@ -14,6 +14,7 @@ A build that logged every answer over 450 ms behind its windows, in `rescale_wit
 
 **Fix.** Such a read now waits for the step (`worthAWait`). At a new holder it does so from 0.5 s behind the windows. At any holder it does so if the answer would be within 0.25 s of partial while the windows are not,
 and then only while a step is in flight, so that readers get their turn however slow commits are.
+It doesn't wait if the windows are 1 s or more past the check, as when they have just caught up after a short cut. At first it did, for 50 to 80 ms, though a fault of the link is to hold up no owner's price.
 
 In the simulator, for a price that moves at every tick, with a slow link to age the windows:
 
@@ -29,6 +30,6 @@ A price must be durable before it is given, so one that moves is always older th
 On real processes, the oldest multiplier in `rescale_with_policies` fell from 1.36 s to 1.17 s, where the oldest windows were 0.56 s and 0.58 s. That is one run each way.
 `test/outside/drive.py --witness` had no late answer with the seeds 1166049258 and 1778683116, whose oldest watermarks in calm or a rescale were 0.77 s and 0.90 s.
 
-**Cost.** Those waits, of a commit or at a new holder a tick more, in place of an older answer.
+**Cost.** Those waits, of a commit or at a new holder a tick more, in place of an older answer. A read whose `patience_ms` is shorter is refused.
 
-**Tests**, in the simulator: `TestAMovingPriceKeepsUpWithItsWindowsAsItsLeaseChangesHands` and `TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh`.
+**Tests**, in the simulator: `TestAMovingPriceKeepsUpWithItsWindowsAsItsLeaseChangesHands`, `TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh` and `TestAMovingPriceIsGivenThroughoutAShortCut`.

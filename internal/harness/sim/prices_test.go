@@ -732,3 +732,18 @@ func TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh(t *testing.T) {
 		}
 	})
 }
+
+// Its last check is then about to be partial, and the windows are fresh.
+func TestAMovingPriceIsGivenThroughoutAShortCut(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 1)(s); s.disk = 25 * ms }, func(r *run, east *region, cells []event.Cell) {
+		east.climbSlowly(cells[0])
+		for cut := 1100 * ms; cut < 1900*ms; cut += 70 * ms {
+			heal := cutRegions(east, 0)
+			r.pass(cut)
+			heal()
+			if _, _, _, wait := east.worstAges(cells[0], 2*time.Second); wait > 0 {
+				r.fail(fmt.Errorf("after a cut of %v, none was given for %d ms", cut, wait))
+			}
+		}
+	})
+}

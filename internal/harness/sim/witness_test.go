@@ -13,8 +13,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
-	"github.com/twinsurge/twinsurge/internal/pricing/publisher"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func withWitness(s *shape) { s.witness, s.wildClocks, s.cluster.Lease = true, false, 2*time.Second }
@@ -73,9 +71,6 @@ func (g *region) expectTakeover() {
 // expectCalm wants every cell priced at home throughout d, and nobody fenced.
 func (r *run) expectCalm(d time.Duration) {
 	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(stride) {
-		for due := r.Elapsed() + time.Duration(timing.Late)*ms; r.stepDue() && r.Elapsed() < due; {
-			r.pass(10 * ms)
-		}
 		r.fail(r.away())
 	}
 	if r.Reached["region fenced"] > 0 {
@@ -314,23 +309,4 @@ func TestATakeoverLateInACutKeepsEpochsInOrder(t *testing.T) {
 		heal()
 		healLink()
 	})
-}
-
-// stepDue reports whether a holder has a reader wait for a step, and every other cell is priced by its home.
-func (r *run) stepDue() (due bool) {
-	for _, cell := range r.clients.cells {
-		home := r.regions[r.shape.cluster.Home(cell.Zone())]
-		waits := slices.ContainsFunc(home.present(), func(n *server) bool {
-			if !n.Running() {
-				return false
-			}
-			_, err := n.Prices.Multiplier(cell)
-			return errors.Is(err, publisher.ErrStepDue)
-		})
-		if !waits && home.priced(cell) == 0 {
-			return false
-		}
-		due = due || waits
-	}
-	return due
 }

@@ -22,9 +22,6 @@ var (
 	errAbstains   = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
-// ErrStepDue is a holder's word that a price is about to move. A gateway asks again in a moment.
-var ErrStepDue = refusal.New(refusal.Elsewhere, "the cell's next price is on its way to the log")
-
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
 // moment during the call at which this node owned the cell and the answer was its latest.
 func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
@@ -74,7 +71,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	case out.Value <= ceiling && !p.worthAWait(r, checkedAt, out.Watermark, inTerm):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
-		return board.Publication{}, ErrStepDue
+		return board.Publication{}, errNoLease
 	}
 	return out, nil
 }
@@ -82,12 +79,13 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 // worthAWait reports whether a price that is about to move should be given only after its next step. Until then it is
 // as old as its last check, which is older than the windows by a tick and a commit, and at a new holder by the handover too.
 // A reader gets its turn between one step and the next, and is never kept waiting for windows that are no fresher.
+// Nor is it kept waiting because they have just caught up with the twin, which puts them further ahead than a step explains.
 func (p *Publisher) worthAWait(r *priced, checked, windows event.Millis, inTerm bool) bool {
 	if !inTerm && span(windows-checked) >= lateBy {
 		return true
 	}
 	partial := p.env.Now() + timing.Lagging - timing.Partial // by the time that the answer has reached its reader
-	return (r.inFlight() || !inTerm) && checked <= partial && partial < windows && windows-checked < timing.Partial
+	return (r.inFlight() || !inTerm) && checked <= partial && partial < windows && windows-checked < timing.Overloaded
 }
 
 // Term returns the term under which this node holds a range's lease, or zero.
