@@ -13,6 +13,7 @@ A rebuilt log opens no sooner than 3 s after its twin adopted it. The hold of [L
 **Cost.** One field in an entry and in a snapshot, from version 3, and one in the feed's `Integrity`. A rebuild of a tiny region takes up to 3 s longer.
 In a cut, the region's own entry in `watermarks` trails by any step of the clocks, and by any time in which every log had no leader and its next one was down. A sender waits that much longer to prove that its events are in.
 `watermark_ms` and `partial` are as before, since the twin's entry is the lower.
+While it trails, as it also does after a whole region's restart in a cut, a gateway takes each replica for one that lags, and asks both. In one run the slowest read beside a frozen node then took 0.9 s, against 0.15 s before.
 
 **Not chosen.** An ack could lift the watermark to its own commit time. That leaves the bug wherever the clocks are ahead by less than `--max-age`.
 
