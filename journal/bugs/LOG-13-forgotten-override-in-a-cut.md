@@ -16,5 +16,6 @@ Nor can a node tell by it which replica is fresh, so every read asks both.
 
 Nodes that were abandoned while they ran, as in a partition, hold nothing: the operator's word was false, and they may never have stopped.
 The history of prices is not held, as that would stop the Kafka sink of a region that has restarted and taken over.
+Its answers are `partial` by the twin's watermark. But if old disks are told to price in the cut, a scan that had yet to read what they lack goes on past it.
 
 **Tests.** `TestNoWatermarkPassesWhatAForgottenOverrideAcknowledged` and `TestARegionThatRestartsVouchesForItsEventsOnceItHearsTheTwin` in `internal/log/shard`.

@@ -10,7 +10,7 @@ it sends the twin its register, and all its events that were never confirmed, wi
 
 - The twin's position in the region's log doesn't move, so no watermark passes what the later log acknowledged and never shipped.
 - If the later log comes back instead, it lacks these events. The twin records that, as it does after an override, and status asks for a rebuild.
-- The old disks lack what the later log acknowledged, so their own watermark [is held](LOG-13-forgotten-override-in-a-cut.md).
+- The old disks lack what the later log acknowledged, so their own watermark [is held](LOG-13-forgotten-override-in-a-cut.md). Once superseded, they record a loss of events, so counts and the history are fetched from the twin, and no scan passes over the hole.
 - The twin forgets identities by that position, so a cut of any length loses nothing.
 
 The twin leaves out events that are past `--max-age` at that position, since it may have had them and forgotten. Those were acknowledged before the rebuild: see [LOG-18](LOG-18-disks-away-past-the-age-limit.md).

@@ -51,6 +51,9 @@ func (l *leader) recordFindings(p *proposal) {
 	if _, era := l.group.Overrides(); l.newlyOverridden() {
 		change().OverrideEra, change().OverriddenAt = era, p.Closed
 	}
+	if l.superseded() { // no receipt will show it
+		l.forgot = shardpb.Loss_LOSS_EVENTS
+	}
 	if l.forgot > ours.Forgot {
 		change().Forgot = l.forgot
 	}

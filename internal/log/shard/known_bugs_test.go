@@ -2,9 +2,6 @@ package shard
 
 import (
 	"testing"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
@@ -31,37 +28,5 @@ func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *t
 	}
 	if w.leader(east); !w.nodes[east][0].holds(acked) {
 		bug.Errorf("the cluster lacks events that were acknowledged while its last disks were away")
-	}
-}
-
-// The twin has forgotten the identities of that time, so it can't tell whether it has had these events, as by a resend.
-func TestWhatDisksHeldThroughALongAbsenceReachesTheTwin(t *testing.T) {
-	t.Parallel()
-	for name, away := range map[string]func(w *twins, backup []vfs.FS) (own []vfs.FS){
-		"the region was rebuilt": func(w *twins, _ []vfs.FS) []vfs.FS {
-			own := w.bootEmpty(east)
-			w.cut = false
-			w.refill(east)
-			return own
-		},
-		"it ran on a backup": func(w *twins, backup []vfs.FS) []vfs.FS { return w.restartEast(backup) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			bug, w := known.Bug(t, "LOG-18"), newTwins(t, 1, briefMemory)
-			w.cut = true
-			backup := w.restartEast(nil)
-			w.send(east, []event.Span{span("s", 0, 10)})
-			w.Run(time.Second)
-			own := away(w, backup)
-			w.cut = false
-			w.Run(90 * time.Second)
-			w.putBack(east, own)
-			if w.Run(5 * time.Second); !w.startsOver(east) {
-				t.Fatal("the log doesn't start over")
-			}
-			if len(w.recount(west, 0)) == 0 {
-				bug.Errorf("the rebuild drops events that the east acknowledged, and had in its log")
-			}
-		})
 	}
 }

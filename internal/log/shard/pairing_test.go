@@ -69,6 +69,9 @@ func TestARegionOnDisksFromBeforeItsTwinsRebuildIsTheOneToBeRebuilt(t *testing.T
 	w.Run(3 * time.Second)
 	w.wantPairing(east, disowned)
 	w.wantPairing(west, twinLost)
+	if log := w.leader(east).history.Extent().Integrity; !log.LacksEvents || !log.LacksPrices {
+		t.Errorf("the east's ranges aren't told that the west has the better answers: %+v", log)
+	}
 	w.send(west, []event.Span{span("s", 9, 12)})
 	if !w.startsOver(east) {
 		t.Fatal("the east doesn't start over")
