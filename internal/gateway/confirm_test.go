@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -55,6 +57,77 @@ func TestTheCellsOfARequestShareAQuestionForEachShard(t *testing.T) {
 		_, got := w.nodes[0][0].curl(t, "/v1/multipliers:read", `{"patience_ms":20,"cells":["`+strings.Join(hexes(cellsAround(100)), `","`)+`"]}`)
 		if !strings.HasSuffix(got, `"refused":[]}`) || asked.Load() > int64(w.cluster.Shards) {
 			t.Errorf("%d questions gave %.200s", asked.Load(), got)
+		}
+	})
+}
+
+func confirmingAfter(d time.Duration) func(*Config) {
+	return confirmingBy(func(c *lease.Confirm) { time.AfterFunc(d, func() { c.Done(lease.Unasked) }) })
+}
+
+// runningClock reads testNow when it is made.
+type runningClock struct {
+	stillClock
+	since time.Time
+}
+
+func (c runningClock) Now() event.Millis { return testNow + millis(time.Since(c.since)) }
+
+type pricesBy struct {
+	Prices
+	multiplier func(event.Cell) (board.Publication, error)
+}
+
+func (p pricesBy) Multiplier(cell event.Cell) (board.Publication, error) { return p.multiplier(cell) }
+
+func pricingBy(multiplier func(cell event.Cell, now event.Millis) (board.Publication, error)) func(*Config) {
+	return func(c *Config) {
+		clock := runningClock{since: time.Now()}
+		c.Clock, c.Prices = clock, pricesBy{c.Prices, func(cell event.Cell) (board.Publication, error) { return multiplier(cell, clock.Now()) }}
+	}
+}
+
+func TestAnAnswerIsPartialByItsHoldersAgeAndNotByTheWaitForAWitness(t *testing.T) {
+	for _, age := range []event.Millis{timing.Partial - 1, timing.Partial} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w := newWorld(t, confirmingAfter(80*time.Millisecond), pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
+				p := publication(cell, 1, 7, 34)
+				p.Watermark = now - age
+				return p, nil
+			}))
+			if got, err := w.nodes[0][1].multiplier(testCell); err != nil || got.Partial != (age == timing.Partial) {
+				t.Errorf("a price that is always %d ms old gave %v, %v", age, got, err)
+			}
+		})
+	}
+}
+
+// Each time that the confirmation comes, the price is about to move.
+func TestAReaderKeepsItsTurnBetweenTwoSteps(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		var taken atomic.Int64
+		w := newWorld(t, confirmingAfter(300*time.Millisecond), pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
+			if taken.Add(1)%2 == 0 {
+				return board.Publication{}, errElsewhere
+			}
+			return publication(cell, 1, 7, 34), nil
+		}))
+		if got, err := w.nodes[0][1].multiplier(testCell); err != nil || got.Partial || taken.Load() > 2 {
+			t.Errorf("got %v, %v after taking it %d times", got, err, taken.Load())
+		}
+	})
+}
+
+// The Go client gives this patience to all reads that overlap.
+func TestAFarWitnessDoesNotUseUpARequestsPatience(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, got := newWorld(t, confirmingAfter(300*time.Millisecond)), ""
+		for range 2 { // the first shows how far it is
+			_, got = w.nodes[0][1].curl(t, "/v1/multipliers:read", `{"cells":["892a100d2c3ffff"],"patience_ms":100}`)
+			time.Sleep(timing.Poll)
+		}
+		if !strings.HasSuffix(got, `"refused":[]}`) {
+			t.Errorf("got %s", got)
 		}
 	})
 }

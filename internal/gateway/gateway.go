@@ -91,6 +91,8 @@ type Gateway struct {
 	holdings holdings
 	watches  *watch.Hub
 	handler  http.Handler
+
+	confirmTook atomic.Int64 // a time.Duration: the last time that a log confirmed prices
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.

@@ -72,8 +72,8 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 		return nil, err
 	}
 	if patience := time.Duration(req.PatienceMs) * time.Millisecond; patience > 0 {
-		if g.Witnessed { // even an owner's answer waits for one from another site
-			patience = max(patience, wanHedge)
+		if g.Witnessed { // even an owner's answer waits for one from another site: first this node's, then a neighbour's
+			patience = max(patience, wanHedge, 3*time.Duration(g.confirmTook.Load()))
 		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, patience)
@@ -257,10 +257,10 @@ func (g *Gateway) quotesHere(ctx context.Context, cells []event.Cell) []quote {
 	}
 	start := time.Now()
 	confirmed := g.confirm(ctx, shards)
-	aged := time.Since(start) >= wanHedge
+	waited, now := time.Since(start), g.Clock.Now()
 	for i, cell := range cells {
-		if quotes[i].refused == nil && aged { // by an election, and perhaps into a partial answer
-			quotes[i] = g.quoteHere(cell)
+		if quotes[i].refused == nil {
+			g.freshen(&quotes[i], waited, now)
 		}
 		if q := &quotes[i]; q.refused == nil && !confirmed[g.leaseShard(cell)].Covers(cell, q.Epoch) {
 			q.Publication, q.refused = board.Publication{}, errUnconfirmed
@@ -268,6 +268,18 @@ func (g *Gateway) quotesHere(ctx context.Context, cells []event.Cell) []quote {
 		}
 	}
 	return quotes
+}
+
+// freshen takes a quote again after a wait that was long, or has left it nearly partial. If the price is about to
+// move by now, the first will do unless the wait has made it partial: a reader who asked again might never have a turn.
+func (g *Gateway) freshen(q *quote, waited time.Duration, now event.Millis) {
+	if waited < timing.Beat || waited < wanHedge && !partial(q.Watermark, now+millis(wanHedge)) {
+		return
+	}
+	spoiled := partial(q.Watermark, now+millis(timing.Beat)) && !partial(q.Watermark, now-millis(waited))
+	if again := g.quoteHere(q.Cell); again.refused == nil || spoiled {
+		*q = again
+	}
 }
 
 func (g *Gateway) leaseShard(cell event.Cell) event.Shard {
@@ -281,8 +293,14 @@ func (g *Gateway) confirm(ctx context.Context, shards []event.Shard) []*lease.Co
 		*lease.Confirmed
 	}
 	answers, confirmed := make(chan answer, len(shards)), make([]*lease.Confirmed, g.Cluster.Shards)
+	start := time.Now()
 	for _, s := range shards {
-		g.Confirm(&lease.Confirm{Shard: s, Done: func(c *lease.Confirmed) { answers <- answer{s, c} }})
+		g.Confirm(&lease.Confirm{Shard: s, Done: func(c *lease.Confirmed) {
+			if c != nil {
+				g.confirmTook.Store(int64(time.Since(start)))
+			}
+			answers <- answer{s, c}
+		}})
 	}
 	releasePermit(ctx)
 	patience := time.NewTimer(lease.InquiryPatience) // a node that is stopping never answers
