@@ -1397,6 +1397,9 @@ components:
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.
+                went_back:
+                    type: boolean
+                    description: 'With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.'
                 refusing:
                     type: string
                     description: Why events are being refused, if they are.

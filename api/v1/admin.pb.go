@@ -675,6 +675,8 @@ type ShardStatus struct {
 	Superseded bool `protobuf:"varint,48,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
+	// With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.
+	WentBack bool `protobuf:"varint,151,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Why events are being refused, if they are.
 	Refusing string `protobuf:"bytes,18,opt,name=refusing,proto3" json:"refusing,omitempty"`
 	// Events that this replica has applied since it started, by origin.
@@ -889,6 +891,13 @@ func (x *ShardStatus) GetSuperseded() bool {
 func (x *ShardStatus) GetPricingMuted() bool {
 	if x != nil {
 		return x.PricingMuted
+	}
+	return false
+}
+
+func (x *ShardStatus) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
 	}
 	return false
 }
@@ -2210,7 +2219,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xc8\f\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xe6\f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2236,7 +2245,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x180 \x01(\bR\n" +
 	"superseded\x12#\n" +
-	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12\x1a\n" +
+	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12\x1c\n" +
+	"\twent_back\x18\x97\x01 \x01(\bR\bwentBack\x12\x1a\n" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +
 	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\x12'\n" +

@@ -13,7 +13,7 @@ That misses a snapshot that is later than all that the witness knows: one from t
 So beside a witness every restart of a whole region passes over as many terms as the ranges could have used since the last entry on its disks, at one a second each, and ten more. Prices then go on from the old ones, but under higher epochs.
 That needs the clocks to be right, as nothing else says how old a snapshot is. An honest restart depends on no clock.
 
-**Cost.** That region's zones have no prices until the heal and the rebuild, a move of the zones, or `region resume`. Beside a witness, some days of being down count as one of a log's 255 overrides.
+**Cost.** That region's zones have no prices until the heal and the rebuild, or a move of the zones. Status says why, and advises against `region resume`, after which prices would go on from old ones. Beside a witness, some days of being down count as one of a log's 255 overrides.
 From cluster version 3, two more fields in `Pairing` and one in a change of the leases; and three between a leader and the witness.
 
 **Tests.** `TestARegionOnAnOldSnapshotGivesNoOldEpoch`, `TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch` and `TestARegionOnASnapshotThatNobodyKnowsToBeOldGivesNoOldEpoch` in internal/harness/sim.

@@ -102,6 +102,7 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "west remembers", "twinsurge region rebuild", func(f *Facts) { leader(f).Pairing = "refused" }},
 		{"unavailable", "neither region has its data", "its own disks back", func(f *Facts) { leader(f).Pairing = "both_empty" }},
 		{"degraded", "no multipliers", "twinsurge region resume", func(f *Facts) { leader(f).PricingMuted = true }},
+		{"degraded", "an old copy", "don't resume", func(f *Facts) { leader(f).PricingMuted, leader(f).WentBack = true, true }},
 		{"degraded", "30s behind, so reads are partial: the link is cut or still draining; 3.0 MiB", "twinsurge region takeover", func(f *Facts) {
 			leader(f).TwinClosedMs -= 30_000
 			leader(f).BacklogBytes = 3 << 20

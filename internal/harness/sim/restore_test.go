@@ -5,6 +5,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,7 +40,15 @@ func TestARegionOnAnOldSnapshotGivesNoOldEpoch(t *testing.T) {
 				}
 			}
 		}
+		east.expectNoAdviceToResume()
 	})
+}
+
+// expectNoAdviceToResume wants status to give the true reason why a region on an old snapshot has no prices.
+func (g *region) expectNoAdviceToResume() {
+	if advice := fmt.Sprint(g.status().Problems); !strings.Contains(advice, "an old copy") || strings.Contains(advice, "region resume") {
+		g.run.fail(fmt.Errorf("status says %s", advice))
+	}
 }
 
 func TestARegionThatWasDownGivesNoPriceUntilItHearsItsTwin(t *testing.T) {
@@ -99,6 +108,7 @@ func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
 			if east.expectNothingBefore(last) {
 				r.fail(errors.New("the east goes on from an old price"))
 			}
+			east.expectNoAdviceToResume()
 		})
 	}
 }

@@ -52,7 +52,7 @@ type twin struct {
 	theirsHeld       bool
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they or the witness have sent their zones since hearing from this leader
-	warnedBehind     bool           // see fellBehind
+	behindWitness    bool           // see fellBehind
 
 	seed     *shardpb.Seed
 	seededAt time.Duration

@@ -48,8 +48,8 @@ func (l *leader) hearWitness(answer *witnesspb.Answer) {
 	}
 	if !l.fellBehind(event.Millis(answer.ReachedMs)) {
 		l.answered = true
-	} else if !l.unmuted && !l.warnedBehind {
-		l.warnedBehind = true
+	} else if !l.unmuted && !l.behindWitness {
+		l.behindWitness = true
 		l.env.Logger().Warn("the witness knows of entries that this log lacks, as on an old copy of the disks; no prices until the other region is heard")
 	}
 	if zones := lease.Withhold(answer.Zones, l.ledger.region); l.fence.leases.WouldLearn(zones) {
@@ -90,5 +90,6 @@ func (l *leader) describeSupport(status *apiv1.ShardStatus) {
 	if now, table := l.env.Uptime(), l.ledger.ownership; l.open() {
 		status.Witness, status.BorrowedZones = l.support.State(table, now), table.Borrowed()
 		status.Unsupported = l.support.Left(table, now) == 0
+		status.WentBack = !l.unmuted && (l.behindWitness || l.wentBack())
 	}
 }
