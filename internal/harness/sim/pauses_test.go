@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 )
 
 func calmWithPauses(witness bool) func(*shape) {
@@ -39,6 +40,21 @@ func TestAPausedRegionGivesNoOldEpoch(t *testing.T) {
 			r.askEveryNode(cells[0], 8*time.Second)
 		})
 	}
+}
+
+// As above, with whatever nodes, delays and load the seed has drawn.
+func TestAPausedRegionOfAnyShapeGivesNoOldEpoch(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		s.wildClocks, s.weather, s.witness, s.cluster.Lease, s.pauses = false, world.Weather{}, true, 2*time.Second, true
+	}, func(r *run, east, _ *region) {
+		cell, _ := r.border()
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			n.pauseWithClocks(8 * time.Second)
+		}
+		r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+		r.askEveryNode(cell, 15*time.Second)
+	})
 }
 
 // expectConfirmed wants the region to give a price throughout d, each within limit.

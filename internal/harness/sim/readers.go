@@ -34,7 +34,7 @@ func (r *run) readSomething() {
 	n.do(func() { r.readCell(n, cell, end) })
 }
 
-// readPrice holds the leases alone to account, unless clocks can be paused. Then it waits for the log's word, as a gateway always does.
+// readPrice holds the leases alone to account, until clocks have been paused. From then on it waits for the log's word, as a gateway always does.
 func (r *run) readPrice(n *server, cell event.Cell) bool {
 	got, err := n.Prices.Multiplier(cell)
 	if err != nil {
@@ -47,8 +47,9 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 		r.judgePriceReads()
 	}
 	if r.shape.pauses {
-		n.confirm(got, settle)
-	} else {
+		n.confirm(got, func(given bool) { settle(given || read.given) })
+	}
+	if !r.paused {
 		settle(true)
 	}
 	return true

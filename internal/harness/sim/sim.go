@@ -47,6 +47,7 @@ type run struct {
 	clients    clients
 	storm      storm
 	outOfTime  bool // see attendClocks
+	paused     bool // some machine has been, with its clocks
 	err        error
 }
 
