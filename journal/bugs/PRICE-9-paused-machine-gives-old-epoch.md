@@ -26,9 +26,15 @@ In one run each of `bench --scale 0.1` with no witness, on four cores of a busy 
 
 With a witness a read misses the target of 20 ms, unless the witness is that near. No cheaper way exists: a region that has been paused sees nothing of it until a message comes from outside.
 No price is given while a log has no leader, and the other cells of a request wait with it, for up to a second. A region that loses the link and the witness together stops at once, and not after 3 s.
-It stops too while both are more than a second away and still support it.
+Two more pairs of runs gave the same rise in CPU. It comes of six messages for a read that overlaps with no other, since only waiters that overlap share a question.
 
-**Tests.** `TestAPausedMachineGivesNoOldEpoch`, `TestAPausedRegionGivesNoOldEpoch` and `TestPricesAreConfirmedWhileTheWitnessAndTheLinkFailInTurn` in internal/harness/sim, with three planted bugs.
+**What the fix broke at first.**
+
+- With the twin and the witness 300 ms away, the Go client's shared reads ran out of their patience of 250 ms, and `bench` had reads that were never answered. The patience now grows with the last confirmation's time.
+- An answer aged by its wait, and turned partial though its holder's was not. One that is nearly partial is now taken again. Taking it again could also refuse a reader every time, if a step was due just then; the first answer now stands unless the wait has made it partial.
+- With both 1 to 1.5 s away, a region stayed bound and gave no price at all. It now asks to be exempt after a period without an answer in 0.9 s.
+
+**Tests.** `TestAPausedMachineGivesNoOldEpoch`, `TestAPausedRegionGivesNoOldEpoch`, `TestPricesAreConfirmedWhileTheWitnessAndTheLinkFailInTurn` and `TestPricesGoOnWhileTheTwinAndTheWitnessAreOverASecondAway` in internal/harness/sim, with three planted bugs.
 The parts have tests in `rollcall_test.go`, `inquiry_test.go` and the gateway's `confirm_test.go`.
-One seed in five judges only confirmed reads, and may pause machines. The others judge every answer that a lease allows, as before, so a lease that is too long still shows.
+One seed in five confirms its reads and may pause machines, and from the first pause on judges only confirmed reads. Otherwise the seeds judge every answer that a lease allows, as before, so a lease that is too long still shows.
 For `chaos`, three bugs in leases are planted with the confirmation taken out, since it would hide them.

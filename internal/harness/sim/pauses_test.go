@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func calmWithPauses(witness bool) func(*shape) {
@@ -90,4 +91,20 @@ func TestPricesAreConfirmedWhileTheWitnessAndTheLinkFailInTurn(t *testing.T) {
 			second()
 		}
 	})
+}
+
+// Both still give support, but too late to confirm a read.
+func TestPricesGoOnWhileTheTwinAndTheWitnessAreOverASecondAway(t *testing.T) {
+	for _, oneWay := range []time.Duration{520 * ms, 700 * ms} {
+		scenario(t, 1, calmWithPauses(true), func(r *run, east, _ *region) {
+			cells, release := east.holdStill()
+			defer release()
+			r.awaitWitness()
+			r.Network.Far = oneWay
+			r.pass(timing.Stuck)
+			east.expectConfirmed(cells[0], 5*time.Second, 20*ms)
+			r.Network.Far = r.shape.far
+			r.awaitWitness()
+		})
+	}
 }

@@ -19,6 +19,9 @@ const (
 	holdDownPeriods = 3  // the twin must support a region this long without a break to get its zones back
 )
 
+// prompt is the longest round trip that leaves time to confirm a read.
+const prompt = lease.InquiryPatience * 9 / 10
+
 // Period is how long support lasts. It is longer than a lease, so that in calm it
 // shortens none, and so that it covers those that were granted under an exemption.
 func Period(lease time.Duration) time.Duration { return lease * 3 / 2 }
@@ -56,6 +59,8 @@ type Support struct {
 	twinHasWitness bool
 	// witnessHeardAt is when the last answer that was believed came.
 	witnessHeardAt time.Duration
+	// promptAt is when either supporter last answered as soon as a read needs it to.
+	promptAt time.Duration
 
 	committed Decision
 }
@@ -76,7 +81,7 @@ type Decision struct {
 // NewSupport begins at an election. table holds all that earlier leaders committed.
 func NewSupport(c Config, table *lease.Table, now time.Duration) *Support {
 	return &Support{Config: c, twin: supporter{askedAt: now}, witness: supporter{askedAt: now}, steadySince: now,
-		twinHeardAt: now, witnessHeardAt: now, twinStance: table.TwinStance()}
+		twinHeardAt: now, witnessHeardAt: now, promptAt: now, twinStance: table.TwinStance()}
 }
 
 func (s *Support) ticket(now time.Duration) *witnesspb.Ticket {
@@ -100,8 +105,8 @@ func (s *Support) TwinAsked(ask *witnesspb.Ask, now time.Duration) {
 	s.next.twinAsk, s.twinStance = ask.GetTicket(), later(s.twinStance, ask.GetStance())
 }
 
-// TwinAnswered notes a greeting's answer, which may be nil. The twin's zones must go in the next entry.
-func (s *Support) TwinAnswered(answer *witnesspb.Answer) { s.use(&s.twin, answer) }
+// TwinAnswered notes that greeting's answer, which may be nil. The twin's zones must go in the next entry.
+func (s *Support) TwinAnswered(answer *witnesspb.Answer) { s.use(&s.twin, answer, s.twinHeardAt) }
 
 // AskWitness returns the ask that is due, or nil.
 func (s *Support) AskWitness(committed *lease.Table, now time.Duration) *witnesspb.Ask {
@@ -127,16 +132,19 @@ func (s *Support) WitnessAnswered(answer *witnesspb.Answer, now time.Duration) b
 		return false
 	}
 	s.witnessHeardAt, s.next.answered, s.fenced = now, answer.Ticket, answer.Fenced
-	return s.use(&s.witness, answer)
+	return s.use(&s.witness, answer, now)
 }
 
-func (s *Support) use(from *supporter, answer *witnesspb.Answer) bool {
+func (s *Support) use(from *supporter, answer *witnesspb.Answer, now time.Duration) bool {
 	s.recorded = max(s.recorded, answer.GetStanceSinceMs())
 	if !answer.GetSupports() || answer.Ask.GetIssuer() != s.Nonce {
 		return false
 	}
 	askedAt := time.Duration(answer.Ask.Number)
 	from.askedAt, from.supports, from.stance = max(from.askedAt, askedAt), true, answer.StanceSinceMs
+	if now-askedAt < prompt {
+		s.promptAt = now
+	}
 	if answer.Ask.Number > s.next.supported.GetNumber() {
 		s.next.supported = answer.Ask
 	}
@@ -153,6 +161,9 @@ func (s *Support) lacks(from supporter, now time.Duration) bool { return now-fro
 func (s *Support) has(from supporter, now time.Duration) bool {
 	return from.supports && !s.lacks(from, now)
 }
+
+// tooFar reports whether neither supporter could confirm a read in time. Only an exempt region can then give prices.
+func (s *Support) tooFar(now time.Duration) bool { return now-s.promptAt > s.Period }
 
 // Decide adds to the change of the entry with that commit time, which is about to be proposed
 // after those that made table. byOperator says that an operator's order exempts the region.
@@ -183,9 +194,9 @@ func (s *Support) nextStance(stance *leasepb.Stance, commit event.Millis, byOper
 		return become(leasepb.Mode_MODE_EXEMPT)
 	case s.recorded > since: // the log has gone back, by an override or to a backup
 		return become(leasepb.Mode_MODE_ASKING)
-	case mode == leasepb.Mode_MODE_BOUND && (s.lacks(s.twin, now) || s.lacks(s.witness, now)):
+	case mode == leasepb.Mode_MODE_BOUND && (s.lacks(s.twin, now) || s.lacks(s.witness, now) || s.tooFar(now)):
 		return become(leasepb.Mode_MODE_ASKING)
-	case mode != leasepb.Mode_MODE_BOUND && s.has(s.twin, now) && s.has(s.witness, now):
+	case mode != leasepb.Mode_MODE_BOUND && s.has(s.twin, now) && s.has(s.witness, now) && !s.tooFar(now):
 		return become(leasepb.Mode_MODE_BOUND)
 	case mode == leasepb.Mode_MODE_ASKING && (s.twin.stance == since || s.witness.stance == since):
 		return &leasepb.Stance{Mode: leasepb.Mode_MODE_EXEMPT, SinceMs: since}
