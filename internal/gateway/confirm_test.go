@@ -112,7 +112,9 @@ func TestAReaderKeepsItsTurnBetweenTwoSteps(t *testing.T) {
 			}
 			return publication(cell, 1, 7, 34), nil
 		}))
-		if got, err := w.nodes[0][1].multiplier(testCell); err != nil || got.Partial || taken.Load() > 2 {
+		n := w.nodes[0][1]
+		n.confirmTook[n.leaseShard(testCell)].Store(int64(300 * time.Millisecond))
+		if got, err := n.multiplier(testCell); err != nil || got.Partial || taken.Load() > 2 {
 			t.Errorf("got %v, %v after taking it %d times", got, err, taken.Load())
 		}
 	})
@@ -128,6 +130,39 @@ func TestAFarWitnessDoesNotUseUpARequestsPatience(t *testing.T) {
 		}
 		if !strings.HasSuffix(got, `"refused":[]}`) {
 			t.Errorf("got %s", got)
+		}
+	})
+}
+
+// The node that led the cell's log is dead, and was its range's other replica too.
+func TestAnElectionInTheOwningRegionIsNotTakenForACut(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		elected := time.Now().Add(3 * timing.Silence / 2)
+		w := newWorld(t, confirmingBy(func(c *lease.Confirm) { time.AfterFunc(time.Until(elected), func() { c.Done(lease.Unasked) }) }))
+		w.nodes[0][2].frozen.Store(true)
+		if got, err := w.nodes[1][0].multiplier(testCell); err != nil {
+			t.Errorf("got %v, %v", got, err)
+		}
+	})
+}
+
+// Relayed questions of many clients travel in one such request.
+func TestALogWithNoLeaderHoldsUpTheCellsOfOthersForOneHedge(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, confirmingBy(func(c *lease.Confirm) {
+			if c.Shard != 0 {
+				c.Done(lease.Unasked)
+			}
+		}))
+		start := time.Now()
+		quotes, err := w.nodes[0][0].placement(event.East).rangeOf(testCell).planned[0].quote(cellsAround(100))
+		if took := time.Since(start); err != nil || took > wanHedge {
+			t.Fatalf("got %v after %v", err, took)
+		}
+		for _, q := range quotes {
+			if shard := w.nodes[0][0].leaseShard(q.Cell); (q.refused == nil) != (shard != 0) {
+				t.Errorf("a cell of shard %d got %v", shard, q.refused)
+			}
 		}
 	})
 }

@@ -92,7 +92,7 @@ type Gateway struct {
 	watches  *watch.Hub
 	handler  http.Handler
 
-	confirmTook atomic.Int64 // a time.Duration: the last time that a log confirmed prices
+	confirmTook []atomic.Int64 // by shard: see confirmTime
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.
@@ -111,7 +111,7 @@ func New(c Config) *Gateway {
 	}
 	g := &Gateway{Config: c, grid: c.Cluster.Grid(), self: &peer{name: c.Node, region: c.Region}}
 	g.life, g.close = context.WithCancel(context.Background())
-	g.holdings = g.newHoldings()
+	g.holdings, g.confirmTook = g.newHoldings(), make([]atomic.Int64, c.Cluster.Shards)
 	g.watches = watch.NewHub(c.Cluster, logReplicas{g}, c.MaxBytesInFlight)
 	g.handler = g.newHandler()
 	return g

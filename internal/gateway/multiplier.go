@@ -73,7 +73,7 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	}
 	if patience := time.Duration(req.PatienceMs) * time.Millisecond; patience > 0 {
 		if g.Witnessed { // even an owner's answer waits for one from another site: first this node's, then a neighbour's
-			patience = max(patience, wanHedge, 3*time.Duration(g.confirmTook.Load()))
+			patience = max(patience, wanHedge, 3*g.confirmTime(g.leaseShards(cells)))
 		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, patience)
@@ -286,24 +286,42 @@ func (g *Gateway) leaseShard(cell event.Cell) event.Shard {
 	return cell.Range(g.Cluster.Ranges).LeaseShard(g.Cluster.Shards)
 }
 
-// confirm returns, by shard, the answers that come in time.
+func (g *Gateway) leaseShards(cells []event.Cell) (shards []event.Shard) {
+	for _, cell := range cells {
+		if s := g.leaseShard(cell); !slices.Contains(shards, s) {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+// confirmTime returns how long the slowest of these logs last took to confirm prices.
+func (g *Gateway) confirmTime(shards []event.Shard) (longest time.Duration) {
+	for _, s := range shards {
+		longest = max(longest, time.Duration(g.confirmTook[s].Load()))
+	}
+	return longest
+}
+
+// confirm returns, by shard, the answers that come in time. It doesn't wait out an election, as that would hold up
+// the cells of other logs, and the other region would take the silence for a cut. The search for the owner asks again.
 func (g *Gateway) confirm(ctx context.Context, shards []event.Shard) []*lease.Confirmed {
 	type answer struct {
 		shard event.Shard
 		*lease.Confirmed
 	}
 	answers, confirmed := make(chan answer, len(shards)), make([]*lease.Confirmed, g.Cluster.Shards)
-	start := time.Now()
+	start, limit := time.Now(), min(max(wanHedge, 2*g.confirmTime(shards)), lease.InquiryPatience)
 	for _, s := range shards {
 		g.Confirm(&lease.Confirm{Shard: s, Done: func(c *lease.Confirmed) {
 			if c != nil {
-				g.confirmTook.Store(int64(time.Since(start)))
+				g.confirmTook[s].Store(int64(time.Since(start)))
 			}
 			answers <- answer{s, c}
 		}})
 	}
 	releasePermit(ctx)
-	patience := time.NewTimer(lease.InquiryPatience) // a node that is stopping never answers
+	patience := time.NewTimer(limit)
 	defer patience.Stop()
 	for range shards {
 		select {

@@ -25,13 +25,14 @@ In one run each of `bench --scale 0.1` with no witness, on four cores of a busy 
 `paused-owner`, with 3 million events a second for 15 s, gave no wrong answer.
 
 With a witness a read misses the target of 20 ms, unless the witness is that near. No cheaper way exists: a region that has been paused sees nothing of it until a message comes from outside.
-No price is given while a log has no leader, and the other cells of a request wait with it, for up to a second. A region that loses the link and the witness together stops at once, and not after 3 s.
+No price is given while a log has no leader, and the other cells of a request wait with it, for 250 ms or twice the last confirmation's time. Beside a witness of the earlier release, a cut or the twin's death holds up the region's own prices for 1.9 s. A region that loses the link and the witness together stops at once, and not after 3 s.
 Two more pairs of runs gave the same rise in CPU. It comes of six messages for a read that overlaps with no other, since only waiters that overlap share a question.
 
 **What the fix broke at first.**
 
 - With the twin and the witness 300 ms away, the Go client's shared reads ran out of their patience of 250 ms, and `bench` had reads that were never answered. The patience now grows with the last confirmation's time.
 - An answer aged by its wait, and turned partial though its holder's was not. One that is nearly partial is now taken again. Taking it again could also refuse a reader every time, if a step was due just then; the first answer now stands unless the wait has made it partial.
+- A holder waited a whole second for a log with no leader. The relayed call that carried other clients' cells then timed out, and the other region took the silence for a cut and said `not_owner`. The holder now refuses sooner, and is asked again.
 - With both 1 to 1.5 s away, a region stayed bound and gave no price at all. It now asks to be exempt after a period without an answer in 0.9 s.
 
 **Tests.** `TestAPausedMachineGivesNoOldEpoch`, `TestAPausedRegionGivesNoOldEpoch`, `TestPricesAreConfirmedWhileTheWitnessAndTheLinkFailInTurn` and `TestPricesGoOnWhileTheTwinAndTheWitnessAreOverASecondAway` in internal/harness/sim, with three planted bugs.
