@@ -53,9 +53,7 @@ Every seventh seed also gets one of the faults in `faults_history.go`: a disk fr
 They found [STATE-13](bugs/STATE-13-later-disk-spoils-checkpoints.md), [LOG-16](bugs/LOG-16-loss-hidden-by-a-commit-time.md) and [LOG-17](bugs/LOG-17-reuse-logged-again-is-dropped.md).
 A restore releases both regions from what the backup lacks, and readers from their epochs, as the guide says. After the slow clock every acknowledgement is owed, but not by the watermarks from before the override, which is [LOG-3](bugs/LOG-3-override-with-a-slow-clock.md).
 
-With those fixed, seeds 1,001 to 3,000 were run at d0a0b1c with such a fault in every one. None lost an event or gave a wrong answer, and **one did not recover**, which has no script yet.
-In seed 2057 one node's disk went back again and again, around four overrides. A node that the plan no longer gives the log was left with a replica of an override that the region had done without. That is the later lineage,
-and `outlivedBy` knows only a parent, so it waits for ever. The logs run, but the plan never settles.
+With those fixed, seeds 1,001 to 3,000 were run at d0a0b1c with such a fault in every one. None lost an event or gave a wrong answer, and **one did not recover**: seed 2057, which was [LOG-21](bugs/LOG-21-left-over-override-waits-for-ever.md).
 
 Another cluster's disk is not among them. Only the cluster's name keeps it out, and that is the coordinator's, which isn't simulated: with the name the node is merely down, and without it most seeds gave the other cluster's counts.
 

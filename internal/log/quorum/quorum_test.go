@@ -3,6 +3,7 @@ package quorum
 import (
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -164,6 +165,42 @@ func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 		w.c.Abandon([]string{"a"}, nil)
 		w.write("after")
 		w.start(w.a)
+		w.wantEverywhere("first", "after")
+	})
+}
+
+// Two overrides on, the stray's log is no child of the one that runs. While the plan gives it the log, that is for an operator to settle.
+func TestAnOverrideThatThePlanHasDoneWithoutRetires(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.cutPower(w.b, w.c)
+		before := w.a.synced()
+		for _, entry := range []string{"alone", "alone again"} {
+			w.cutPower(w.a)
+			w.start(w.a)
+			w.a.Abandon([]string{"b", "c"}, nil)
+			w.write(entry)
+		}
+		stray := &diary{name: "d", disk: vfs.NewCrashableMem()}
+		w.start(stray)
+		for _, d := range []*diary{w.a, stray} {
+			d.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
+		}
+		w.Run(5 * time.Second)
+		w.cutPower(w.a)
+		w.a.disk = before
+		w.Run(5 * time.Second)
+		w.start(w.a, w.b, w.c)
+		w.write("after")
+		if w.Run(10 * time.Second); !slices.Contains(stray.entries, "alone again") {
+			w.t.Fatalf("a replica that the plan wants has %q", stray.entries)
+		}
+		stray.SetWish(plan.Shard{Nodes: []string{"a", "b", "c"}})
+		if !w.RunUntil(time.Minute, func() bool { return stray.Status().Retired }) {
+			w.t.Fatalf("the stray still waits: %+v", stray.Status())
+		}
+		if files, _ := stray.disk.List("/log/0"); !slices.ContainsFunc(files, func(name string) bool { return path.Ext(name) == ".astray" }) {
+			w.t.Errorf("it has kept only %q", files)
+		}
 		w.wantEverywhere("first", "after")
 	})
 }

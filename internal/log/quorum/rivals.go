@@ -71,7 +71,7 @@ func (g *Group) meet(theirs rival) {
 	switch {
 	case g.running(): // no stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
-		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs)) {
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) || g.leftOverBeside(theirs)) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
@@ -103,6 +103,14 @@ func (g *Group) outlivedBy(earlier rival) bool {
 	ours := g.log.State().Lineage
 	short := ours.Overrides > earlier.Overrides && g.VoterNodes() < plan.Copies
 	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
+}
+
+// leftOverBeside reports whether this log is such an override, however descended, on a node that the plan has taken
+// the log from, while another runs. No election will ask for it, and no leader of its own is left to dismiss it.
+func (g *Group) leftOverBeside(earlier rival) bool {
+	ours := g.log.State().Lineage
+	short := ours.Overrides > 0 && ours.Fork.Index != 0 && g.VoterNodes() < plan.Copies
+	return short && !g.wanted() && earlier.leads != 0
 }
 
 // inForce reports whether a rival leads its log, or a majority holds that log.
