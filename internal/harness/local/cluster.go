@@ -178,7 +178,7 @@ func (config Config) layout() (*layout, error) {
 	if len(config.NodeFlags) > 0 {
 		l.NodeFlags = config.NodeFlags
 	}
-	return l, nil
+	return l, l.checkData()
 }
 
 func (c *Cluster) launch() error {

@@ -86,3 +86,16 @@ func TestFailedStartQuotesTheLogAndFreesTheDirectory(t *testing.T) {
 	}
 	up(t, Config{Dir: dir, NodeFlags: []string{"--shards", "8"}})
 }
+
+func TestANamedClusterWithNoDataIsRefusedAtOnce(t *testing.T) {
+	l := &layout{dir: t.TempDir(), Cluster: "34f6844def43c44f", Members: []*member{{Name: "east-1"}}}
+	check(t, l.save())
+	if _, err := (Config{Dir: l.dir}).layout(); err == nil || !strings.Contains(err.Error(), "remove "+l.dir) {
+		t.Errorf("its nodes would be started, to wait for ever: %v", err)
+	}
+	_, err := Config{Dir: l.dir, NodeFlags: []string{"--cluster", ""}}.layout()
+	check(t, err)
+	check(t, os.MkdirAll(l.describe(l.Members[0]).DataDir+"/log", 0o700))
+	_, err = Config{Dir: l.dir}.layout()
+	check(t, err)
+}

@@ -1,7 +1,12 @@
 package local
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/node"
@@ -40,6 +45,19 @@ func (l *layout) learnName() {
 	if names = slices.Compact(names); len(names) == 1 {
 		l.Cluster = names[0]
 	}
+}
+
+// checkData refuses a cluster that has lost every directory, as its nodes would wait for ever for one that has the name.
+func (l *layout) checkData() error {
+	hasData := func(m *member) bool {
+		files, err := os.ReadDir(l.describe(m).DataDir)
+		return len(files) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
+	overrules := func(flag string) bool { return strings.HasPrefix(flag, "--cluster") }
+	if l.Cluster == "" || slices.ContainsFunc(l.Members, hasData) || slices.ContainsFunc(l.NodeFlags, overrules) {
+		return nil
+	}
+	return fmt.Errorf("every data directory of cluster %s is empty; put them back, or remove %s to start a new cluster", l.Cluster, l.dir)
 }
 
 // environment names the cluster. A flag would stop the nodes of an earlier release.

@@ -29,12 +29,12 @@ func (w *twins) reportDisk(region event.Region, node string, used, free int64) {
 	w.Run(2 * timing.Poll)
 }
 
-// events returns a span of the present, from a new source.
+// events returns a span from a new source, with times that count from the present.
 func (w *twins) events(region event.Region, n int, each func(i int) event.Event) event.Span {
 	events, now := make([]event.Event, n), w.leader(region).ledger.closed
 	for i := range events {
 		events[i] = each(i)
-		events[i].Time = now
+		events[i].Time += now
 	}
 	return event.NewSpan(fmt.Sprint(w.Rand.Uint64()), 0, events)
 }
@@ -83,6 +83,12 @@ func twoShards(w *twins) {
 
 // Its events leave the log for the checkpoints, on the same disk, where they take more room than they did.
 func TestAClientIsChargedForItsEventsInTheCheckpoints(t *testing.T) {
+	t.Run("shown at once", func(t *testing.T) { fillCheckpoints(t, 0, 1) })
+	t.Run("too late for the windows, and shown every 15 s", func(t *testing.T) { fillCheckpoints(t, 20*time.Minute, 50) })
+}
+
+// fillCheckpoints sends events of that age, and has the ranges report once in so many rounds.
+func fillCheckpoints(t *testing.T, age time.Duration, rounds int) {
 	const room, eventBytes, each = 2 << 20, 9, 2000
 	w := newTwins(t, 1, func(w *twins) { w.tuning.DiskReserve, w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 1<<20, 0, 4<<10 })
 	size := w.tuning.DiskReserve + room
@@ -92,13 +98,16 @@ func TestAClientIsChargedForItsEventsInTheCheckpoints(t *testing.T) {
 	var taken int64
 	for round := 0; round < 200 && taken < room*2/3; round++ {
 		rider := func(i int) event.Event { // two bytes in the log
-			return event.Event{Cell: 1, Kind: event.RideRequest, Actor: uint64(1+round)<<50 + uint64(i)}
+			return event.Event{Time: -millis(age), Cell: 1, Kind: event.RideRequest, Actor: uint64(1+round)<<50 + uint64(i)}
 		}
 		if _, err := w.try(east, "greedy", w.events(east, each, rider)); err == nil {
 			taken, size = taken+each*eventBytes, size-each*eventBytes
 		}
-		w.reportCheckpoints(east)
-		w.reportDisks(east, taken, room-taken)
+		if w.reportCheckpoints(east); round%rounds == 0 {
+			w.reportDisks(east, taken, room-taken)
+		} else {
+			w.Run(2 * timing.Poll)
+		}
 		w.Run(300 * time.Millisecond)
 	}
 	if taken >= room*2/3 || taken < room/4 {
