@@ -9,7 +9,8 @@ A flat 9 bytes an event, as was first suggested, is three times what the standar
 The room is that of the second fullest node, since the others carry one that alone is full.
 
 **Cost.** One client alone gets three fifths of the room for checkpoints, and is slowed as it nears that, since a checkpoint shows its events up to 15 s late.
-A region goes by its own disks: a twin with smaller ones still fills first, and then holds the merge back.
+Two nodes that are full refuse every client, however large the region. A region goes by its own disks: a twin with smaller ones still fills first, and then holds the merge back.
 
 **Tests.** `TestAClientIsChargedForItsEventsInTheCheckpoints` and `TestOneFullDiskAmongTheRangesRefusesNobody` in internal/log/shard.
 The first now reports the checkpoints as a range would, and sends new riders. It sent the same 2,000 events again and again, which a real checkpoint combines.
+It also has a case with events that are too late for the windows, and reports only every 15 s.

@@ -73,9 +73,11 @@ func NewPrices(step rule.Tenths) *Prices {
 }
 
 // Restored returns the judge of a cluster that has been put back on a backup, and whose readers have begun anew.
+// Epochs may go back, but are still never shared.
 func (p *Prices) Restored() *Prices {
 	next := NewPrices(p.step)
 	next.Unordered, next.overrides, next.moves, next.homings = p.Unordered, p.overrides, p.moves, p.homings
+	next.owners, next.values = p.owners, p.values
 	return next
 }
 
