@@ -32,7 +32,7 @@ It fails if no node answers, or if --wait runs out of time.`,
 	}
 	asJSON := jsonFlag(cmd)
 	only := regionFlag(cmd, "region", "show only this region")
-	wait := cmd.Flags().Bool("wait", false, "wait until the verdict is healthy")
+	wait := cmd.Flags().Bool("wait", false, "wait until the verdict is healthy, and every range has a publisher")
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
 		var statuses []*apiv1.Status
 		err := operator.Poll(ctx, progressTo(cmd), func() (string, error) {
@@ -57,11 +57,15 @@ It fails if no node answers, or if --wait runs out of time.`,
 	})
 }
 
-// firstProblem returns "" if all are healthy.
+// firstProblem returns "" if all are healthy, and every range has a publisher.
+// The verdict leaves that out, as a lease that changes hands has no holder for a moment.
 func firstProblem(statuses []*apiv1.Status) string {
 	for _, s := range statuses {
 		switch {
 		case s.Verdict == operator.Healthy:
+			if i := slices.IndexFunc(s.Ranges, unpublished); i >= 0 {
+				return fmt.Sprintf("%s: range %d has no publisher yet", s.Region, s.Ranges[i].Range)
+			}
 		case len(s.Problems) > 0:
 			return s.Region + ": " + s.Problems[0].What
 		default:
@@ -69,6 +73,10 @@ func firstProblem(statuses []*apiv1.Status) string {
 		}
 	}
 	return ""
+}
+
+func unpublished(r *apiv1.RangeStatus) bool {
+	return !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.PublisherTerm != 0 })
 }
 
 func printStatusesAsJSON(out io.Writer, statuses []*apiv1.Status) error {
