@@ -1,6 +1,7 @@
 """Acks, refusals, windows and watermarks."""
 
 import collections
+import functools
 import math
 
 from evidence import *
@@ -127,6 +128,11 @@ def check_greed(record, tally):
                 before[row["node"]] = row["cpu_seconds"]
 
 
+def sums(fares):
+    """Has bit n set if some of the fares add up to n. Each bulk batch has a random one, so that a lost batch can't hide behind a doubled one."""
+    return functools.reduce(lambda bits, fare: bits | bits << fare, fares, 1)
+
+
 def check_end(record, tally):
     """Every node answers at the end, and all alike."""
     end, finals, reached = record.run["end"], collections.defaultdict(dict), collections.Counter()
@@ -145,8 +151,10 @@ def check_end(record, tally):
     tally.check("stuck", {node["region"] for node in record.run["nodes"]} == set(REGIONS), end, "a region lists no nodes")
     for number, block in enumerate(BLOCKS):
         batches = [batch for batch in record.bulk.values() if batch.cell == number]
+        owed, fares = [batch.fare for batch in batches if batch.acked], sums([batch.fare for batch in batches if not batch.acked])
         for name in block:
             tally.check("stuck", len(finals[name]) == 2, end, name, "wasn't read in both regions")
             for node, (_, totals, *_) in finals[name].items():
-                got = int(totals["driver_available"])
-                tally.check("bulk", sum(bool(batch.acked) for batch in batches) <= got <= len(batches), end, name, node, got, "of", len(batches))
+                got, surplus = int(totals["driver_available"]), int(totals["fare_cents"]) - sum(owed)
+                right = len(owed) <= got <= len(batches) and surplus >= 0 and fares >> surplus & 1
+                tally.check("bulk", right, end, name, node, got, "of", len(batches), "with", surplus, "cents more than was acknowledged")

@@ -84,6 +84,9 @@ def check_obeyed(record, tally, name, steering):
                     tally.check("cap", p.value <= cap.max, p.t1, name, ack["body"], p)
                 if p.via == "prices" and p.owner == ack["region"] and p.t0 > ack["t1"] + 2000:
                     tally.check("cap_in_time", p.value <= cap.max, p.t1, name, ack["body"], p)
+        if p.via == "prices" and (least := steering.obeyed(p.owner, p.t0)):
+            highest = max(most for version, sent, most in maxima if version >= least and sent <= p.t1)
+            tally.check("max_in_time", p.value <= highest, p.t1, name, "2 s after version", least, "with a max of", highest, p)
         if least := max((version for commit, version in steering.commits if commit <= p.watermark), default=0):
             highest = max((most for version, sent, most in maxima if version >= least and sent <= p.t1), default=0)
             # A publication that is dated after its watermark was made from those very inputs.

@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Shows that every rule can fail: it falsifies a good record in one way at a time, and expects that rule to object.
 
-The record needs a cut, a killed node, a takeover by the witness and a greedy client:
+The record needs a cut, a killed node, a zone move, a takeover by the witness and a greedy client:
 
-    drive.py DIR --witness --faults cut,kill,region_kill,greedy
+    drive.py DIR --witness --faults cut,kill,zone_move,region_kill,greedy
     doctor.py DIR/record [RULE...]
 """
 
 import copy
+import math
 import sys
 
 from evidence import *
@@ -90,8 +91,32 @@ class Forgery:
     def in_greed(self, op):
         return self.one(op, lambda row: 2000 < row["t0"] - self.fault("greedy")["start_ms"] < 20_000)
 
-    def silence(self, op, start, ms):
-        self.rows = [row for row in self.rows if not (row["op"] == op and start < row["t1"] < start + ms)]
+    def silence(self, op, start, ms, where=lambda row: True):
+        self.rows = [row for row in self.rows if not (row["op"] == op and start < row["t1"] < start + ms and where(row))]
+
+    def refuse(self, op, start, ms, where):
+        for row in self.all(op, lambda row: start < row["t1"] < start + ms and where(row)):
+            row.update(status=503, reason="unavailable", body=dict(message="no"))
+
+    def staying(self):
+        return {node["name"] for node in self.one("run")["nodes"]}
+
+    def like(self, op, field):
+        """Picks out the rows of one source or node, which stays to the end and is not the one that is killed."""
+        sound = self.staying() - set(self.fault("kill")["nodes"])
+        value = self.one(op, lambda row: self.calm(row) and row["node"] in sound)[field]
+        return lambda row: row[field] == value
+
+    def after_the_start(self, op):
+        began, staying = self.one("run")["t0"], self.staying()
+        return self.one(op, lambda row: self.calm(row) and row["t0"] > began + 3000 and row["node"] in staying)
+
+    def fresh_price_in(self, kind):
+        fault = self.fault(kind)
+        return self.price(lambda row, m: fault["start_ms"] < row["t0"] < fault["undone_ms"] and row["node"] not in fault["nodes"] and not m["partial"])
+
+    def bulk_fares(self, block):
+        return sorted(row["fare"] for row in self.all("bulk", lambda row: row["block"] == block))
 
     def history(self):
         return self.one("history", lambda row: row.get("final") and row["cell"] == PLAIN_CELL)["body"]["publications"]
@@ -111,6 +136,7 @@ breaks("invented")(lambda f: add(f.final()["windows"][1], "drivers", 1))
 breaks("invented")(lambda f: add(f.final(cell=REFUSED)["totals"], "ride_request", 1))
 breaks("bulk")(lambda f: add(f.final("block", BLOCKS[3][5])["totals"], "driver_available", 1))
 breaks("bulk")(lambda f: add(f.final("block", BLOCKS[3][5])["totals"], "driver_available", -1))
+breaks("bulk")(lambda f: add(f.final("block", BLOCKS[3][5])["totals"], "fare_cents", f.bulk_fares(3)[0] - f.bulk_fares(3)[-1]))  # one doubled, one lost
 breaks("shard_sum")(lambda f: add(f.read()["shards"]["both"], "driver_busy", 1))
 breaks("window_end")(lambda f: add(f.read(), "window_end_ms", -5000))
 breaks("watermark")(lambda f: add(f.read(), "watermark_ms", 1))
@@ -137,6 +163,7 @@ breaks("named")(lambda f: each(f.publication(), "policy_version", 12345))
 breaks("still_right")(lambda f: f.cells.update(PLAIN) or each(f.sights(lambda m: True), "multiplier", 0.3))
 breaks("cap")(lambda f: f.price(lambda row, m: m["cap"] and not m["partial"], STEERED) and each(f.sights(lambda m: m["cap"]), "multiplier", 0.1))
 breaks("cap_in_time")(lambda f: f.cells.update(STEERED) or each(f.sights(lambda m: True), "multiplier", 0.6))
+breaks("max_in_time")(lambda f: f.price(lambda row, m: m["policy_version"] != "0", STEERED).update(multiplier=5.1, watermark_ms="0"))
 breaks("policy")(lambda f: f.price(lambda row, m: m["policy_version"] != "0", STEERED).update(multiplier=5.1))
 breaks("policy_conflict")(lambda f: f.rows.append(dict(f.one("policy"))))
 breaks("steering_same")(lambda f: f.one("caps")["body"]["caps"].pop())
@@ -172,9 +199,22 @@ breaks("bounded")(lambda f: f.in_greed("pulse").update(cpu_seconds=0.1))
 breaks("bounded")(lambda f: f.in_greed("pulse").update(rss_bytes=5 << 30))
 breaks("fresh")(lambda f: f.price(lambda row, m: f.calm(row)).update(partial=True))
 breaks("fresh")(lambda f: f.one("history", f.calm)["body"].update(partial=True))
+breaks("fresh")(lambda f: f.fresh_price_in("zone_move").update(partial=True))
+breaks("fresh")(lambda f: f.fresh_price_in("kill").update(partial=True))
+breaks("fresh")(lambda f: f.fresh_price_in("greedy").update(partial=True))
+breaks("fresh")(lambda f: f.fault("severed").update(undone_ms=0) or f.fault("cut").update(undone_ms=0))  # as if status were slow to end it
+breaks("recovered")(lambda f: f.fault("kill").update(undone_ms=f.fault("kill")["end_ms"] - 90_100))
+breaks("served")(lambda f: f.after_the_start("send").update(status=503, reason="unavailable", body=dict(message="no")))
+breaks("served")(lambda f: f.after_the_start("cells").update(status=429, reason="overloaded", retry_after="1", body=dict(message="no")))
+breaks("waited")(lambda f: add(f.one("cells", lambda row: "min_watermark_ms" in row and f.calm(row)), "t1", 2600))
+breaks("delivered")(lambda f: f.cells.update(PLAIN) or f.silence("stream", 0, math.inf, f.like("cells", "node")))
+breaks("paused")(lambda f: f.refuse("send", f.fault("cut")["start_ms"], 5600, f.like("send", "source")))
+breaks("paused")(lambda f: f.silence("cells", f.fault("cut")["start_ms"], 5100, f.like("cells", "node")))
 breaks("paused")(lambda f: f.silence("send", f.fault("cut")["start_ms"], 5100))
 breaks("paused")(lambda f: f.silence("cells", f.fault("cut")["start_ms"], 5100))
 breaks("failover")(lambda f: f.silence("prices", f.fault("kill")["start_ms"], 3400))
+breaks("failover")(lambda f: f.refuse("send", f.fault("kill")["start_ms"], 6000, f.like("send", "source")))
+breaks("failover")(lambda f: f.silence("cells", f.fault("kill")["start_ms"], 5100, f.like("cells", "node")))
 breaks("takeover_in_time")(lambda f: f.cells.update(PLAIN) or f.silence("prices", f.fault("silent")["start_ms"], 10_100))
 breaks("drained")(lambda f: f.silence("cells", f.fault("severed")["end_ms"], 60_100))
 breaks("checkpointed")(lambda f: each(f.all("pulse"), "checkpoint_ms", -15_000))

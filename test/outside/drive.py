@@ -37,6 +37,7 @@ class Driver:
 
     def __init__(self, binary, directory, witness):
         self.binary, self.directory, self.witness = binary, directory, witness
+        self.harmed = set()  # the names of the nodes that the present fault has stopped
 
     def run(self, *args):
         done = subprocess.run([self.binary, *args], env=dict(os.environ, TWINSURGE_DIR=self.directory + "/cluster"), text=True, capture_output=True, timeout=400)
@@ -51,7 +52,7 @@ class Driver:
     def noted(self, kind, region, **details):
         fault = dict(kind=kind, region=region, start_ms=time.time() * 1000, **details)
         try:
-            yield
+            yield fault
         finally:
             with open(self.directory + "/record/faults.json", "a") as file:
                 print(json.dumps(dict(fault, end_ms=time.time() * 1000)), file=file)
@@ -62,6 +63,7 @@ class Driver:
     @contextlib.contextmanager
     def dead(self, nodes):
         for node in nodes:
+            self.harmed.add(node["name"])
             os.kill(node["pid"], signal.SIGKILL)
         time.sleep(0.5)
         yield
@@ -71,6 +73,7 @@ class Driver:
     @contextlib.contextmanager
     def frozen(self, nodes):
         for node in nodes:
+            self.harmed.add(node["name"])
             os.kill(node["pid"], signal.SIGSTOP)
         try:
             yield
@@ -229,11 +232,14 @@ class Driver:
             time.sleep(8)
 
     def cause(self, kind, region):
-        with self.noted(kind, region):
+        self.harmed.clear()
+        with self.noted(kind, region) as fault:
             getattr(self, kind)(region)
+            fault.update(undone_ms=time.time() * 1000, nodes=sorted(self.harmed))
             self.mend()
             if kind in ("region_kill", "region_loss") and not self.witness:
-                self.run("zone", "move", region, "--to", region)
+                with self.noted("zone_move", region):
+                    self.run("zone", "move", region, "--to", region)
             elif self.witness and kind in REGION_FAULTS:
                 time.sleep(10)  # zones go home after 9 s in touch
                 self.mend()

@@ -12,6 +12,7 @@ from world import *
 
 SKEW_MS = 250  # how far apart the promises let clocks be
 SETTLE_MS = 3000  # from the end of a fault, when status was healthy, until calm is owed
+EXCUSED_MS = 30_000  # from when a fault was undone until calm is owed, whatever status says
 
 # One sight of a multiplier, which is in tenths. `via` is the op of the row that it came in.
 Price = collections.namedtuple("Price", "epoch version t0 t1 via node region value previous demand supply owner owner_node published watermark partial policy cap inputs")
@@ -87,7 +88,7 @@ class Evidence:
         self.events = collections.defaultdict(list)  # by cell
         for event in self.identities("send", lambda row: row["events"]).values():
             self.events[event.cell].append(event)
-        self.bulk = self.identities("bulk", lambda row: [(0, row["block"], AVAILABLE, 0, 0)])
+        self.bulk = self.identities("bulk", lambda row: [(0, row["block"], AVAILABLE, 0, row["fare"])])
 
     def sort(self, row):
         op, body = row["op"], row.get("body")
@@ -136,6 +137,13 @@ class Evidence:
 
     def kinds(self, start, stop):
         return {fault["kind"] for fault in self.during(start, stop)}
+
+    def strains(self, start, stop):
+        """The kinds of fault that may excuse lateness. The cluster can't prolong one by being slow to call itself healthy."""
+        return {fault["kind"] for fault in self.during(start, stop) if start <= fault.get("undone_ms", math.inf) + EXCUSED_MS}
+
+    def harmed(self, node, start, stop):
+        return any(node in fault.get("nodes", ()) and start <= fault["undone_ms"] + EXCUSED_MS for fault in self.during(start, stop))
 
     def within(self, kind, start, stop):
         return any(f["kind"] == kind and f["start_ms"] <= start and stop <= f["end_ms"] for f in self.faults)

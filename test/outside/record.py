@@ -151,12 +151,12 @@ class Load:
     def bulk_sender(self, region, rate):
         source = "bulk-%x" % random.getrandbits(64)
         for number in itertools.count():
-            began, block = now(), number % len(BLOCKS)
+            began, block, fare = now(), number % len(BLOCKS), random.randint(1, 1 << 20)
             size = len(BLOCKS[block])
-            event = '{"time_ms":%d,"cell":"%%s","kind":"DRIVER_AVAILABLE","actor":%d}' % (began, number % 1000)
+            event = '{"time_ms":%d,"cell":"%%s","kind":"DRIVER_AVAILABLE","actor":%d,"fare_cents":%d}' % (began, number % 1000, fare)
             body = '{"batches":[{"source":"%s","first_seq":%d,"events":[%s]}]}' % (source, number * size, ",".join(event % c for c in BLOCKS[block]))
             for to in [region] + [random.choice(REGIONS)] * (random.random() < 0.05):
-                self.insist(to, lambda node: self.client.call("bulk", node, "POST", "/v1/events", body, 4, source=source, seq=number, block=block))
+                self.insist(to, lambda node: self.client.call("bulk", node, "POST", "/v1/events", body, 4, source=source, seq=number, block=block, fare=fare))
             if self.stop.wait(max(0, size / rate - (now() - began) / 1000)):
                 return
 

@@ -19,9 +19,9 @@ from world import *
 
 SAFETY = """lost invented bulk shard_sum window_end watermark partial min_watermark ack refusal error_form good_request diverged stuck
     two_owners two_values went_back stream_order across_cut previous takeover_price step rate inputs still_right named
-    cap policy policy_conflict steering_same steering_kept history_order history_whole history_same history_at history_scan
+    cap cap_in_time max_in_time policy policy_conflict steering_same steering_kept history_order history_whole history_same history_at history_scan
     free_drivers right_cell receipt variables neighbours deadband answered_once fair greed_refused bounded""".split()
-TIMING = "fresh paused failover cap_in_time takeover_in_time moved home stream_answers drained checkpointed".split()
+TIMING = "fresh paused failover served waited delivered recovered takeover_in_time moved home stream_answers drained checkpointed".split()
 
 
 def judge_cell(name):
