@@ -96,6 +96,7 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 		t.row("longest takeover", time.Duration(report.LongestTakeoverMS)*time.Millisecond)
 	}
 	t.row("publications in the histories", report.HistoryChecked)
+	t.row("past multipliers", report.PastChecked)
 	t.row("violations", report.Violations)
 	t.flush()
 	for _, v := range report.Examples {

@@ -49,6 +49,7 @@ const (
 	SteeringDiverged Rule = "steering_diverged"
 	HistoryLacks     Rule = "history_lacks"
 	HistoryDiverged  Rule = "history_diverged"
+	HistoryAt        Rule = "history_at"
 	AcrossCut        Rule = "across_cut"
 	Paused           Rule = "paused"
 	Stale            Rule = "stale"
@@ -90,6 +91,8 @@ type Verdict struct {
 	SmoothedChecked int64 `json:"smoothed_checked"`
 	// HistoryChecked counts the publications in the histories that were read at the end.
 	HistoryChecked int64 `json:"history_checked"`
+	// PastChecked counts the answers for a past time that had only one right answer.
+	PastChecked int64 `json:"past_checked"`
 	// LongestPauseMS is the longest that a request was held up, by mode.
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
 	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.
@@ -210,6 +213,10 @@ func (c *Checker) judgeUpTo(horizon record.Time) {
 
 func (c *Checker) judge(call *record.Call) {
 	c.checkForm(call)
+	if call.Past != nil { // no time is promised for it
+		c.checkPast(call)
+		return
+	}
 	c.checkProgress(call)
 	switch {
 	case call.Send != nil:

@@ -44,6 +44,27 @@ func (c *Checker) checkHistory(call *record.Call) {
 	}
 }
 
+// checkPast wants the last publication that the history lists by the time in question. In a fault, that may be one which a takeover overruled.
+func (c *Checker) checkPast(call *record.Call) {
+	past, histories := call.Past, c.histories[call.Past.Cell]
+	if !call.OK() || past.Answer.Partial || len(histories) == 0 {
+		return
+	}
+	var last record.Multiplier
+	for _, m := range histories[0].History.Publications {
+		if last.PublishedMS < m.PublishedMS && m.PublishedMS <= past.AtMS {
+			last = m
+		}
+	}
+	from, at := record.FromMS(last.PublishedMS).Add(-furthestAhead), record.FromMS(past.AtMS).Add(furthestAhead)
+	if last.PublishedMS == 0 || !c.timeline.throughout(from, at, connected) || !c.timeline.throughout(from, at.Add(time.Minute), clocksRight) {
+		return
+	}
+	if c.verdict.PastChecked++; past.Answer.Cell != past.Cell || valueOf(past.Answer) != valueOf(last) {
+		c.blame(call, HistoryAt, "it gives %+v for %d, and the history has %+v", past.Answer, past.AtMS, last)
+	}
+}
+
 // mayBeLost reports whether a publication may have been only on disks that were then destroyed.
 func (c *Checker) mayBeLost(s sighting) bool {
 	published := min(record.FromMS(s.PublishedMS), s.at)

@@ -48,3 +48,16 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		})
 	}
 }
+
+func TestAPastMultiplierMustBeTheOneInForce(t *testing.T) {
+	for given, breaks := range []Rule{HistoryAt, kept, HistoryAt} {
+		s := newStory()
+		listed := []record.Multiplier{*priceOf(s.price1), *priceOf(s.price2), *priceOf(s.handedOver), *priceOf(s.settled)}
+		for region := range record.Regions {
+			s.call(region, 21_000, 21_010, record.Call{History: &record.History{Cell: park, FromMS: t0, ToMS: t0 + 20_000, Publications: listed}})
+		}
+		answers := []record.Multiplier{listed[0], listed[1], listed[3]}
+		s.call(east, 21_020, 21_030, record.Call{Past: &record.Past{Cell: park, AtMS: listed[1].PublishedMS, Answer: answers[given]}})
+		s.expect(t, breaks)
+	}
+}

@@ -222,7 +222,10 @@ func (l *Load) readHistories(ctx context.Context, end int64) {
 					h := &record.History{Cell: cell, FromMS: end - span.Milliseconds(), ToMS: end}
 					call := &record.Call{History: h}
 					l.call(ctx, l.pickNode(random, region), call, pathOf(cell, "/multipliers", url.Values{"from_ms": {fmt.Sprint(h.FromMS)}, "to_ms": {fmt.Sprint(end)}}), nil, h)
-					if call.OK() && !h.Partial || !Sleep(ctx, retryPause) {
+					if call.OK() && !h.Partial {
+						l.readPast(ctx, random, region, h)
+						break
+					} else if !Sleep(ctx, retryPause) {
 						break
 					}
 				}
@@ -231,6 +234,18 @@ func (l *Load) readHistories(ctx context.Context, end int64) {
 		})
 	}
 	_ = readers.Wait()
+}
+
+// readPast asks what was in force at, or soon after, some of a history's publications.
+func (l *Load) readPast(ctx context.Context, random *rand.Rand, region int, h *record.History) {
+	const samples = 4
+	for range min(samples, len(h.Publications)) {
+		published := h.Publications[random.IntN(len(h.Publications))].PublishedMS
+		if at := published + random.Int64N(8)*125; h.FromMS <= at && at <= h.ToMS {
+			past := &record.Past{Cell: h.Cell, AtMS: at}
+			l.call(ctx, l.pickNode(random, region), &record.Call{Past: past}, pathOf(h.Cell, "/multiplier", url.Values{"at_ms": {fmt.Sprint(at)}}), nil, &past.Answer)
+		}
+	}
 }
 
 // readEverywhere puts one read to every node: to one after another, unless there are many.

@@ -76,6 +76,8 @@ func joinProducts(call *record.Call) {
 		}
 	case call.History != nil:
 		multipliers = call.History.Publications
+	case call.Past != nil:
+		join(&call.Past.Answer.Cell, &call.Past.Answer.Product)
 	}
 	for i := range multipliers {
 		join(&multipliers[i].Cell, &multipliers[i].Product)

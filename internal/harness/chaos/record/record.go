@@ -101,7 +101,7 @@ type Conditions struct {
 }
 
 // A Call is one request and its answer, or one line of a stream. One of Send,
-// Read, Price, Steer and History is set.
+// Read, Price, Steer, History and Past is set.
 type Call struct {
 	Node   string `json:"node"`
 	Region int    `json:"region"`
@@ -122,6 +122,7 @@ type Call struct {
 	Steer *Steer `json:"steer,omitempty"`
 
 	History *History `json:"history,omitempty"`
+	Past    *Past    `json:"past,omitempty"`
 }
 
 // OK reports whether the call got a well-formed, positive answer.
@@ -163,6 +164,13 @@ type History struct {
 	ToMS         int64        `json:"to_ms"`
 	Publications []Multiplier `json:"publications,omitempty"`
 	Partial      bool         `json:"partial,omitempty"`
+}
+
+// A Past asks for the multiplier that was in force at some time, after the cell's History.
+type Past struct {
+	Cell   string     `json:"cell"`
+	AtMS   int64      `json:"at_ms"`
+	Answer Multiplier `json:"answer,omitzero"`
 }
 
 // A File holds a record as JSON lines, compressed with zstd.
