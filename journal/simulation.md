@@ -139,6 +139,16 @@ the actors' messages, in and out, and not those of the coordinator or the gatewa
 The busiest of the 1,000 reached 2,023 while 2% of a region was down. Every node pulls from every shard, so a log replica's rate grew with the region,
 and at this size was past the 1,000 a second that a one-core machine has room for. [fan-out](fan-out.md) has the remedy, and the figures since.
 
+## The history, and what an override excuses
+
+At the end of every run, each replica's history of each cell is held to the others', in both regions, and to what clients were given. It must list every publication, and give for a past time the one that clients had then,
+within 250 ms on one side and `lease.CommitWithin` on the other. No publication may be dated over half a second ahead. That found [JUDGE-1](bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md) and [JUDGE-2](bugs/JUDGE-2-prices-after-an-override-with-a-slow-clock.md).
+Still excused are wrong clocks, as those files say; the publications that a region made before it was wiped, restored or gave up data; and `at_ms`, in a run whose epochs may be out of order.
+
+An override used to release a region from every ack that its twin had not shown. Where it goes on from a sound disk, the region now still owes all that every replica had. That found nothing.
+
+`TestSmoothedPricesComeRightAfterAStorm` no longer leaves out `many clocks jump`, and passed 40 storms that all had it. The steady surge still does: its riders leave the windows when a log follows clocks an hour ahead, and 4 of 6 such storms then failed.
+
 ## What it doesn't cover
 
 - The gateway, the mesh, etcd, the clock filter and the client library. The plan reaches nodes through a stand-in. `twinsurge chaos` runs all of these.

@@ -59,7 +59,7 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	forget(r.Elapsed())
 	r.prices = r.prices.Restored()
 	g.plan, g.plans, g.seat, g.twinPrices = plans[len(plans)-1], slices.Clip(plans), nil, nil
-	g.incarnation, g.restored = g.incarnation+1, true
+	g.incarnation, g.restored, g.copied, g.lostAt = g.incarnation+1, true, 0, r.Now()
 	for _, n := range nodes {
 		n.restore(backup[n])
 	}

@@ -143,7 +143,11 @@ func jumpClock(g *region, _ time.Duration) func() {
 	by := world.Pick(g.run.World, -time.Hour, -3*time.Second, 3*time.Second, time.Hour)
 	n.ClockError += by
 	g.run.Note("its clock is off by %v", n.ClockError)
-	return func() { n.ClockError -= by }
+	g.noteClocks()
+	return func() {
+		g.noteClocks()
+		n.ClockError -= by
+	}
 }
 
 // jumpManyClocks may carry commit time an hour ahead, if the twin isn't there to contradict it. See attendClocks.
@@ -155,6 +159,7 @@ func jumpManyClocks(g *region, _ time.Duration) func() {
 		n.ClockError += by
 	}
 	r.Note("%d clocks move by %v", len(nodes), by)
+	g.noteClocks()
 	return func() {
 		for _, n := range nodes {
 			n.ClockError -= by

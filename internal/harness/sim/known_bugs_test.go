@@ -12,6 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
@@ -146,5 +148,80 @@ func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
 		returns.start()
 		r.pass(30 * time.Second)
 		r.fail(east.leaderless())
+	})
+}
+
+// A clock that is ahead by less than a lease and timing.Ahead can't be told from a grant that was slow.
+func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T) {
+	showBug(t, "JUDGE-1", "the history has", calmRegions(3, 1), func(r *run, _, _ *region) {
+		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+		home := r.regions[r.shape.cluster.Home(quiet.Zone())]
+		_, release := home.holdStill()
+		defer release()
+		holder := home.find(home.holders(0)[0])
+		holder.ClockError += 3 * time.Second
+		r.crowd(home, quiet, event.RideRequest)
+		r.pass(time.Second)
+		given, at := home.awaitPrice(quiet), r.Now()
+		holder.ClockError -= 3 * time.Second
+		r.pass(10 * time.Second)
+		view, _, _ := holder.Prices.PriceHistory(0)
+		if past, _ := view.At(quiet, home.id, at+skew); given.Published != 0 && (past == nil || past.Version < given.Version) {
+			r.fail(fmt.Errorf("clients had %+v at %d, and the history has %+v", given.Quote, at, past))
+		}
+	})
+}
+
+// Each log hands its cells back when its own backlog is across, but a cell's windows are made from every log.
+func TestZonesGoHomeOnlyWhenEveryLogHasCaughtUp(t *testing.T) {
+	showBug(t, "ROW-25", "went home", func(s *shape) { calmRegions(6, 2)(s); withWitness(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return c.Range(2).LeaseShard(2) == 0 })]
+		r.awaitWitness()
+		heal := isolate(east, 0)
+		west.expectTakeover()
+		r.pass(10 * time.Second)
+		for _, name := range east.plan.Shards[1].Nodes {
+			defer east.find(name).hold()()
+			east.find(name).Kill()
+		}
+		heal()
+		for end := r.Elapsed() + 20*time.Second; r.Elapsed() < end; r.pass(stride) {
+			for _, n := range east.nodes {
+				if _, err := n.Prices.Multiplier(cell); err != nil {
+					continue
+				}
+				if read, ok := r.readCell(n, cell, r.Now().Second()); ok && r.Now()-read.Watermarks[event.West] >= timing.Partial {
+					r.fail(fmt.Errorf("the cell went home to %s, which lacks the last %d ms of the west's events", n.Name, r.Now()-read.Watermarks[event.West]))
+				}
+			}
+		}
+	})
+}
+
+// The survivor prices again in the cut, under commit times that the twin has passed. The rebuild then brings over its events alone.
+func TestPricesMadeAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T) {
+	showBug(t, "JUDGE-2", "the history lacks", func(s *shape) { calmRegions(3, 1)(s); withWitness(s); s.sendEvery = 40 * ms }, func(r *run, _, _ *region) {
+		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+		home := r.regions[r.shape.cluster.Home(quiet.Zone())]
+		r.awaitWitness()
+		survivor := home.nodes[0]
+		survivor.Kill()
+		r.pass(20 * time.Second)
+		home.givenOut = r.Now()
+		end := survivor.goOnInCut(15 * time.Second)
+		survivor.start()
+		r.pass(4 * time.Second)
+		r.crowdAt(home, quiet, event.RideRequest, r.Now()-16_000)
+		r.pass(3 * time.Second)
+		given, err := survivor.Prices.Multiplier(quiet)
+		end()
+		r.pass(time.Minute)
+		r.settle()
+		all, _, _ := r.recall(quiet)
+		if err == nil && given.Published != 0 && !slices.ContainsFunc(all[0].listed, func(l history.Record) bool { return sameQuote(&l.Quote, &given.Quote) }) {
+			r.fail(fmt.Errorf("the history lacks %+v", given))
+		}
 	})
 }

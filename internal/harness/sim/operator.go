@@ -48,13 +48,14 @@ func (r *run) attend() {
 		g.attendHistories()
 		g.attendRebuild()
 		g.attendClocks()
+		g.noteCopied()
 		g.noteLeftBehind()
 		if lost {
 			r.Reached["lost entries given up"] = 1
 		}
 		if len(missing) > 0 || lost {
 			if r.Reached["override"]++; g.forfeited {
-				g.forfeit()
+				g.forfeitUncopied()
 			}
 			g.overridden, g.badUntil = true, r.Elapsed()+abandonLasts
 			for _, name := range missing {
@@ -259,7 +260,7 @@ func abandonData(g *region, _ time.Duration) func() {
 	if !g.twin().established { // it has started over meanwhile, so A has the only copy of what both had shown
 		return a.hold()
 	}
-	g.forfeit()
+	g.forfeitUncopied()
 	a.givenUp = true
 	release := a.hold()
 	return func() {
@@ -347,6 +348,6 @@ func (g *region) wipe() {
 		n.former, n.copies = append(n.former, n.copies...), nil
 	}
 	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
-	g.twinPrices = nil
+	g.twinPrices, g.copied, g.lostAt = nil, 0, g.run.Now()
 	g.incarnation++
 }

@@ -40,7 +40,7 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 	if err != nil {
 		return false
 	}
-	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed()}
+	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed(), now: r.Now()}
 	r.priceReads = append(r.priceReads, read)
 	settle := func(given bool) {
 		read.settled, read.given = true, given
@@ -68,6 +68,7 @@ type priceRead struct {
 	id             string // of that life of the node
 	got            board.Publication
 	at             time.Duration
+	now            event.Millis // the true time
 	settled, given bool
 }
 
@@ -79,6 +80,7 @@ func (r *run) judgePriceReads() {
 			if r.Reached["multiplier read"]++; r.Reached["log: "+shard.HandingBack] > 0 {
 				r.prices.HandBack()
 			}
+			r.noteShown(read)
 			r.fail(r.prices.Saw(read.id, read.got, read.at))
 		case !read.settled && read.n.Running() && read.n.id == read.id:
 			return
@@ -89,6 +91,7 @@ func (r *run) judgePriceReads() {
 // readSteps reads on in one replica of each of the region's logs, so that every publication is judged.
 func (g *region) readSteps() {
 	r, n := g.run, g.nodes[g.stepsRead%len(g.nodes)]
+	g.noteClocks()
 	if g.stepsRead++; !n.Running() {
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/operator"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -36,8 +38,31 @@ func (g *region) status() *apiv1.Status {
 
 // forfeit releases the region from what it has acknowledged so far, unless its twin has that.
 func (g *region) forfeit() {
+	g.copied = 0
+	g.forfeitUncopied()
+}
+
+// forfeitUncopied is for an override that goes on from a sound disk. What every replica had is still owed.
+func (g *region) forfeitUncopied() {
 	g.forfeited, g.run.prices.Unordered, g.twinPrices = true, true, nil
-	g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
+	g.run.ledger.LoseAfter(g.id, g.copied, g.run.Elapsed())
+	g.lostAt = g.run.Now()
+}
+
+// noteCopied finds the commit time up to which every log is on all its replicas.
+func (g *region) noteCopied() {
+	if g.plan == nil || !g.established {
+		return
+	}
+	least, replicas := g.closed(), make([]int, len(g.plan.Shards))
+	for _, s := range g.shards() {
+		if slices.Contains(s.Voters, s.Node) && len(s.Voters) >= plan.Copies && slices.Contains(g.plan.Shards[s.Shard].Nodes, s.Node) {
+			least, replicas[s.Shard] = min(least, event.Millis(s.ClosedMs)), replicas[s.Shard]+1
+		}
+	}
+	if slices.EqualFunc(replicas, g.plan.Shards, func(n int, s plan.Shard) bool { return n == len(s.Nodes) }) {
+		g.copied = least
+	}
 }
 
 // mayDiffer reports whether the region may be found to have lost something. After an override it can't tell what a restore gave up from what that did.

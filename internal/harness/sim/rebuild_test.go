@@ -79,6 +79,17 @@ func TestRangesThatCountWhatNoLogHoldsAreFound(t *testing.T) {
 	})
 }
 
+// The twin has none of it, so only the sound disk can keep it.
+func TestAnOverrideInACutKeepsWhatEveryReplicaHad(t *testing.T) {
+	scenario(t, 3, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.resend = 40*ms, 0 }, func(r *run, east, _ *region) {
+		heal := cutRegions(east, 0)
+		r.pass(5 * time.Second)
+		abandonData(east, 0)()
+		r.pass(10 * time.Second)
+		heal()
+	})
+}
+
 func TestARebuildInPlaceLosesNothing(t *testing.T) {
 	scenario(t, 3, func(s *shape) { s.cluster.Shards, s.sendEvery = 3, 40*ms }, func(r *run, east, west *region) {
 		for _, g := range []*region{east, west, east} {

@@ -36,6 +36,8 @@ type region struct {
 	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold
 	overridden  bool                            // an operator has had its logs go on without something
 	forfeited   bool                            // an operator has given up some of its acknowledged data
+	copied      event.Millis                    // see noteCopied
+	lostAt      event.Millis                    // when it was last wiped, or forfeited anything
 	spared      bool                            // the operator doesn't rebuild it for that yet
 	unattended  bool                            // nor does anything else that status asks
 	startedOver bool                            // at some time

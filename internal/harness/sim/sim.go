@@ -38,17 +38,20 @@ type Result struct {
 // run is one seed's cluster, clients and faults.
 type run struct {
 	*world.World
-	shape      shape
-	regions    [2]*region
-	priceReads []*priceRead // those not yet judged
-	thirdSite  *thirdSite   // nil without a witness
-	ledger     *audit.Ledger
-	prices     *audit.Prices
-	clients    clients
-	storm      storm
-	outOfTime  bool // see attendClocks
-	paused     bool // some machine has been, with its clocks
-	err        error
+	shape        shape
+	regions      [2]*region
+	priceReads   []*priceRead // those not yet judged
+	shown        map[event.Cell][]showing
+	clockWrongAt event.Millis // when one last was
+	timeWasWrong bool         // see noteClocks
+	thirdSite    *thirdSite   // nil without a witness
+	ledger       *audit.Ledger
+	prices       *audit.Prices
+	clients      clients
+	storm        storm
+	outOfTime    bool // see attendClocks
+	paused       bool // some machine has been, with its clocks
+	err          error
 }
 
 // Run plays one seed, and describes it to transcript unless that is nil.
@@ -73,7 +76,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 
 // play lets a test bend the seed's shape, and put its own script in place of the storm.
 func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run)) (result Result) {
-	r := &run{World: world.New(seed), ledger: audit.NewLedger()}
+	r := &run{World: world.New(seed), ledger: audit.NewLedger(), shown: map[event.Cell][]showing{}}
 	defer func() {
 		if crash := recover(); crash != nil {
 			r.fail(fmt.Errorf("panic: %v\n%s", crash, debug.Stack()))
@@ -213,6 +216,7 @@ func (r *run) audit() {
 	r.Reached["epoch change"], r.Reached["surge carried on by a new owner"] = r.prices.EpochChanges, r.prices.CarriedOn
 	if r.err == nil && !r.outOfTime {
 		r.fail(r.compareReplicas())
+		r.fail(r.checkHistories())
 	}
 	reads, exact, err := r.ledger.Check()
 	if err != nil { // whatever else went wrong, a wrong answer is the worse news

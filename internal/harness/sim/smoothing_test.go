@@ -374,7 +374,7 @@ func tameClocks(s *shape) {
 func TestSmoothedPricesComeRightAfterAStorm(t *testing.T) {
 	for seed := range *smoothingSeeds {
 		cryptotest.SetGlobalRandom(t, seed)
-		result := play(seed, transcript(), tameClocks, func(r *run) {
+		result := play(seed, transcript(), asDrawn, func(r *run) {
 			r.await(r.unhealthy)
 			centre, _ := r.border()
 			r.regions[event.East].smooth()
@@ -459,7 +459,7 @@ func TestASteadySurgeIsSmoothedRightlyThroughALongStorm(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
 			result := play(seed, transcript(), func(s *shape) {
-				tameClocks(s)
+				tameClocks(s) // a surge is not steady if its windows leap an hour
 				s.longCut, s.sendEvery, s.cluster.MaxAge, s.cluster.Ranges = 0, 5*time.Second, time.Hour, 4
 			}, func(r *run) {
 				r.await(r.unhealthy)

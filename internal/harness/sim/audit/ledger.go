@@ -82,9 +82,12 @@ func (s *Send) Refuse() { s.refused = true }
 
 // LoseRegion releases a region that is gone for good from the acknowledgements
 // that its twin can't be shown to have heard of.
-func (l *Ledger) LoseRegion(r event.Region, at time.Duration) {
+func (l *Ledger) LoseRegion(r event.Region, at time.Duration) { l.LoseAfter(r, 0, at) }
+
+// LoseAfter is LoseRegion for one that keeps its logs up to a commit time.
+func (l *Ledger) LoseAfter(r event.Region, kept event.Millis, at time.Duration) {
 	l.eachSend(func(s *Send) {
-		if s.region == r && s.commit > l.shown[r] {
+		if s.region == r && s.commit > max(kept, l.shown[r]) {
 			s.voidAt = min(s.voidAt, at)
 		}
 	})

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const (
+	skew = event.Millis(timing.Skew / ms)
+	// lead is how far a date may be past the true time while clocks are right: dates rise by ticks, also across owners.
+	lead = skew + board.Tick
+)
+
+// A showing is a publication that clients were given, from one true time to another.
+type showing struct {
+	board.Publication
+	by          *region
+	first, last event.Millis
+	latestDate  event.Millis // see run.latestDate
+}
+
+// mayBeLost goes by the date too, as a range that outlives its log's entries gives their last publication again.
+// That also excuses journal/bugs/JUDGE-2-prices-after-an-override-with-a-slow-clock.md.
+func (s *showing) mayBeLost() bool { return min(s.first, s.Published-lead) <= s.by.lostAt }
+
+// noteClocks records when a clock was last wrong, and whether enough of them have been for a log's time to follow.
+func (g *region) noteClocks() {
+	r, right := g.run, slices.DeleteFunc(g.present(), (*server).clockIsWrong)
+	if wrong := len(g.present()) - len(right); wrong > 0 {
+		r.clockWrongAt, r.timeWasWrong = r.Now(), r.timeWasWrong || wrong > 1
+	}
+}
+
+func (r *run) noteShown(read *priceRead) {
+	shown := r.shown[read.got.Cell]
+	if n := len(shown) - 1; n >= 0 && shown[n].Epoch == read.got.Epoch && shown[n].Quote == read.got.Quote {
+		shown[n].last = read.now
+		return
+	}
+	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, r.latestDate(read.now)})
+}
+
+// latestDate bounds the time that a publication may name, if it is given out now. See journal/bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md.
+func (r *run) latestDate(now event.Millis) event.Millis {
+	switch {
+	case r.clockWrongAt == 0:
+		return now + lead
+	case r.timeWasWrong:
+		return math.MaxInt64
+	}
+	return max(now, r.clockWrongAt+event.Millis(r.shape.cluster.Lease/ms)+timing.Ahead) + lead
+}
+
+// recollection is one replica's history of a cell.
+type recollection struct {
+	history.View
+	node   string
+	listed []history.Record
+}
+
+// checkHistories holds every replica's history of each cell to the others', and to what clients were given.
+func (r *run) checkHistories() error {
+	for _, cell := range r.clients.cells {
+		all, final, err := r.recall(cell)
+		for i := 0; err == nil && i < len(all); i++ {
+			if !slices.EqualFunc(all[0].listed, all[i].listed, sameRecord) {
+				return fmt.Errorf("histories differ: %s has %+v, and %s has %+v", all[0].node, all[0].listed, all[i].node, all[i].listed)
+			}
+			err = r.checkRecalled(&all[i], cell, final)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sameRecord(a, b history.Record) bool {
+	return a.Epoch == b.Epoch && sameQuote(&a.Quote, &b.Quote) && a.Reaffirmed == b.Reaffirmed
+}
+
+// sameQuote goes by what a client sees.
+func sameQuote(a, b *board.Quote) bool {
+	return a.Version == b.Version && a.Published == b.Published && a.Value == b.Value && a.Previous == b.Previous &&
+		a.Demand == b.Demand && a.Supply == b.Supply && a.Basis == b.Basis
+}
+
+// recall lists what each replica has of the span that all call whole, and returns the end of that.
+func (r *run) recall(cell event.Cell) (all []recollection, final event.Millis, err error) {
+	var start event.Millis
+	final = math.MaxInt64
+	id := cell.Range(r.shape.cluster.Ranges)
+	for _, n := range r.nodes() {
+		if view, marks, err := n.Prices.PriceHistory(id); err == nil && slices.Contains(n.region.plan.Ranges[id].Replicas, n.Name) {
+			all = append(all, recollection{View: view, node: n.Name})
+			start, final = max(start, view.Start()), min(final, marks.Least()-lease.CommitWithin(r.shape.cluster.Lease))
+		}
+	}
+	for i := 0; err == nil && i < len(all); i++ {
+		all[i].listed, err = all[i].Between(cell, start+1, final, math.MaxInt)
+	}
+	r.shown[cell] = slices.DeleteFunc(r.shown[cell], func(s showing) bool { return start > 0 && s.Published <= start })
+	return all, final, err
+}
+
+// checkRecalled wants every publication that was given out, and for a past time the one that clients had then.
+func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis) error {
+	for _, s := range r.shown[cell] {
+		if s.Published > s.latestDate {
+			return fmt.Errorf("dated ahead: %+v was given out at %d", s.Publication, s.first)
+		}
+		if s.Published > final || s.Published == 0 || s.mayBeLost() {
+			continue
+		}
+		if !slices.ContainsFunc(h.listed, func(l history.Record) bool { return sameQuote(&l.Quote, &s.Quote) }) {
+			return fmt.Errorf("history lacks: %s has no %+v, which the %v gave out at %d", h.node, s.Publication, s.by.id, s.first)
+		}
+		r.Reached["publication found in the history"]++
+		if err := r.checkInForce(h, &s, final); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkInForce allows for a publication's date being before its commit, and for a holder that has yet to hear of that commit.
+func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) error {
+	if r.prices.Unordered {
+		return nil
+	}
+	cluster := &r.shape.cluster
+	since, until := max(s.first, s.Published)+skew, s.last-lease.CommitWithin(cluster.Lease)-skew
+	datedBack := r.timeWasWrong || r.clockWrongAt >= s.first // the next may be, if a slow clock is also the log's leader's
+	for _, at := range []event.Millis{since, until} {
+		if at > final || at <= h.Start() || at == until && datedBack {
+			continue
+		}
+		got, err := h.At(s.Cell, cluster.Home(s.Cell.Zone()), at)
+		if err != nil {
+			return err
+		}
+		if got == nil {
+			got = new(history.Record)
+			got.Value = rule.Par
+		}
+		later := got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version
+		if !sameQuote(&got.Quote, &s.Quote) && later != (at == since) {
+			return fmt.Errorf("not in force: %s has %+v at %d, and clients were given %+v from %d to %d", h.node, *got, at, s.Publication, s.first, s.last)
+		}
+		r.Reached["past price judged"]++
+	}
+	return nil
+}

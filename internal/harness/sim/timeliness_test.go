@@ -1,0 +1,73 @@
+//go:build !race
+
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// A price of each range moves at every tick, while the new nodes take over logs, ranges and leases.
+func TestAddingNodesHoldsUpNoPrice(t *testing.T) {
+	scenario(t, 2, func(s *shape) {
+		calmRegions(3, 8)(s)
+		s.cluster.Shards, s.tuning, s.disk = 2, shard.DefaultTuning(), 25*ms
+	}, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		release()
+		slices.SortFunc(cells, func(a, b event.Cell) int { return cmp.Compare(east.rangeOf(a), east.rangeOf(b)) })
+		cells = slices.CompactFunc(cells, func(a, b event.Cell) bool { return east.rangeOf(a) == east.rangeOf(b) })
+		east.climbSlowly(cells[0])
+		for _, cell := range cells[1:] {
+			r.crowdOf(1000, east, cell, event.RideRequest, r.Now())
+			r.pass(10 * ms)
+		}
+		for range 2 {
+			east.addNode()
+			east.expectPricesOnTime(cells, 12*time.Second)
+		}
+		if !slices.ContainsFunc(cells, func(cell event.Cell) bool { return slices.Contains(east.nodes[3:], east.holderOf(cell)) }) {
+			r.fail(errors.New("no lease moved to the new nodes"))
+		}
+	})
+}
+
+// expectPricesOnTime wants none of the cells partial, or without a price for a second.
+func (g *region) expectPricesOnTime(cells []event.Cell, d time.Duration) {
+	r, given := g.run, slices.Repeat([]event.Millis{g.run.Now()}, len(cells))
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(20 * ms) {
+		for i, cell := range cells {
+			if got, ok := g.priceNow(cell); ok && r.Now()-got.Watermark < timing.Partial {
+				given[i] = r.Now()
+			} else if ok || r.Now()-given[i] >= 1000 {
+				r.fail(fmt.Errorf("%v is at %+v, and last had a fresh price %d ms ago", cell, got, r.Now()-given[i]))
+			}
+		}
+	}
+}
+
+// On every node, one actor after another is kept from the CPU, often for longer than an election or a lease.
+func TestAStarvedClusterServesAgainAsSoonAsItHasCPU(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(3, 4)(s); s.cluster.Shards, s.sendEvery = 2, 150*ms }, func(r *run, _, _ *region) {
+		const longest = 3 * time.Second
+		for range 60 {
+			for _, n := range r.nodes() {
+				n.Starve(r.Between(0, longest))
+			}
+			r.pass(500 * ms)
+		}
+		r.pass(longest)
+		r.expect(5*time.Second, func() error {
+			fresh := r.Now() - timing.Partial
+			return errors.Join(r.unpriced(), r.behind([2]event.Millis{fresh, fresh}))
+		})
+	})
+}
