@@ -199,6 +199,23 @@ Reading e8fa5f0 and 644b3db, the tester found nothing wrong for honest resends, 
 - `receipt` was loosened with the fix of the first finding, to let any drop to a cap or a `max` leave out `neighbours_target`. It is now **stricter** again: only within 3 s of a rule that didn't smooth that cell.
 - `doctor.py` no longer needs a faultless record. It counts only objections that the true record doesn't get.
 
+## Fewer excuses
+
+A review found six places where the judge asked less than the promises. No rule was loosened in closing them.
+
+| it was | it is |
+|---|---|
+| Freshness only in calm, a rescale, or with the witness down | Also in a zone move, with one node down, and beside a greedy client |
+| A fault excused lateness until status was healthy | For 30 s after it was undone at most, and health is owed within 90 s |
+| Acks and reads were pooled by region | Each source and each node is timed too |
+| With a node down only multipliers were timed, and any 429 or 503 was lawful | Acks and reads are timed then too, and nothing may be refused in calm |
+| The bulk load was judged by a count for each cell | Also by the sum of a random fare for each batch |
+| `min_watermark_ms` could wait for ever, a stream could be silent, and a late cap was only late | `waited` and `delivered`; `cap_in_time` and the new `max_in_time` are rules of safety |
+
+`doctor.py` has a forgery for each, and each was caught. Two runs were made, on four cores of a machine that was overloaded several times over, so their timing proves little.
+One with a witness and seven faults broke no rule. One with every fault (seed 2) broke none of safety, and had 262 partial answers beside the greedy client, up to 2.01 s old, which the old rules excused.
+That is probably [ROW-29](bugs/ROW-29-start-of-a-flood.md). It has not been run on quiet ones.
+
 ## Not covered
 
 - **ccb417e, 6bf8f57, 09400a9, 1829226 and 644b3db were checked on one machine only**, where no fault loses unsynced writes. Only c36c8cf has a verdict from separate machines, and the nodes' code has changed since, in leases, rebuilds, `region abandon`, the disk's reserve, smoothing, drains and the history.

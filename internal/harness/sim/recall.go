@@ -138,9 +138,8 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 	}
 	cluster := &r.shape.cluster
 	since, until := max(s.first, s.Published)+skew, s.last-lease.CommitWithin(cluster.Lease)-skew
-	datedBack := r.timeWasWrong || r.clockWrongAt >= s.first // the next may be, if a slow clock is also the log's leader's
 	for _, at := range []event.Millis{since, until} {
-		if at > final || at <= h.Start() || at == until && datedBack {
+		if at > final || at <= h.Start() || at == until && r.clockWrongAt != 0 { // a slow clock dates the next too early
 			continue
 		}
 		got, err := h.At(s.Cell, cluster.Home(s.Cell.Zone()), at)
@@ -150,6 +149,12 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 		if got == nil {
 			got = new(history.Record)
 			got.Value = rule.Par
+		}
+		if got.Published > at {
+			return fmt.Errorf("not in force: %s has %+v at %d, before it was published", h.node, *got, at)
+		}
+		if at == until && got.Epoch.ZoneTerm() > s.Epoch.ZoneTerm() { // a claim is dated by its log's time, which may lag
+			continue
 		}
 		later := got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version
 		if !sameQuote(&got.Quote, &s.Quote) && later != (at == since) {

@@ -219,6 +219,24 @@ func TestBothRegionsGiveTheSamePublicationAfterATakeoverThatMissedOne(t *testing
 	}
 }
 
+// The taker's log lags, so it restates a publication at a commit time before that was made.
+func TestNoPublicationIsInForceBeforeItsDate(t *testing.T) {
+	g, cell := newRig(t, 1, 3_600_000, 0), cellNumbered(0)
+	quote := func(version uint64, term zone.Term) []board.Dated {
+		d := board.Dated{ZoneTerm: term}
+		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Tenths(version), epoch+2000*event.Millis(version)
+		return []board.Dated{d}
+	}
+	g.add(&leasepb.Step{CommitMs: int64(epoch + 2020), Body: (&board.Step{Published: quote(1, 1)}).Body()})
+	g.add(&leasepb.Step{CommitMs: int64(epoch + 4020), Body: (&board.Step{Published: quote(2, 1)}).Body()})
+	g.add(&leasepb.Step{Region: uint32(event.West), CommitMs: int64(epoch + 3000), Body: (&board.Step{Restated: quote(2, 9)}).Body()})
+	for at, version := range map[event.Millis]uint64{3999: 1, 4000: 2} {
+		if got, err := g.View().At(cell, event.East, epoch+at); err != nil || got.Version != version {
+			t.Errorf("at %d: %+v, %v", at, got, err)
+		}
+	}
+}
+
 func TestATakeoverThatMissedACellsFirstPublicationEndsIt(t *testing.T) {
 	missedCell, movedCell := cellNumbered(0), cellNumbered(1)
 	quote := func(cell event.Cell, term zone.Term, at event.Millis) board.Dated {

@@ -116,7 +116,7 @@ func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, e
 		if r.Restated {
 			highest = &restated
 		}
-		if r.Since() <= t && r.outranks(highest) {
+		if max(r.Since(), r.Published) <= t && r.outranks(highest) { // a log whose time lags may restate one before its date
 			*highest = *r
 		}
 		if min(r.Since(), r.Commit) <= t {
