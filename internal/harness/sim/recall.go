@@ -56,7 +56,8 @@ func (r *run) latestDate(now event.Millis) event.Millis {
 	case r.timeWasWrong:
 		return math.MaxInt64
 	}
-	return max(now, r.clockWrongAt+event.Millis(r.shape.cluster.Lease/ms)+timing.Ahead) + lead
+	const lingers = 1000 // dates only rise, so a price that keeps moving stays that far ahead
+	return max(now+lingers, r.clockWrongAt+event.Millis(r.shape.cluster.Lease/ms)+timing.Ahead) + lead
 }
 
 // recollection is one replica's history of a cell.
