@@ -5,12 +5,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
@@ -242,5 +244,59 @@ func TestADiskFromAfterTheBackupSpoilsNoCheckpoint(t *testing.T) {
 		stray.restore(later[stray])
 		stray.start()
 		r.pass(20 * time.Second)
+	})
+}
+
+// The restored log has run, and now waits: one of its nodes is down, and another is on the later disk.
+func TestALaterDiskSpoilsNoCheckpointWhileTheLogWaits(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		calmRegions(3, 1)(s)
+		s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = time.Second, 0, 512
+	}, func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		stray, late := east.find(east.plan.Ranges[0].Replicas[0]), east.find(east.plan.Ranges[0].Replicas[1])
+		later := east.restoreAfter(time.Second)
+		r.pass(time.Second + r.shape.weather.StraggleFor)
+		r.await(east.leaderless)
+		r.pass(500 * ms)
+		for _, n := range east.nodes {
+			n.Kill()
+		}
+		sound := stray.copyDisk()
+		east.bad = stray
+		stray.restore(later[stray])
+		for _, n := range east.nodes {
+			if n != late {
+				n.start()
+			}
+		}
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			if _, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()+1); ok {
+				r.fail(fmt.Errorf("%s serves a range from one of two histories", n.Name))
+			}
+		}
+		stray.restore(sound)
+		stray.start()
+		late.start()
+	})
+}
+
+func TestTwoNodesThatReturnFromAPowerCutServeReads(t *testing.T) {
+	scenario(t, 6, calmRegions(3, 1), func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			n.Kill()
+		}
+		late := world.Pick(r.World, east.nodes...)
+		defer late.start()
+		back := slices.DeleteFunc(slices.Clone(east.nodes), func(n *server) bool { return n == late })
+		for _, n := range back {
+			n.start()
+		}
+		r.pass(12 * time.Second)
+		if !slices.ContainsFunc(back, func(n *server) bool { _, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()+1); return ok }) {
+			r.fail(errors.New("no node serves reads"))
+		}
 	})
 }

@@ -51,6 +51,8 @@ type Extent struct {
 	Rebuilding bool
 	// Dated says that the replica has applied nothing of a living leader's since it started, so Head may be of any age.
 	Dated bool
+	// Seconded says that the log has no leader, but most of its replicas are of this one's history.
+	Seconded bool
 	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
 	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
 	Whole     bool
@@ -159,7 +161,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	if extent.Head.behindTwin() || slices.ContainsFunc(pull.Cursors, replays) {
 		answer.busy = float32(s.busy.Share())
 	}
-	if extent.Dated { // its last entries may be of a history that was given up, and a range that took them could not go back
+	if extent.Dated && !extent.Seconded { // its last entries may be of a history that was given up, and a range that took them could not go back
 		answer.head = 0
 	}
 	if answer.head == 0 {

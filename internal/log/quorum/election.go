@@ -40,6 +40,7 @@ type election struct {
 	campaign   *campaign
 	nextSurvey time.Duration
 	waitingFor []string
+	seconded   bool                     // see Seconded
 	lost       bool                     // see campaign.misses
 	word                                // an operator's
 	callers    map[string]time.Duration // when each node last wrote to this one about the log, under any ID
@@ -75,8 +76,18 @@ func (c *campaign) unopposed() bool {
 	})
 }
 
+// mostHaveLogs reports whether the candidate and those who have answered from a log are a majority.
+func (c *campaign) mostHaveLogs() bool {
+	with := slices.DeleteFunc(slices.Clone(c.electors), func(node string) bool { return c.answers[node] == nil || c.answers[node].GetEmpty() })
+	return 2*(len(with)+1) > len(c.electors)+1
+}
+
+// Seconded reports whether the log waits for a missing node, and most replicas are of this one's history.
+// Those of another don't answer, so what this one has applied will be kept when the wait ends.
+func (g *Group) Seconded() bool { return g.seconded }
+
 // stopWaiting is for when the log has a leader. Entries that it may lose later take a new word.
-func (g *Group) stopWaiting() { g.waitingFor, g.lost, g.giveUpEnd = nil, false, 0 }
+func (g *Group) stopWaiting() { g.waitingFor, g.seconded, g.lost, g.giveUpEnd = nil, false, false, 0 }
 
 func (g *Group) leaderless() bool { return g.env.Uptime()-g.heard >= leaderlessAfter }
 
@@ -136,7 +147,7 @@ func (g *Group) seekElection() {
 		if len(g.waitingFor) > 0 { // so that the operator's next word names them all
 			g.waitingFor = g.others(g.waitingFor, c.excused)
 		}
-		g.lost = c.misses && c.unopposed()
+		g.lost, g.seconded = c.misses && c.unopposed(), len(g.waitingFor) > 0 && c.mostHaveLogs()
 	}
 	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
 	if !g.leaderless() {

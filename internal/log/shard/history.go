@@ -103,10 +103,10 @@ func (h *History) noteCurrent() {
 	h.extent.Dated = false
 }
 
-func (h *History) setLeader(node string) {
+func (h *History) setLeader(node string, seconded bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.extent.Leader = node
+	h.extent.Leader, h.extent.Seconded = node, seconded
 }
 
 // damaged returns the error of a read that failed on the disk.

@@ -284,7 +284,7 @@ func (s *Shard) tick(r *replica, count int) {
 	if r.leader != nil {
 		r.leader.tick()
 	}
-	s.history.setLeader(r.group.Leader())
+	s.history.setLeader(r.group.Leader(), r.group.Seconded())
 	if err := s.history.damaged(); err != nil {
 		r.group.Stop(err)
 	}
