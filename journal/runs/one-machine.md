@@ -204,3 +204,14 @@ Per cent of all six nodes, on 7 cores of a busy machine, in the 15 s or so after
 At scale 1 with full windows (`80767a5`), counting and stepping the windows was about 36%, and checkpoints 8%. Counting waits on memory, not on instructions.
 
 The plots are drawn by `scripts/plot-runs journal/runs/results/one-machine/NAME.json MEASURE [GATE]`.
+
+## What the first fixes after 03d6772 cost
+
+`bench --scale 0.2`, three runs of each commit in turn, on a machine that ran nothing else.
+
+| | events for each second of CPU: median, and range | acks, 99th percentile |
+|---|---|---|
+| 03d6772 | 211,000 (200,000 to 217,000) | 60 ms |
+| cc033eb | 202,000 (179,000 to 240,000) | 62 ms |
+
+The difference is within the spread.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
@@ -28,5 +29,17 @@ func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *t
 	}
 	if w.leader(east); !w.nodes[east][0].holds(acked) {
 		bug.Errorf("the cluster lacks events that were acknowledged while its last disks were away")
+	}
+}
+
+// Every disk is the latest, but the log can't know that.
+func TestARegionThatRestartsInACutVouchesForItsOwnEvents(t *testing.T) {
+	bug := known.Bug(t, "LOG-22")
+	w := newTwins(t, 1)
+	w.cut = true
+	w.restartEast(nil)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	if w.Run(10 * time.Second); w.leader(east).history.Extent().Integrity.MayLackEvents() {
+		bug.Errorf("the east's own watermark is held before an event that it has acknowledged")
 	}
 }
