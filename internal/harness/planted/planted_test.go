@@ -34,7 +34,7 @@ var scenarios = map[string]string{
 	"a region that was down publishes at once":   "ARegionThatWasDownGivesNoPriceUntilItHearsItsTwin",
 	"a read isn't confirmed":                     "APausedMachineGivesNoOldEpoch",
 	"a bound region confirms its own reads":      "APausedRegionGivesNoOldEpoch",
-	"a confirmation leaves out the twin's zones": "APausedRegionGivesNoOldEpoch",
+	"a confirmation leaves out the twin's zones": "ARegionThatWakesToAConfirmationAloneGivesNoOldEpoch",
 
 	"a lease outlasts the region's support":         "ASilentRegionIsTakenOverAndGetsItsZonesBack",
 	"support trusts the monotonic clock alone":      "ASilentRegionIsTakenOverAndGetsItsZonesBack",

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -43,7 +44,25 @@ func TestAPausedRegionGivesNoOldEpoch(t *testing.T) {
 	}
 }
 
-// As above, with whatever nodes, delays and load the seed has drawn.
+// The answer to a read's question may be the first that a region hears on waking, so it must tell of the takeover itself.
+func TestARegionThatWakesToAConfirmationAloneGivesNoOldEpoch(t *testing.T) {
+	scenario(t, 2, calmWithPauses(true), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		r.awaitWitness()
+		defer cutRegions(east, 0)()
+		for _, n := range east.nodes {
+			n.pauseWithClocks(8 * time.Second)
+		}
+		r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+		r.askEveryNode(cells[0], 7900*ms)
+		r.Network.Lose = func(msg any) bool { a, ok := msg.(*witnesspb.Answer); return ok && !a.OnlyZones }
+		r.askEveryNode(cells[0], 600*ms)
+		r.Network.Lose = nil
+	})
+}
+
+// A region is paused with whatever nodes, delays and load the seed has drawn.
 func TestAPausedRegionOfAnyShapeGivesNoOldEpoch(t *testing.T) {
 	scenario(t, 3, func(s *shape) {
 		s.wildClocks, s.weather, s.witness, s.cluster.Lease, s.pauses = false, world.Weather{}, true, 2*time.Second, true
