@@ -21,6 +21,14 @@ To merge the future and wind the twin's position back at the rebuild was rejecte
 **Still open.** If both regions run ahead, both refuse and say why, but neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
+**The runbook's restore** is tried on real processes by `both_boot_ahead` in test/promises. It held with the clocks two hours and ten minutes ahead: service was back 16 to 24 s after the nodes started on the backup, and every batch counted once after the resend.
+Its first runs broke, and the runbook has been corrected for what they showed:
+
+- Nodes that both regions have seconded don't follow their machines back for 10 minutes. With every machine's clock right, both regions were called healthy and ready, and gave 1.0 for a busy cell, not partial, from windows that were two hours ahead. They refuse only once they are restarted. **That is a wrong answer, and is open.**
+- A history cursor from the wrong time skips all that the restored cluster publishes, with no error. The Kafka sink keeps such cursors; it was not run.
+
+The scenario excuses the watermarks that were given by the wrong time, which the restore takes back as a rebuild does in [ROW-5](ROW-5-watermarks-of-a-lost-region.md). Its backup is a minute old. One that is older than `--max-age` loses acknowledged events.
+
 **Ways out that were looked at,** none of them in code. Nothing can prevent it: to idle regions it looks just like a long outage, after which they must follow their clocks.
 
 - To serve while the logs stand still ahead would leave `partial` false in a cut, and stop every period that goes by commit time, such as budgets and trimming. By then the windows and identities may be forgotten too.
