@@ -8,6 +8,7 @@ and without limit in time, if its state actor was short of CPU, or log shard 0 l
 **Fix.** A holder that may lack a cap which is 2 s old makes no step, and refuses a read of a price above 1.0 (`publisher/word.go`). In each round of the feed it asks shard 0's leader to read the register,
 as `cap list` does. The answer comes only after a later entry is committed, so it has every cap that was acknowledged before the question. It counts for 1.75 s from when the question left,
 and only once the holder's own copy is level with it. That time is measured on both of the machine's clocks, as a lease is, so a suspension ends it too.
+A holder that can't reach the leader [asks by way of a follower](PRICE-20-no-surge-beside-a-broken-link.md).
 
 A first fix dated the word by when it came and by its commit time. A holder that woke with a slow clock took old word for new, and slow clocks at shard 0 made new word look old: [PRICE-16](PRICE-16-slow-clocks-at-log-0-refuse-surges.md).
 

@@ -9,6 +9,7 @@ That was so at 03d6772 too. It is inferred from the times in the record, and the
 
 **Fix.** A node's clock no longer moves the present. That is the time of the range's lease shard, by which its prices are dated too.
 If that log stalls, the present stays within 3 s of the foremost. A first fix ignored only a clock that was over 3 s ahead.
+A holder whose feed trailed then priced by old windows: [PRICE-19](PRICE-19-price-of-windows-that-are-over.md).
 A log that is itself up to 3 s ahead takes the present with it. Its prices' windows then end that far in the future, as their `published_ms` does.
 
 **Cost.** Events leave a price's windows when the range hears that the log has reached the next second, which is a round of the feed later than by the clock.

@@ -151,7 +151,7 @@ func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
 	})
 }
 
-// A clock that is ahead by less than a lease and timing.Ahead can't be told from a grant that was slow.
+// A holder stands down only once its clock is timing.Partial ahead of the log.
 func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T) {
 	showBug(t, "JUDGE-1", "the history has", calmRegions(3, 1), func(r *run, _, _ *region) {
 		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
@@ -159,11 +159,11 @@ func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T)
 		_, release := home.holdStill()
 		defer release()
 		holder := home.find(home.holders(0)[0])
-		holder.ClockError += 3 * time.Second
+		holder.ClockError += 1500 * ms
 		r.crowd(home, quiet, event.RideRequest)
 		r.pass(time.Second)
 		given, at := home.awaitPrice(quiet), r.Now()
-		holder.ClockError -= 3 * time.Second
+		holder.ClockError -= 1500 * ms
 		r.pass(10 * time.Second)
 		view, _, _ := holder.Prices.PriceHistory(0)
 		if past, _ := view.At(quiet, home.id, at+skew); given.Published != 0 && (past == nil || past.Version < given.Version) {
@@ -212,7 +212,10 @@ func TestPricesMadeAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T) {
 		home.givenOut = r.Now()
 		end := survivor.goOnInCut(15 * time.Second)
 		survivor.start()
-		r.pass(4 * time.Second)
+		for range 8 { // the operator must be quicker than the twin's takeover
+			r.pass(500 * ms)
+			r.attend()
+		}
 		r.crowdAt(home, quiet, event.RideRequest, r.Now()-16_000)
 		r.pass(3 * time.Second)
 		given, err := survivor.Prices.Multiplier(quiet)

@@ -54,6 +54,30 @@ func (l *leader) petition(from actor.Addr, order *shardpb.Order) {
 	l.petitions = append(l.petitions, &petition{from: from, order: order, came: l.now()})
 }
 
+// relayed is a publisher's question that a follower has passed on to its leader.
+type relayed struct {
+	from   actor.Addr
+	id, as uint64
+}
+
+// relay lets a publisher that can't reach the leader hear of the caps. The question gets an ID of its own,
+// as the leader answers only one copy of each, and the way back from the first may be the broken one.
+func (s *Shard) relay(from actor.Addr, question *shardpb.Order) {
+	const most = 256
+	if leader := s.group.Leader(); leader != "" {
+		as := s.env.Rand().Uint64()
+		s.relayed = append(s.relayed[max(len(s.relayed)-most, 0):], relayed{from, question.Id, as})
+		s.env.Send(s.env.Self().At(leader), &shardpb.Order{Id: as, What: question.What})
+	}
+}
+
+func (s *Shard) relayBack(answer *shardpb.Outcome) {
+	if i := slices.IndexFunc(s.relayed, func(r relayed) bool { return r.as == answer.Id }); i >= 0 {
+		s.env.Send(s.relayed[i].from, &shardpb.Outcome{Id: s.relayed[i].id, Done: answer.Done, Refused: answer.Refused, Reply: answer.Reply})
+		s.relayed = slices.Delete(s.relayed, i, i+1)
+	}
+}
+
 // amend carries the petitions out in an entry, and answers once that is committed. A policy
 // with a head start is answered only at its commit time, since the 2 s in which it must bind run from the answer.
 func (l *leader) amend(p *proposal) {

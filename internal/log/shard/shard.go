@@ -138,6 +138,8 @@ type replica struct {
 	unmuted bool
 
 	carriedTerm uint64 // came with the last order to abandon
+
+	relayed []relayed // oldest first
 }
 
 // New returns a shard that wakes when its first view comes.
@@ -183,6 +185,10 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 		s.group.Receive(from.Node, e)
 	} else if order, ok := msg.(*shardpb.Order); ok && local && order.GetAbandon() != nil && s.leader == nil {
 		s.abandon(from, order)
+	} else if ok && local && from.Service == actor.Prices && s.leader == nil {
+		s.relay(from, order)
+	} else if outcome, ok := msg.(*shardpb.Outcome); ok && local {
+		s.relayBack(outcome)
 	} else if detour, ok := msg.(*shardpb.Detour); ok {
 		s.carry(from, detour)
 	} else if s.leader != nil {

@@ -237,7 +237,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	if until := t.asked[g.Seq%checksPerLease].add(length); until.uptime > last.until.uptime {
 		next.until = until
 	}
-	next.Leader, next.Stamp, next.StampedAt = from.Node, stamp, h.env.Uptime()
+	next.Leader, next.Stamp, next.StampedAt, next.askedAt = from.Node, stamp, h.env.Uptime(), t.asked[g.Seq%checksPerLease].uptime
 	next.FromVersionOne = g.FromVersionOne
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	news := next.Digest != last.Digest

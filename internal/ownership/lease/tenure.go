@@ -38,8 +38,14 @@ type granted struct {
 
 	FromVersionOne bool // the log goes back to that, which gave prices and stored none
 
+	askedAt  time.Duration // the Uptime when the renewal that it answers was sent
 	until    moment
 	holdings map[event.Range]holding
+}
+
+// LogTime returns the latest that the shard's commit time can be at an Uptime, whatever this node's clock reads.
+func (g *granted) LogTime(uptime time.Duration) event.Millis {
+	return g.Stamp + event.Millis((uptime - g.askedAt).Milliseconds())
 }
 
 type holding struct {

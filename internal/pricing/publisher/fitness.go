@@ -33,10 +33,11 @@ func (p *Publisher) fitness(id event.Range, r *priced, locked replica.Locked, te
 	return lease.Recovering
 }
 
-// clockAhead reports whether this node's clock is further past the log than a lease explains. It must not date
-// a price then: a cell's dates never go back, so its history would be wrong until that time came.
+// clockAhead reports whether this node's clock is so far past the log that every price is partial by it. It must not date
+// one then. If the clock is right, the windows end too long before that date. If not, a cell's dates never go back,
+// so its history would be wrong until that time came.
 func (p *Publisher) clockAhead(tenure lease.Tenure) bool {
-	return tenure.Stamp != 0 && span(p.env.Now()-tenure.Stamp)-(p.env.Uptime()-tenure.StampedAt) > p.Cluster.Lease+span(timing.Ahead)
+	return tenure.Stamp != 0 && p.env.Now()-tenure.LogTime(p.env.Uptime()) > timing.Partial
 }
 
 func span(ms event.Millis) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -141,6 +141,8 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
 	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
 	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
+	// The feed may be seconds behind that date. The present can't come back, so a clock alone must not move it.
+	windows.Advance(min(now, tenure.LogTime(p.env.Uptime())).Second(), 0)
 	r.changes(windows, func(changes []window.Change) {
 		aims := p.aim(r, windows, changes, tenure)
 		cell := func(i int) event.Cell { return aims[i].Cell }

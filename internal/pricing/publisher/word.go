@@ -21,11 +21,11 @@ const wordLasts = timing.Fresh - timing.Skew
 //
 // It keeps asking to read the register, which a leader answers only once it has committed a later entry. So the answer has
 // every cap that was acknowledged before the question left, and is as old as that, however long it was on its way.
-// No two clocks are compared.
+// No two clocks are compared. If the leader can't be reached, its followers pass the question on.
 type inquiry struct {
 	id     uint64
 	open   []word // not answered yet, the oldest first
-	leader string // who answered last
+	source string // who answered last
 
 	words atomic.Pointer[[]word] // the answered ones, likewise
 }
@@ -56,8 +56,8 @@ func (p *Publisher) keepAsking() {
 func (p *Publisher) askForCaps() {
 	q, heard, uptime, wall := &p.inquiry, p.Rules.Heard(), p.env.Uptime(), p.Wall()
 	q.open = slices.DeleteFunc(q.open, func(w word) bool { return w.old(uptime, wall) })
-	nodes := []string{q.leader}
-	if q.leader == "" || len(q.open) > 1 {
+	nodes := []string{q.source}
+	if q.source == "" || len(q.open) > 1 {
 		nodes = p.view.Local.LogNodes(register.Shard)
 	}
 	q.id++
@@ -76,7 +76,7 @@ func (p *Publisher) hearOfCaps(from string, answer *shardpb.Outcome) {
 	}
 	latest, uptime, wall := q.open[i], p.env.Uptime(), p.Wall()
 	latest.Heard = rule.Heard{Closed: event.Millis(update.Closed), Digest: update.Digest}
-	q.open, q.leader = slices.Delete(q.open, 0, i+1), from
+	q.open, q.source = slices.Delete(q.open, 0, i+1), from
 	q.words.Store(new(append(slices.DeleteFunc(slices.Clone(*q.words.Load()), func(w word) bool { return w.old(uptime, wall) }), latest)))
 }
 
