@@ -228,3 +228,12 @@ func TestPricesMadeAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T) {
 		}
 	})
 }
+
+// It takes a checkpoint that is saved before the replicas' disks say that its last entry is committed, so the cut is tried often.
+func TestARangeThatWasSavedPastTheReplicasIsServedWhileTheLogWaits(t *testing.T) {
+	showBug(t, "STATE-14", "no node serves reads", func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 40 * ms }, func(r *run, east, west *region) {
+		for i := 0; i < 10 && r.err == nil; i++ {
+			powerCutAfterACheckpoint(0)(r, east, west)
+		}
+	})
+}

@@ -300,3 +300,31 @@ func TestTwoNodesThatReturnFromAPowerCutServeReads(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeThatWasSavedAtTheLastEntryIsServedWhileTheLogWaits(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), powerCutAfterACheckpoint(30*ms))
+}
+
+// powerCutAfterACheckpoint cuts a region's power that long after its range was saved, and brings back two nodes of three.
+func powerCutAfterACheckpoint(after time.Duration) func(r *run, east, _ *region) {
+	return func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		replicas := east.plan.Ranges[0].Replicas
+		holder, late := east.find(replicas[0]), east.find(replicas[1])
+		savedAt := func() int64 { return holder.RangeStatus()[0].CheckpointMs }
+		for last := savedAt(); savedAt() == last && r.err == nil; {
+			r.pass(ms)
+		}
+		r.pass(after)
+		for _, n := range east.nodes {
+			if n.Kill(); n != late {
+				n.start()
+			}
+		}
+		defer late.start()
+		r.pass(12 * time.Second)
+		if _, ok := r.readCell(holder, r.clients.cells[0], r.Now().Second()+1); !ok {
+			r.fail(errors.New("no node serves reads"))
+		}
+	}
+}

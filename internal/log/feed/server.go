@@ -211,7 +211,11 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 		s.deal(entry, readers)
 		answer.through, events = next, events+len(entry.events)+entry.skipped/siftGain
 	}
-	if answer.through.Closed == 0 {
+	// A range that was saved at the last entry would otherwise not learn that it is of this log until there is a leader.
+	confirming := answer.through.Closed == 0 && extent.Dated
+	if confirming {
+		answer.through = extent.Head
+	} else if answer.through.Closed == 0 {
 		return answer
 	}
 	answer.room = spareParts.take()
@@ -223,7 +227,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 		} else {
 			r.Events = nil
 		}
-		if r.at.Closed < answer.through.Closed {
+		if confirming && r.at == extent.Head || !confirming && r.at.Closed < answer.through.Closed {
 			answer.parts = append(answer.parts, r.Part)
 		}
 	}
