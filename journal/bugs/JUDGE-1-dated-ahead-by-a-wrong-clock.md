@@ -11,6 +11,6 @@ If most of a region's clocks are wrong, the log's time may follow them, and date
 **Ideas, neither of which has been tried.** Allow a clock less of a lead still; every holder would then stand down under a log whose own clocks are a little slow.
 Or have `at_ms` go by the commit time where that is the earlier; an answer's `published_ms` could then be after `at_ms`, and the segments on disk are indexed by date.
 
-**The simulator** allows a date that much ahead for as long as one clock was wrong and a second ahead from then on, as a price that keeps moving stays so, an early date once any clock has been, and any date once several of a region have been.
+**The simulator** allows a date that much ahead for as long as one clock was wrong and a second ahead from then on, as a price that keeps moving stays so, an early date throughout a run in which any clock is ever wrong, even before that, and any date once several of a region have been.
 
 **Shown by** `TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead` in internal/harness/sim.

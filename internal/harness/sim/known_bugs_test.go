@@ -237,3 +237,31 @@ func TestARangeThatWasSavedPastTheReplicasIsServedWhileTheLogWaits(t *testing.T)
 		}
 	})
 }
+
+// Nothing sets the two histories apart yet, and some ranges have no checkpoint on the node that is down.
+func TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun(t *testing.T) {
+	showBug(t, "STATE-15", "has lost a range", func(s *shape) {
+		calmRegions(5, 4)(s)
+		s.cluster.Shards, s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = 1, time.Second, 0, 512
+	}, func(r *run, east, _ *region) {
+		r.pass(15 * time.Second)
+		stray, late := east.find(east.plan.Shards[0].Nodes[0]), east.find(east.plan.Shards[0].Nodes[1])
+		later := east.restoreAfter(time.Second)
+		r.pass(time.Second + r.shape.weather.StraggleFor + 10*ms)
+		for _, n := range east.nodes {
+			n.Kill()
+		}
+		sound := stray.copyDisk()
+		east.bad = stray
+		stray.restore(later[stray])
+		for _, n := range east.nodes {
+			if n != late {
+				n.start()
+			}
+		}
+		r.pass(15 * time.Second)
+		stray.restore(sound)
+		stray.start()
+		late.start()
+	})
+}

@@ -83,7 +83,7 @@ func (c *campaign) mostHaveLogs() bool {
 }
 
 // Seconded reports whether the log waits for a missing node, and most replicas are of this one's history.
-// Those of another don't answer, so what this one has applied will be kept when the wait ends.
+// Those of another don't answer, so what this one has applied will be kept when the wait ends, unless its disk is replaced.
 func (g *Group) Seconded() bool { return g.seconded }
 
 // stopWaiting is for when the log has a leader. Entries that it may lose later take a new word.
