@@ -8,7 +8,7 @@ On five nodes, status then says that a range has no checkpoint. On three, the no
 **Cause.** Until the restored log has run, nothing tells a backup from a replica that lags, so it seconds the later disk (`Group.Seconded`). The ranges take that disk's entries, and save checkpoints there.
 
 **What was tried.** [Seconding a replica only if most have applied as much](STATE-15-later-disk-before-a-restored-log-runs.patch) passes the test.
-Before the fix of [STATE-14](STATE-14-range-saved-just-before-a-power-cut.md), two nodes that returned from a power cut then served no reads, in two runs of two on real processes. Since that fix it has had only a short trial.
+Before the fix of [STATE-14](STATE-14-range-saved-just-before-a-power-cut.md), two nodes that returned from a power cut then served no reads, in two runs of two on real processes. With that fix, they still served none in one run of three.
 It was left out, as only the replica that is further behind would feed the ranges, which widens what is left of STATE-14.
 
 **Ideas.** Compare with the end of the other's log, and not with what it has applied; a `Pledge` doesn't say that yet, and a replica that lagged would still cost the reads.
