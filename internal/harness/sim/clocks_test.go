@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -279,7 +280,7 @@ func TestARegionThatRanALittleAheadLosesNothingByWaiting(t *testing.T) {
 	})
 }
 
-// Nothing is wrong in silence then, but neither region can be rebuilt from the other.
+// Once the clocks are right nothing is wrong in silence, but neither region can be rebuilt from the other.
 func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 	bug := known.Bug(t, "LOG-5")
 	withASurge(t, 1, func(r *run, _ *region) {
@@ -296,6 +297,25 @@ func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 		}
 		if r.outOfTime {
 			bug.Errorf("neither region serves until the hour has passed")
+		}
+	})
+}
+
+// For as long as the nodes keep the wrong time, the surge's riders seem to be an hour old.
+func TestBothRegionsThatRunAheadGiveNoWrongPrice(t *testing.T) {
+	bug := known.Bug(t, "LOG-5")
+	withASurge(t, 1, func(r *run, home *region) {
+		for _, g := range r.regions {
+			g.restartWithClocksMoved(time.Hour)
+		}
+		r.pass(30 * time.Second)
+		for _, n := range home.nodes {
+			if got, err := n.Prices.Multiplier(crowded); err == nil && got.Value == rule.Par {
+				bug.Errorf("%s prices a crowded cell at %v", n.Name, got.Value)
+			}
+		}
+		for _, g := range r.regions {
+			g.moveClocks(-time.Hour)
 		}
 	})
 }
