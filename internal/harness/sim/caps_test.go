@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -302,6 +303,33 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The price is right. But it names a policy that smooths, and lacks one of that policy's inputs.
+func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
+	bug := known.Bug(t, "PRICE-21")
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDown(cells)
+		defer mend()
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(12 * time.Second)
+		for i := range uint64(70) {
+			east.acknowledge(policyOrder(1+i, &apiv1.Rule{Smoothing: new(0.5)}))
+		}
+		for _, name := range east.replicasOf(cell) {
+			east.find(name).Kill()
+			east.find(name).start()
+		}
+		r.pass(10 * time.Second)
+		began := r.Now()
+		east.acknowledge(capOrder(1.5))
+		r.pass(timing.Fresh)
+		for _, made := range east.published(cell, began) {
+			if inputs := made.Receipt.Values(); made.Policy != 0 && inputs["neighbours_target"] == 0 {
+				bug.Errorf("the drop's inputs are %v", inputs)
+			}
+		}
+	})
 }
 
 // A node of version 2 has fewer limits, and passes it on. The leader used to drop it without a word.
