@@ -294,11 +294,11 @@ func TestALeaseEndsWhileItsMachineIsSuspended(t *testing.T) {
 func TestALeaseEndsIfTheClockIsSetBackDuringASuspension(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
 		holder := g.find(g.plan.Ranges[id].Replicas[0])
-		const ahead = 4500 * ms // much more, and it would give the lease up
-		holder.ClockError += ahead
+		const back = 4500 * ms
 		r.pass(15 * time.Second)
-		holder.Suspend(ahead - time.Second)
-		holder.ClockError -= ahead
+		holder.Suspend(back - time.Second)
+		holder.ClockError -= back
+		defer func() { holder.ClockError += back }()
 		for range 600 {
 			r.pass(10 * ms)
 			for _, n := range g.nodes {

@@ -302,7 +302,7 @@ func TestAPriceClimbsOnAndStaysFreshAsSmoothingComesAndGoes(t *testing.T) {
 }
 
 func TestASmoothedPriceRestsThroughARestart(t *testing.T) {
-	scenario(t, 1, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
+	scenario(t, 4, func(s *shape) { s.wildClocks, s.weather, s.cluster.MaxAge = false, world.Weather{}, time.Hour }, func(r *run, east, _ *region) {
 		silent, surging := r.border()
 		east.smooth()
 		r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
