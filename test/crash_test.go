@@ -113,6 +113,19 @@ func TestOperatorCanAbandonThatReplica(t *testing.T) {
 	c.send(l, east, last)
 	c.send(l, east, everyday())
 	c.verify(l)
+
+	// The command asks again until status shows the logs running, and may have missed the first answer.
+	var again struct{ Term int }
+	repeat := func() error {
+		return post(c.any(east)+"/v1/region:abandon", map[string]any{"nodes": []string{nodeA}}, &again)
+	}
+	err := repeat()
+	for end := time.Now().Add(patience); err != nil && worthRetrying(err) && time.Now().Before(end); err = repeat() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if err != nil || again.Term <= carried {
+		t.Errorf("a repeated call gave the term %d, and error %v", again.Term, err)
+	}
 }
 
 func TestLostRegionIsRebuiltFromItsTwin(t *testing.T) {

@@ -84,12 +84,16 @@ func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.Aba
 	if len(r.Msg.Nodes) == 0 && !r.Msg.LostEntries {
 		return nil, refusal.New(refusal.Invalid, "nodes must name the nodes to go on without")
 	}
-	if stopped, err := a.node.coordinator.ConfirmLost(ctx, r.Msg.Nodes); err != nil || !stopped {
-		return respond(&apiv1.AbandonReplicasResponse{}, err)
+	stopped, err := a.node.coordinator.ConfirmLost(ctx, r.Msg.Nodes)
+	if err != nil {
+		return nil, err
 	}
-	what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
+	what := new(shardpb.Abandonment) // logs that run give up nothing, but a call that is repeated must still learn their term
+	if stopped {
+		what.Names, what.LostEntries = r.Msg.Nodes, r.Msg.LostEntries
+	}
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}, AfterTerm: r.Msg.AfterTerm}}
-	if err := a.node.command(command); err != nil {
+	if err := a.node.command(command); err != nil && stopped {
 		return nil, err
 	}
 	return connect.NewResponse(&apiv1.AbandonReplicasResponse{Term: command.Term}), nil

@@ -43,7 +43,7 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		if err != nil {
 			return setback(err)
 		}
-		term = outcome.Term
+		term = max(term, outcome.Term)
 		status, err := r.Status(ctx)
 		if err != nil {
 			return setback(err)
