@@ -7,7 +7,7 @@
 **Fix.** A replica gives the ranges nothing until it has applied an entry of a living leader's (`Extent.Dated`).
 
 At first that left a region with no reads at all when two of three nodes returned from a power cut, which the check against the promises found. So a replica also feeds them while its log waits for a missing node,
-if most replicas have answered it from a log (`Group.Seconded`). A replica of another history doesn't answer, once the restored log has run: see [STATE-15](STATE-15-later-disk-before-a-restored-log-runs.md).
+if most replicas have answered it from a log (`Group.Seconded`). A replica of another history doesn't answer, once the restored log has run. For the time before, see [STATE-15](STATE-15-later-disk-before-a-restored-log-runs.md).
 
 **Cost.** If all of a log's replicas have restarted and most are still missing, ranges that start then are not served. Read from the other region; such reads used to be given, marked partial.
 

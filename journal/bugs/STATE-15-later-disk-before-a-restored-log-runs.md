@@ -1,17 +1,23 @@
-# STATE-15: a disk from after the backup spoils checkpoints, if the restored log has yet to run
+# STATE-15: a disk from after the backup spoiled checkpoints, if the restored log had yet to run
 
-**Open.** It is what the second half of [STATE-13](STATE-13-later-disk-spoils-checkpoints.md)'s fix lets back in.
+It was what the second half of [STATE-13](STATE-13-later-disk-spoils-checkpoints.md)'s fix let back in.
 
-**How it shows.** In a restore, one node of a log is left on its later disk, and another is slow to start. The operator notices, and gives the first its backup alone.
-On five nodes, status then says that a range has no checkpoint. On three, the node that was down still had one. To restore every node again cures it, as that replaces the spoiled checkpoints.
+**How it showed.** In a restore, one node of a log was left on its later disk, and another was slow to start. The operator noticed, and gave the first its backup alone.
+On five nodes, status then said that a range had no checkpoint.
 
-**Cause.** Until the restored log has run, nothing tells a backup from a replica that lags, so it seconds the later disk (`Group.Seconded`). The ranges take that disk's entries, and save checkpoints there.
+**Cause.** Until the restored log has run, nothing tells a backup from a replica that lags, so it seconds the later disk (`Group.Seconded`). The ranges took that disk's entries, and saved checkpoints there.
+If the later disk had been trimmed past them, they gave their checkpoints up for its own.
 
-**What was tried.** [Seconding a replica only if most have applied as much](STATE-15-later-disk-before-a-restored-log-runs.patch) passes the test.
-Before the fix of [STATE-14](STATE-14-range-saved-just-before-a-power-cut.md), two nodes that returned from a power cut then served no reads, in two runs of two on real processes. With that fix, they still served none in one run of three.
-It was left out, as only the replica that is further behind would feed the ranges, which widens what is left of STATE-14.
+**Fix.** The word of a replica that has heard no leader since it started is good for reads, and for nothing that lasts.
 
-**Ideas.** Compare with the end of the other's log, and not with what it has applied; a `Pledge` doesn't say that yet, and a replica that lagged would still cost the reads.
-Or serve such entries, but save no checkpoint until the log has a leader.
+- Its frames are `Dated`. A range that stands on one is not saved until a log with a leader has gone on from there.
+- If that log doesn't, the range is loaded again from its checkpoint, which is not blamed.
+- Such a replica strands no checkpoint.
 
-**Shown by** `TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun` in internal/harness/sim.
+To second a replica only if most have applied as much was tried first. Two nodes that returned from a power cut then served no reads in one run of three.
+
+**Cost.** A field in the feed's answer, which an older program passes over. While one log waits, the ranges that it has fed since make no checkpoint, so a larger region's other logs are not trimmed,
+and a range that reaches the limit of unsaved events is loaded again. A copy that every returning replica has trimmed past isn't served until the log has a leader.
+While the later disk is in place, reads may hold its events, which were acknowledged.
+
+**Tests.** `TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun` in internal/harness/sim, and `TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack` in internal/state/replica.

@@ -328,3 +328,49 @@ func powerCutAfterACheckpoint(after time.Duration) func(r *run, east, _ *region)
 		}
 	}
 }
+
+// It takes a checkpoint that is saved before the replicas' disks say that its last entry is committed, so the cut is tried often.
+func TestARangeThatWasSavedPastTheReplicasIsServedWhileTheLogWaits(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 40 * ms }, func(r *run, east, west *region) {
+		for range 10 {
+			powerCutAfterACheckpoint(0)(r, east, west)
+		}
+	})
+}
+
+// Nothing sets the two histories apart yet, and some ranges have no checkpoint on the node that is down.
+// After a second the later disk has entries to give the others' ranges. After ten it has been trimmed past them.
+func TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun(t *testing.T) {
+	for _, d := range []time.Duration{time.Second, 10 * time.Second} {
+		t.Run(d.String(), func(t *testing.T) {
+			scenario(t, 3, func(s *shape) {
+				calmRegions(5, 4)(s)
+				s.cluster.Shards, s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = 1, time.Second, 0, 512
+			}, func(_ *run, east, _ *region) { east.restoreAllButOne(d) })
+		})
+	}
+}
+
+// restoreAllButOne starts a restored region with one node down, and another on its later disk. The operator then gives that its backup.
+func (g *region) restoreAllButOne(backupAge time.Duration) {
+	r := g.run
+	r.pass(15 * time.Second)
+	stray, late := g.find(g.plan.Shards[0].Nodes[0]), g.find(g.plan.Shards[0].Nodes[1])
+	later := g.restoreAfter(backupAge)
+	r.pass(time.Second + r.shape.weather.StraggleFor + 10*ms)
+	for _, n := range g.nodes {
+		n.Kill()
+	}
+	sound := stray.copyDisk()
+	g.bad = stray
+	stray.restore(later[stray])
+	for _, n := range g.nodes {
+		if n != late {
+			n.start()
+		}
+	}
+	r.pass(15 * time.Second)
+	stray.restore(sound)
+	stray.start()
+	late.start()
+}

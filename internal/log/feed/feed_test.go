@@ -82,7 +82,9 @@ func (s *stage) Busy() float64              { return s.busy }
 func (s *stage) Serving(r event.Range) bool { return !s.canWait[r] }
 func (s *stage) CanWait(r event.Range) bool { return s.canWait[r] }
 
-func (s *stage) Stranded(r event.Range, _ event.Millis) { s.stranded = append(s.stranded, r) }
+func (s *stage) Stranded(r event.Range, _ event.Shard, _ event.Millis) {
+	s.stranded = append(s.stranded, r)
+}
 
 func newStage(seed uint64) *stage {
 	s, cluster := &stage{ticker: ticker{World: actortest.NewWorld(seed)}}, &settings.Cluster{Shards: 1, Ranges: ranges}

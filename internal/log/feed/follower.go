@@ -43,6 +43,7 @@ type followed struct {
 	id   event.Range
 	at   []Position
 	pull []uint64 // for each shard, the pull that the range is part of, or zero
+	fed  []bool   // and whether it has had a frame
 }
 
 // source is the dealings with one shard's replicas.
@@ -81,7 +82,7 @@ func (f *Follower) find(r event.Range) (int, bool) {
 func (f *Follower) Follow(r event.Range, from []Position) {
 	f.Unfollow(r)
 	i, _ := f.find(r)
-	f.ranges = slices.Insert(f.ranges, i, &followed{r, slices.Clone(from), make([]uint64, len(from))})
+	f.ranges = slices.Insert(f.ranges, i, &followed{r, slices.Clone(from), make([]uint64, len(from)), make([]bool, len(from))})
 }
 
 // Unfollow stops feeding r at once.
@@ -209,7 +210,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		}
 		return nil
 	}
-	frame := Frame{Shard: s, Through: answer.through, Head: answer.head, Parts: answer.parts[:0], Integrity: answer.integrity}
+	frame := Frame{Shard: s, Through: answer.through, Head: answer.head, Parts: answer.parts[:0], Integrity: answer.integrity, Dated: answer.dated}
 	var ahead []Frame // see Server.deal
 	for _, part := range answer.parts {
 		r := waiting(part.Range)
@@ -219,11 +220,11 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		through := answer.through
 		if r.at[s].Incarnation == through.Incarnation && r.at[s].TwinClosed > through.TwinClosed {
 			through.TwinClosed = r.at[s].TwinClosed
-			ahead = append(ahead, Frame{s, through, answer.head, []Part{part}, answer.integrity})
+			ahead = append(ahead, Frame{s, through, answer.head, []Part{part}, answer.integrity, answer.dated})
 		} else {
 			frame.Parts = append(frame.Parts, part)
 		}
-		r.at[s], r.pull[s] = through, 0
+		r.at[s], r.pull[s], r.fed[s] = through, 0, true
 	}
 	stranded := slices.DeleteFunc(slices.Clone(answer.stranded), func(id uint32) bool {
 		// A replica on an old disk may be of an earlier incarnation. It can't speak of what came after it.
@@ -231,8 +232,11 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		return r == nil || answer.head < min(r.at[s].Closed, f.env.Now()-timing.Late)
 	})
 	for _, r := range f.ranges {
-		if r.pull[s] == answer.id {
-			r.pull[s] = 0
+		if r.pull[s] != answer.id {
+			continue
+		}
+		if r.pull[s] = 0; !r.fed[s] && answer.endsBy(r.at[s]) {
+			r.fed[s], ahead = true, append(ahead, Frame{s, r.at[s], answer.head, []Part{{Range: r.id}}, unknownIntegrity, true})
 		}
 	}
 	for _, frame := range append(ahead, frame) {
@@ -242,7 +246,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 	}
 	for _, r := range stranded {
 		f.Unfollow(event.Range(r))
-		f.sink.Stranded(event.Range(r), answer.rebuiltFrom)
+		f.sink.Stranded(event.Range(r), s, answer.rebuiltFrom)
 	}
 	f.afterTake(from, laneIndex, asked, answer, len(frame.Parts) > 0)
 }

@@ -42,6 +42,9 @@ type Frame struct {
 	Parts   []Part
 
 	Integrity Integrity // as of Head
+	// Dated says that the log has had no leader since that replica started. Until it has, nothing tells a disk from
+	// after a backup from one that is merely ahead of the others. So a range may serve what it is given, but not save it.
+	Dated bool
 }
 
 // Part is one range's share of a Frame. Its events are borrowed: they are not
@@ -74,11 +77,11 @@ func (p *Part) Len() (n int) {
 type Sink interface {
 	// Apply is given each event exactly once, in log order within a shard.
 	Apply(Frame)
-	// Stranded says that the log can't continue from r's position: it was
+	// Stranded says that a shard's log can't continue from r's position: it was
 	// trimmed past it, or is another log. r is no longer followed, and must
 	// start again from a newer checkpoint. Unless rebuiltFrom is zero, the region
 	// is being refilled, and a checkpoint of the twin's from that time on will do.
-	Stranded(r event.Range, rebuiltFrom event.Millis)
+	Stranded(r event.Range, s event.Shard, rebuiltFrom event.Millis)
 	// Room says how much the state holds and could still take, or is nil if nothing limits it.
 	Room() *feedpb.Room
 	// DiskRoom says the same of the node's checkpoints.

@@ -28,6 +28,9 @@ type Integrity struct {
 	Vouched event.Millis
 }
 
+// unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
+var unknownIntegrity = Integrity{Unconfirmed: true, Unheard: true}
+
 // MayLackEvents reports whether acknowledged events may be missing after IntactThrough.
 func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.Unheard || i.LacksEvents }
 

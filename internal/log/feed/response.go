@@ -20,6 +20,7 @@ type response struct {
 	stranded    []uint32
 	rebuiltFrom event.Millis
 	leader      string
+	dated       bool
 	busy        float32
 	integrity   Integrity
 	register    *registerpb.Update
@@ -28,6 +29,12 @@ type response struct {
 }
 
 var spareParts spares[[]Part]
+
+// endsBy reports whether the log waits for a node, and this replica has applied nothing after a position.
+// A checkpoint may be there, as a replica's disk is slow to say what is committed.
+func (s *response) endsBy(at Position) bool {
+	return s.dated && s.through.Closed != 0 && at.Incarnation == s.through.Incarnation && at.Closed >= s.head
+}
 
 // release ends the use of the parts.
 func (s *response) release() {
@@ -44,7 +51,7 @@ func (s *response) release() {
 
 func (s *response) marshal(hotPart int) *feedpb.PullResponse {
 	pb := &feedpb.PullResponse{Id: s.id, Head: int64(s.head), Through: s.through.proto(), Stranded: s.stranded,
-		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Busy: s.busy, Register: s.register, Integrity: s.integrity.proto()}
+		RebuiltFrom: int64(s.rebuiltFrom), Leader: s.leader, Dated: s.dated, Busy: s.busy, Register: s.register, Integrity: s.integrity.proto()}
 	w := blockWriters.Get().(*blockWriter)
 	defer blockWriters.Put(w)
 	for _, part := range s.parts {
@@ -128,7 +135,7 @@ var errBadResponse = errors.New("malformed response of log")
 // unmarshalResponse unpacks the events into buf, and returns that too.
 func unmarshalResponse(pb *feedpb.PullResponse, buf []event.Event) (*response, []event.Event, error) {
 	s := &response{id: pb.Id, head: event.Millis(pb.Head), through: positionOf(pb.Through), stranded: pb.Stranded,
-		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, busy: pb.Busy, register: pb.Register, integrity: integrityOf(pb.Integrity)}
+		rebuiltFrom: event.Millis(pb.RebuiltFrom), leader: pb.Leader, dated: pb.Dated, busy: pb.Busy, register: pb.Register, integrity: integrityOf(pb.Integrity)}
 	if buf = buf[:0]; len(pb.Blocks) > maxUnpacked/blockEvents {
 		return nil, buf, errBadResponse
 	}

@@ -152,7 +152,7 @@ type reader struct {
 
 func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	extent := s.log.Extent()
-	answer := &response{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader, integrity: extent.Integrity}
+	answer := &response{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader, dated: extent.Dated, integrity: extent.Integrity}
 	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
@@ -161,7 +161,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	if extent.Head.behindTwin() || slices.ContainsFunc(pull.Cursors, replays) {
 		answer.busy = float32(s.busy.Share())
 	}
-	if extent.Dated && !extent.Seconded { // its last entries may be of a history that was given up, and a range that took them could not go back
+	if extent.Dated && !extent.Seconded { // its last entries may be of a history that was given up
 		answer.head = 0
 	}
 	if answer.head == 0 {
@@ -243,7 +243,9 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 			switch {
 			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
 			case !extent.continues(at) || astray && extent.Whole:
-				answer.stranded = append(answer.stranded, r)
+				if !extent.Dated || at == (Position{}) { // or it may be this disk that is wrong, and a sound checkpoint would be given up
+					answer.stranded = append(answer.stranded, r)
+				}
 			case at.Incarnation != s.incarnation:
 				readers = append(readers, reader{Position{Closed: at.Closed}, Part{Range: event.Range(r)}})
 			default:

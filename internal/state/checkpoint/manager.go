@@ -98,6 +98,10 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		c.loaded(m)
 	case Lost:
 		c.lost(m)
+	case Dropped:
+		if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
+			h.attempt, h.live, h.askAt = 0, nil, 0
+		}
 	case Hurry:
 		for _, h := range c.holdings {
 			h.hurry = true

@@ -34,6 +34,12 @@ type Lost struct {
 	RebuiltFrom event.Millis // unless zero, a checkpoint of the twin's from then on will do
 }
 
+// Dropped says that a range was unloaded to be rid of what it had read since its last checkpoint, which is as good as it was.
+type Dropped struct {
+	Range   event.Range
+	Attempt uint64
+}
+
 // Hurry asks for the next checkpoints early, to free memory.
 type Hurry struct{}
 
@@ -44,7 +50,7 @@ type Behind struct{}
 // Live is a loaded range. It and its Cuts are used outside both actors, so that
 // a checkpoint never queues behind events.
 type Live interface {
-	// Cut marks everything applied so far. It returns nil if the range is gone.
+	// Cut marks everything applied so far. It returns nil if the range is gone, or has read what the log may not keep.
 	Cut() Cut
 }
 

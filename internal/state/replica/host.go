@@ -201,6 +201,7 @@ type sink Host
 
 func (s *sink) Apply(frame feed.Frame) {
 	h, now, events := (*Host)(s), s.env.Now(), 0
+	frame.Parts = slices.DeleteFunc(frame.Parts, func(p feed.Part) bool { return p.Astray && h.takeBack(p.Range, frame.Shard) })
 	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
 	h.lastHead.Store(int64(h.heads[frame.Shard]))
 	h.lastHeadAt.Store(int64(h.env.Uptime()))
@@ -237,9 +238,26 @@ func (h *Host) heard(r *running, shard event.Shard) {
 	}
 }
 
-func (s *sink) Stranded(id event.Range, rebuiltFrom event.Millis) {
+// takeBack starts a range over if it has read that log tentatively, and reports whether it did.
+// It is for a log that doesn't go on from the range, which then says nothing against the checkpoint.
+func (h *Host) takeBack(id event.Range, shard event.Shard) bool {
+	r := h.slots[id].Load()
+	if r == nil || !r.tentative[shard] {
+		return false
+	}
+	h.startOver(r)
+	return true
+}
+
+// startOver has r loaded again from its latest checkpoint.
+func (h *Host) startOver(r *running) {
+	h.drop(r)
+	h.tellManager(checkpoint.Dropped{Range: r.id, Attempt: r.origin.Attempt})
+}
+
+func (s *sink) Stranded(id event.Range, shard event.Shard, rebuiltFrom event.Millis) {
 	h := (*Host)(s)
-	if r := h.slots[id].Load(); r != nil {
+	if r := h.slots[id].Load(); r != nil && !h.takeBack(id, shard) {
 		h.drop(r)
 		h.tellManager(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, RebuiltFrom: rebuiltFrom})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -118,11 +119,49 @@ func TestAClockThatWasAheadLeavesThePresentWhereTheLogHasIt(t *testing.T) {
 func TestAStrandedRangeStopsAnswering(t *testing.T) {
 	g := newRig(t).start().ready(2 * time.Second)
 	g.Run(interval)
-	(*sink)(g.host).Stranded(stadium.Range(cluster.Ranges), 0)
+	(*sink)(g.host).Stranded(stadium.Range(cluster.Ranges), 0, 0)
 	if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere {
 		t.Fatal(err)
 	}
 	g.ready(5 * time.Second).checkLevel()
+}
+
+// A disk from after a backup gives the range an entry, which the restored log then goes on without.
+func TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack(t *testing.T) {
+	id := stadium.Range(cluster.Ranges)
+	for name, refuse := range map[string]func(*sink, feed.Position){
+		"whole": func(s *sink, _ feed.Position) { s.Stranded(id, 0, 0) },
+		"overridden": func(s *sink, at feed.Position) {
+			s.Apply(feed.Frame{Through: at, Parts: []feed.Part{{Range: id, Astray: true}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t).start().ready(2 * time.Second)
+			g.Run(interval)
+			g.stalled[0] = true
+			later, trip := g.at[id][0], event.Event{Time: g.TrueTime(), Cell: stadium, Kind: event.TripCompleted}
+			later.Closed++
+			(*sink)(g.host).Apply(feed.Frame{Through: later, Dated: true, Parts: []feed.Part{{Range: id, Events: [][]event.Event{{trip}}}}})
+			trips := func() uint64 {
+				got, err := g.read()
+				if err != nil {
+					t.Fatal(err)
+				}
+				return got.Shards.Totals().ByKind[event.TripCompleted]
+			}
+			if g.Run(2 * interval); trips() != 1 {
+				t.Fatal("the entry isn't served")
+			}
+			refuse((*sink)(g.host), later)
+			g.stalled[0] = false
+			if g.ready(5 * time.Second).checkLevel(); trips() != 0 {
+				t.Fatal("the entry is still served")
+			}
+			if g.host.slots[id].Load().origin.At.Least() == 0 {
+				t.Fatal("the checkpoint was given up")
+			}
+		})
+	}
 }
 
 func TestADemotedRangeLingersAndKeepsItsCheckpoint(t *testing.T) {

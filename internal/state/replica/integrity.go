@@ -26,6 +26,8 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	if astray || strayed != 0 && away {
 		strayed = max(strayed, frame.Head)
 	}
+	first := r.unheard != nil && r.unheard[frame.Shard]
+	r.tentative[frame.Shard] = frame.Dated && (r.tentative[frame.Shard] || first || frame.Through.Closed != was.Closed)
 	*at, r.integrity[frame.Shard] = frame.Through, frame.Integrity
 	at.PastHole = frame.Integrity.MayLackPrices()
 	// A region that is rebuilt from this copy can't mend it, and would ask for rebuilds without end.

@@ -152,7 +152,8 @@ func (h *Host) loaded(p parked) {
 	}
 	h.drop(h.slots[m.Range].Load())
 	r := &running{id: m.Range, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
-		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At))}
+		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At)),
+		tentative: make([]bool, len(m.At))}
 	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())
 	r.progress.awaited = h.awaited(r.id)
 	h.slots[r.id].Store(r)

@@ -42,6 +42,7 @@ type running struct {
 	mu        sync.Mutex
 	at        checkpoint.Positions
 	integrity []feed.Integrity // by shard
+	tentative []bool           // by shard: where it stands rests on Dated frames alone
 	serving   bool             // from when it is first level
 	retired   bool             // it has moved away, and serves only a little longer
 	applied   uint64           // events since ratedAt
@@ -67,6 +68,8 @@ func (r *running) marks() (own, twin event.Millis) {
 	}
 	return own, twin
 }
+
+func (r *running) isTentative() bool { return slices.Contains(r.tentative, true) }
 
 func (r *running) leastMark() event.Millis { return min(r.marks()) }
 
@@ -165,7 +168,7 @@ func (r *running) Cut() checkpoint.Cut {
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped {
+	if r.stopped || r.isTentative() {
 		return nil
 	}
 	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(r.leastMark()), of: r, at: slices.Clone(r.at)}

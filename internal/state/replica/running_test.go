@@ -28,7 +28,7 @@ func TestACutHoldsWholeFrames(t *testing.T) {
 	const frames, each = 10, 50 * sliceEvents
 	frame := [][]event.Event{slices.Repeat([]event.Event{{Time: actortest.Epoch, Cell: stadium, Kind: event.DriverBusy}}, each)}
 	windows, _ := window.Load(nil, new(shelf), window.Spans{History: 60}, func() {})
-	r := &running{windows: windows, prices: noPrices{}, at: make([]feed.Position, 1), integrity: make([]feed.Integrity, 1)}
+	r := &running{windows: windows, prices: noPrices{}, at: make([]feed.Position, 1), integrity: make([]feed.Integrity, 1), tentative: make([]bool, 1)}
 	defer r.stop()
 	var feeder sync.WaitGroup
 	defer feeder.Wait()

@@ -47,7 +47,7 @@ func (h *Host) boundUnsaved() {
 	var reload []*running
 	for _, r := range h.running {
 		switch pause := over && r.unsavedBytes() > limit/int64(2*len(h.running)); {
-		case pause && r.unheard != nil:
+		case pause && (r.unheard != nil || r.isTentative()):
 			reload = append(reload, r)
 		case pause && !r.paused:
 			r.paused = true
@@ -57,8 +57,12 @@ func (h *Host) boundUnsaved() {
 			h.follower.Follow(r.id, slices.Clone(r.at))
 		}
 	}
-	// These can't be saved until a silent shard speaks, and paused they would never hear it.
+	// These can't be saved until a silent shard speaks or has a leader, and paused they would never hear it.
 	for _, r := range reload {
+		if r.unheard == nil { // it may have been saved since its load
+			h.startOver(r)
+			continue
+		}
 		h.drop(r)
 		if !r.retired {
 			h.load(r.origin)

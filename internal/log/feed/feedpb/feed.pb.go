@@ -229,7 +229,9 @@ type PullResponse struct {
 	// As of `head`.
 	Integrity *Integrity `protobuf:"bytes,21,opt,name=integrity,proto3" json:"integrity,omitempty"`
 	// The ranges whose cursors are at an entry that the log doesn't have.
-	Astray        []uint32 `protobuf:"varint,22,rep,packed,name=astray,proto3" json:"astray,omitempty"`
+	Astray []uint32 `protobuf:"varint,22,rep,packed,name=astray,proto3" json:"astray,omitempty"`
+	// The replica has not heard a leader since it started: see feed.Frame.Dated.
+	Dated         bool `protobuf:"varint,23,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *PullResponse) GetAstray() []uint32 {
 		return x.Astray
 	}
 	return nil
+}
+
+func (x *PullResponse) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
 }
 
 // See feed.Integrity.
@@ -947,7 +956,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xb0\x04\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xc6\x04\n" +
 	"\fPullResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -966,7 +975,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
-	"\x06astray\x18\x16 \x03(\rR\x06astray\"\xb2\x02\n" +
+	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x14\n" +
+	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xb2\x02\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
