@@ -16,6 +16,7 @@ const maxSeeds = "1000"
 
 // scenarios has the script that must catch a bug which random seeds seldom reach.
 var scenarios = map[string]string{
+	"voting on an old disk":                                       "AnOldDiskElectsNoVoterThatWasCutOff",
 	"identities forgotten during a cut":                           "CutOutlastsTheAgeOfABlockOfIdentities",
 	"a zone is handed over before its publishers stop":            "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
 	"a zone overtakes its last price":                             "AZoneWaitsForLastPricesThatWereLost",

@@ -76,6 +76,30 @@ func TestLogWaitsForTheOnlyDiskThatHasEverything(t *testing.T) {
 	})
 }
 
+// As above, but C is only cut off. It is still a voter, so B's vote alone would elect it.
+func TestAnOldDiskElectsNoVoterThatWasCutOff(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.TrimSlack = 40*ms, time.Hour }, func(r *run, east, _ *region) {
+		a := east.leader()
+		others := slices.DeleteFunc(east.present(), func(n *server) bool { return n == a })
+		b, c := others[0], others[1]
+		old := b.copyDisk()
+		heal := r.Network.Sever(func(from, to *world.Machine) bool { return from == c.Machine || to == c.Machine })
+		defer cutRegions(east, 0)() // or the twin would say that something is missing
+		r.pass(3 * time.Second)
+		a.Kill()
+		b.restore(old)
+		b.start()
+		heal()
+		r.pass(10 * time.Second)
+		_, _, err := r.ledger.Check() // now, since A would not survive meeting another history
+		if r.fail(err); east.leader() != nil {
+			r.fail(errors.New("B and C elected a leader"))
+		}
+		r.pass(stride)
+		a.start()
+	})
+}
+
 // The two voters that still ran had every committed entry between them, and
 // the log waited for an operator all the same.
 func TestMoveOutlivesTheLeavingNodeAndARestart(t *testing.T) {
