@@ -55,7 +55,9 @@ A restore releases both regions from what the backup lacks, and readers from the
 
 With those fixed, seeds 1,001 to 3,000 were run at d0a0b1c with such a fault in every one. None lost an event or gave a wrong answer, and **one did not recover**: seed 2057, which was [LOG-21](bugs/LOG-21-left-over-override-waits-for-ever.md).
 
-Another cluster's disk is not among them. Only the cluster's name keeps it out, and that is the coordinator's, which isn't simulated: with the name the node is merely down, and without it most seeds gave the other cluster's counts.
+Every eleventh seed starts nodes on the disks of another cluster, which is simulated for the purpose (`faults_foreign.go`). Only the cluster's name keeps such a disk out: without it most seeds gave the other cluster's counts.
+The coordinator and the mesh aren't simulated, so their stand-ins ask the real `identity` package, as with `--cluster`. These seeds show that a node without a plan serves nothing of the disk, and that the region loses nothing by it.
+The vote of a node's seeds is left to `test/identity_test.go` and the coordinator's tests.
 
 ## 100,000 seeds
 

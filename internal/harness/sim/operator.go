@@ -46,6 +46,7 @@ func (r *run) attend() {
 			g.alone = slices.ContainsFunc(g.bad.shards(), func(s *apiv1.ShardStatus) bool { return slices.Equal(s.Voters, []string{g.bad.Name}) })
 		}
 		g.attendHistories()
+		g.attendStrangers()
 		g.attendRebuild()
 		g.attendClocks()
 		g.noteCopied()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -25,6 +26,8 @@ type server struct {
 	gone    bool // for good
 	givenUp bool // the operator would go on without it
 	stopped bool // by the operator, who goes on without it
+
+	noticedAt time.Duration // when the operator finds it on another cluster's disk
 
 	upAt       event.Millis // when it was last seen running
 	leftBehind bool         // since then, a log has been trimmed past it while it held a range
@@ -86,7 +89,7 @@ func (n *server) hold() (release func()) {
 }
 
 func (n *server) tell(view *plan.View) {
-	if view != nil && (n.told == nil || *n.told != *view) {
+	if view != nil && !n.apart() && (n.told == nil || *n.told != *view) {
 		n.view, n.told = view, view
 		n.Broadcast(view)
 	}

@@ -123,6 +123,13 @@ func (s *shape) addHistories() {
 	}
 }
 
+// addForeignDisks has nodes start on the disks of another cluster.
+func (s *shape) addForeignDisks() {
+	for range 1 + len(s.faults)/4 {
+		s.faults = append(s.faults, fault{"another cluster's disk", foreignDisk})
+	}
+}
+
 func (s *shape) String() string {
 	described := *s
 	described.faults = nil

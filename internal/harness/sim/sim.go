@@ -42,9 +42,10 @@ type run struct {
 	regions      [2]*region
 	priceReads   []*priceRead // those not yet judged
 	shown        map[event.Cell][]showing
-	clockWrongAt event.Millis // when one last was
-	timeWasWrong bool         // see noteClocks
-	thirdSite    *thirdSite   // nil without a witness
+	clockWrongAt event.Millis        // when one last was
+	timeWasWrong bool                // see noteClocks
+	thirdSite    *thirdSite          // nil without a witness
+	foreignDisks map[string]diskCopy // see foreignDisk
 	ledger       *audit.Ledger
 	prices       *audit.Prices
 	clients      clients
@@ -61,6 +62,9 @@ func Run(seed uint64, transcript io.Writer) Result {
 	return play(seed, transcript, func(s *shape) {
 		if seed%7 == 0 {
 			s.addHistories()
+		}
+		if seed%11 == 0 {
+			s.addForeignDisks()
 		}
 		if seed%4 == 0 {
 			s.addOutages()

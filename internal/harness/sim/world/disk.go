@@ -19,6 +19,8 @@ type Disk struct {
 	Capacity int64
 	// FailSyncs is the number of file syncs that are yet to fail.
 	FailSyncs int
+	// Label goes with the disk's contents, into an Image and back.
+	Label uint64
 
 	machine *Machine
 	root    *inode
@@ -54,16 +56,19 @@ func (d *Disk) Free() int64 {
 func (d *Disk) DieAfter(n int, die func()) { d.fuse, d.die = n, die }
 
 // Image is a copy of a disk.
-type Image struct{ root *inode }
+type Image struct {
+	root  *inode
+	label uint64
+}
 
 // Copy returns what the disk now holds, synced or not.
-func (d *Disk) Copy() Image { return Image{d.root.clone()} }
+func (d *Disk) Copy() Image { return Image{d.root.clone(), d.Label} }
 
 // Restore ends the process and puts an image in place of the disk's contents.
 // The zero Image is an empty disk.
 func (d *Disk) Restore(image Image) {
 	d.machine.Kill()
-	if d.root = newDirectory(); image.root != nil {
+	if d.root, d.Label = newDirectory(), image.label; image.root != nil {
 		d.root = image.root.clone()
 	}
 }
