@@ -1394,6 +1394,9 @@ components:
                 superseded:
                     type: boolean
                     description: The log is refused as it is from before a rebuild. It gives the other region what it holds, and must then start over. From the leader only.
+                rebuild_awaits:
+                    type: string
+                    description: In words, if a rebuild that has been ordered can't give the other region the prices that it has lost. From the leader only.
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.

@@ -76,6 +76,16 @@ func (a *assessment) checkLostRanges() {
 	}
 }
 
+// checkHandback says why a rebuild that has been ordered doesn't begin.
+func (a *assessment) checkHandback() {
+	for _, s := range a.status.Shards {
+		if s.RebuildAwaits != "" {
+			a.add(degraded, fmt.Sprintf("log shard %d: the rebuild waits, as %s", s.Shard, s.RebuildAwaits),
+				"start any node that is down, or `twinsurge node remove` one that is gone or can't use its disk; the rebuild then goes on")
+		}
+	}
+}
+
 func runs(r *apiv1.RangeStatus) bool {
 	return slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" || c.State == "catching_up" })
 }
@@ -187,7 +197,7 @@ func (a *assessment) lacksPrices(r event.Region) bool {
 
 func (a *assessment) adviseRebuild(r event.Region) string {
 	advice := fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
-	if a.lacksPrices(r.Twin()) {
+	if a.lacksPrices(r.Twin()) && a.status.ClusterVersion < 3 { // from then on they are handed back
 		advice += fmt.Sprintf(". THAT DROPS the prices which %s has lost and only %s holds, so first save any that you need with `twinsurge history` at a node of %[2]s", r.Twin(), r)
 	}
 	return advice

@@ -184,6 +184,15 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 	}
 }
 
+func TestStatusWarnsOfNoDropOncePricesAreHandedBack(t *testing.T) {
+	f := healthy()
+	shard := f.Reports["a"].Shards[0]
+	f.Plan.Raised, shard.OverriddenMs, shard.TwinOverriddenMs, shard.ComparedMs, shard.LackingPrices = 3, 5, 4, 6, []string{"east", "west"}
+	if s := Assess(f); !s.NeedsRebuild || slices.ContainsFunc(s.Problems, func(p *apiv1.Problem) bool { return strings.Contains(p.NextStep, "DROPS") }) {
+		t.Errorf("needs_rebuild=%t, %v", s.NeedsRebuild, s.Problems)
+	}
+}
+
 func TestOnlyARebuildThatCannotEndIsBegunAgain(t *testing.T) {
 	for _, c := range []struct {
 		first    string    // the second log is being refilled

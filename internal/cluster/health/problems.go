@@ -55,6 +55,7 @@ func (a *assessment) findProblems() {
 		a.checkHistories()
 		a.checkLogs()
 		a.checkRebuild()
+		a.checkHandback()
 		a.checkLostRanges()
 		a.checkPairing()
 		a.checkAgreement()

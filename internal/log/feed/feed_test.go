@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"maps"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,10 +34,12 @@ type ticker struct {
 	*actortest.World
 	trimmed event.Millis
 	stopped event.Millis // if not zero, its last entry
+	mended  event.Millis
 }
 
 func (l *ticker) Extent() Extent {
-	return Extent{Trimmed: l.trimmed, Head: Position{Incarnation: incarnation, Closed: cmp.Or(l.stopped, l.Now()/entryEvery*entryEvery)}}
+	return Extent{Trimmed: l.trimmed, Integrity: Integrity{MendedAt: l.mended},
+		Head: Position{Incarnation: incarnation, Closed: cmp.Or(l.stopped, l.Now()/entryEvery*entryEvery)}}
 }
 
 func (l *ticker) Next(after event.Millis) (Position, bool) {
@@ -63,12 +66,14 @@ type stage struct {
 	got      [ranges][]event.Event
 	at       [ranges]Position
 	stranded []event.Range
+	lacked   map[event.Millis]bool // by the end of each frame
 
 	canWait        [ranges]bool
 	busy, logsBusy float64
 }
 
 func (s *stage) Apply(f Frame) {
+	s.lacked[f.Through.Closed] = f.Integrity.LacksPrices
 	for _, part := range f.Parts {
 		s.got[part.Range], s.at[part.Range] = append(s.got[part.Range], slices.Concat(part.Events...)...), f.Through
 	}
@@ -87,7 +92,7 @@ func (s *stage) Stranded(r event.Range, _ event.Shard, _ event.Millis) {
 }
 
 func newStage(seed uint64) *stage {
-	s, cluster := &stage{ticker: ticker{World: actortest.NewWorld(seed)}}, &settings.Cluster{Shards: 1, Ranges: ranges}
+	s, cluster := &stage{ticker: ticker{World: actortest.NewWorld(seed)}, lacked: map[event.Millis]bool{}}, &settings.Cluster{Shards: 1, Ranges: ranges}
 	replicas := []string{"a", "b", "c"}
 	for _, node := range replicas {
 		s.Start(actor.Addr{Node: node, Service: actor.Feed}, func(env actor.Env) actor.Actor {
@@ -195,6 +200,24 @@ func TestANewLeaseDoesNotWaitForTheNextRound(t *testing.T) {
 	s.follower.Receive(actor.Addr{}, lease.Awaited{Closed: granted})
 	if s.Run(10 * timing.Poll); s.at[0].Closed < granted || s.at[0].Closed > granted+timing.Lagging {
 		t.Errorf("the range stopped %d ms after the grant", s.at[0].Closed-granted)
+	}
+}
+
+func TestARangeLacksPricesUntilItHasReadThoseThatWereHandedBack(t *testing.T) {
+	s := newStage(1)
+	s.Run(2 * maxResponseEntries * entryEvery * time.Millisecond)
+	s.mended, s.lacked = s.Now()-entryEvery, map[event.Millis]bool{}
+	for r := range event.Range(ranges) {
+		s.follower.Follow(r, make([]Position, 1))
+	}
+	s.Run(5 * time.Second)
+	if first := slices.Min(slices.Collect(maps.Keys(s.lacked))); first >= s.mended {
+		t.Fatal("the ranges were never behind")
+	}
+	for at, lacked := range s.lacked {
+		if lacked != (at < s.mended) {
+			t.Errorf("at %d ms from the mending, LacksPrices is %v", at-s.mended, lacked)
+		}
 	}
 }
 

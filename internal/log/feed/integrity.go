@@ -19,6 +19,8 @@ type Integrity struct {
 	Unheard bool
 	// The twin has events, or prices, that the log has lost. Only a rebuild ends that.
 	LacksEvents, LacksPrices bool
+	// MendedAt is the commit time by which the twin had handed lost prices back. It stays with the Server: see forReaderAt.
+	MendedAt event.Millis
 	// Abstains says that the region is to give no price, as its twin could give the right one.
 	Abstains bool
 	// Agreed is the commit time up to which both regions' copies were found equal, of the
@@ -36,6 +38,12 @@ func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.Unheard || i
 
 // MayLackPrices is the same for publications.
 func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.LacksPrices }
+
+// forReaderAt keeps the hole open for a range that has yet to read the entries that fill it.
+func (i Integrity) forReaderAt(at event.Millis) Integrity {
+	i.LacksPrices, i.MendedAt = i.LacksPrices || at < i.MendedAt, 0
+	return i
+}
 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,

@@ -218,6 +218,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	} else if answer.through.Closed == 0 {
 		return answer
 	}
+	answer.integrity = answer.integrity.forReaderAt(answer.through.Closed)
 	answer.room = spareParts.take()
 	*answer.room = slices.Grow(*answer.room, len(readers))
 	answer.parts = *answer.room

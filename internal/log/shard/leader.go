@@ -62,6 +62,7 @@ type leader struct {
 	outbox
 	twin
 	drain
+	handback
 	salvage
 	registrar
 	detours detours
@@ -150,6 +151,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		l.takeProposal(from, msg)
 	case *leasepb.Kept:
 		l.checkKept(from, msg)
+	case *leasepb.Recalled:
+		l.takeRecalled(from.Node, msg)
 	case *feedpb.Progress:
 		l.readers.Observe(from.Node, msg, l.ledger.closed, l.env.Uptime())
 	case *digestpb.Samples:
@@ -290,6 +293,7 @@ func (l *leader) commit() {
 	l.clearLostTerms(p)
 	l.tradeTermLeads(p)
 	l.fence.acceptSteps(p, l.draining())
+	l.handBack(p)
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
 		l.change().Expiries = expired
@@ -391,7 +395,7 @@ func (l *leader) resign() {
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role, status.NoRoomToMerge = "leader", l.noRoomToMerge() && l.queuedBytes > 0
 	status.DrainLeftMs = l.backlog.timeLeft().Milliseconds()
-	status.Budgets = l.budgets.describe()
+	status.Budgets, status.RebuildAwaits = l.budgets.describe(), l.handbackAwaits()
 	l.describeSupport(status)
 	if l.linked() && l.detours.way.to == l.target {
 		status.DetourTo = l.target

@@ -156,7 +156,9 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		l.clashes, l.lastClash = l.clashes+e.Clashes, e.LastClash
 	}
 	for _, step := range e.Steps {
-		l.ownership.Advance(step)
+		if !lease.IsReturned(step) {
+			l.ownership.Advance(step)
+		}
 	}
 	if e.Ownership != nil {
 		notify = l.ownership.Apply(e.Ownership, c.Seen)

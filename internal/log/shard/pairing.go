@@ -167,6 +167,9 @@ func (l *leader) twinStartedOver() bool {
 func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
+	if p.Pairing.Forgot != shardpb.Loss_LOSS_NONE && l.view.Allows(3) {
+		p.Pairing.MendedAt = p.Closed
+	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
 	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)

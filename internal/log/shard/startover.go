@@ -38,7 +38,7 @@ func (l *leader) drained() bool {
 			!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry)) > 0 })
 	}
 	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom && !l.inDoubt(l.ledger.pairing) &&
-		l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
+		l.handedBack() && l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
 		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
 }
 
@@ -62,6 +62,9 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 		return false, "the other region must first catch up with this one; see its status"
 	case len(l.group.Status().Voters) < plan.Copies:
 		return false, "a rebuild ends only once it is on three disks; start or add nodes first"
+	case msg.GetDrain() && !l.handedBack():
+		l.recall()
+		return false, l.handbackAwaits()
 	case msg.GetDrain():
 		if !l.draining() {
 			l.drainFrom = l.tip.closed + 1
@@ -82,7 +85,7 @@ func (l *leader) startOver() {
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra,
 		Relapses: l.tip.pairing.Relapses, RelapseEra: l.tip.pairing.RelapseEra, AwaitsRefill: true}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
-	l.fence.offers, l.salvage = nil, salvage{}
+	l.fence.offers, l.salvage, l.handback = nil, salvage{}, handback{}
 	l.reconciler.forget()
 	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, 0, 0, l.newJudge(nil)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})

@@ -102,7 +102,7 @@ func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.
 	}
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
-		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body,
+		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned,
 			Region: uint32(f.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
 	}
 	return steps
@@ -120,7 +120,7 @@ func stepsToShip(e *shardpb.Entry) []*leasepb.Step {
 func weighSteps(steps []*leasepb.Step) (bytes int) {
 	const stepOverhead = 32
 	for _, s := range steps {
-		bytes += stepOverhead + len(s.Body) + len(s.Notices)
+		bytes += stepOverhead + len(s.Body) + len(s.Notices) + len(s.Returned)
 	}
 	return bytes
 }
@@ -136,7 +136,7 @@ func stepsOf(e *shardpb.Entry) (steps []*leasepb.Step) {
 // recentStepEntries covers a second or more, in which every stream's node reads the log at least once.
 const recentStepEntries = 64
 
-// Steps returns the steps in the entries after a commit time, as many as can be read and are
+// Steps returns the holders' steps in the entries after a commit time, as many as can be read and are
 // about maxBytes long, and the commit time to go on from. It may be called from any goroutine.
 func (h *History) Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step, through event.Millis) {
 	const maxEntries = 1024
@@ -160,5 +160,5 @@ func (h *History) Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step
 		}
 		steps, through, bytes = append(steps, some...), line.closed, bytes+weighSteps(some)
 	}
-	return steps, through
+	return slices.DeleteFunc(steps, lease.IsReturned), through
 }

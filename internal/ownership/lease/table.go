@@ -402,3 +402,6 @@ func WithoutNotices(s *leasepb.Step) *leasepb.Step {
 	}
 	return &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Region: s.Region, CommitMs: s.CommitMs, Overruled: s.Overruled}
 }
+
+// IsReturned reports whether a step is a page of lost history, and so no holder's.
+func IsReturned(s *leasepb.Step) bool { return len(s.Returned) > 0 }

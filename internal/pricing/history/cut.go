@@ -27,6 +27,7 @@ type Cut struct {
 	of      *History
 	horizon event.Millis // what was no longer in force by then may go
 	put     func([]byte) (window.PieceID, error)
+	stored  []segment // what Encode has kept of the returned pages
 	// Rewrites is false if Encode is sure to leave every stored step as it is.
 	Rewrites bool
 }
@@ -50,9 +51,12 @@ func (c *Cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, 
 	if err := c.storeUnsaved(); err != nil {
 		return nil, err
 	}
-	pieces := make([]window.Piece, len(c.segments))
-	for i := range c.segments {
-		pieces[i] = c.segments[i].Piece
+	if err := c.storeReturned(); err != nil {
+		return nil, err
+	}
+	var pieces []window.Piece
+	for _, s := range slices.Concat(c.segments, c.stored) {
+		pieces = append(pieces, s.Piece)
 	}
 	return pieces, nil
 }
@@ -61,6 +65,7 @@ func (c *Cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, 
 func (c *Cut) End(saved bool) {
 	if v := &c.of.view; saved {
 		v.segments, v.unsaved = c.segments, slices.Clone(v.unsaved[len(c.unsaved):])
+		v.returned = slices.Concat(c.stored, v.returned[len(c.returned):])
 	}
 }
 
@@ -147,8 +152,9 @@ func (c *Cut) expired() int {
 func (c *Cut) fold(to int) error {
 	base, made, restated := segment{level: baseLevel}, map[event.Cell]*Record{}, map[event.Cell]*Record{}
 	for i := range to {
+		p := c.partOf(&c.segments[i], base.last)
 		base.join(c.segments[i].extent)
-		if err := c.segments[i].each(c.disk, anyCell, func(r *Record) {
+		if err := p.each(anyCell, func(r *Record) {
 			if r.Reaffirmed {
 				return
 			}

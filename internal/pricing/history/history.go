@@ -77,12 +77,19 @@ type segment struct {
 	window.Piece
 	level uint8 // how often its records have been rewritten
 	extent
+
+	// These are for a returned page alone.
+	first event.Millis // its earliest commit time
+	data  []byte       // until a checkpoint has it
 }
 
 func (s *segment) note() []byte {
 	note := binary.AppendUvarint(nil, uint64(format.Prices.Newest))
 	for _, v := range [...]event.Millis{event.Millis(s.level), s.from, s.to, s.last[0], s.last[1]} {
 		note = binary.AppendUvarint(note, uint64(v))
+	}
+	if s.level == returnedLevel {
+		note = binary.AppendUvarint(note, uint64(s.first))
 	}
 	return note
 }
@@ -93,7 +100,10 @@ func Owns(p window.Piece) bool { return len(p.Meta) > 1 }
 func segmentOf(p window.Piece) (segment, error) {
 	in := reader{rest: p.Meta}
 	in.unsigned()
-	s := segment{p, uint8(in.unsigned()), extent{in.millis(), in.millis(), Cursor{in.millis(), in.millis()}}}
+	s := segment{Piece: p, level: uint8(in.unsigned()), extent: extent{in.millis(), in.millis(), Cursor{in.millis(), in.millis()}}}
+	if s.level == returnedLevel {
+		s.first = in.millis()
+	}
 	return s, in.err
 }
 
@@ -126,7 +136,11 @@ func Load(pieces []window.Piece, disk window.Disk, keep event.Millis, share *Sha
 		if err != nil {
 			return nil, err
 		}
-		h.view.segments = append(h.view.segments, s)
+		if s.level == returnedLevel {
+			h.view.returned = append(h.view.returned, s)
+		} else {
+			h.view.segments = append(h.view.segments, s)
+		}
 	}
 	return h, nil
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"io"
@@ -240,6 +241,9 @@ func unpackOrigins(index *historypb.Index) (origins []origin, _ error) {
 
 // each passes fn the records of one cell or of anyCell, which it may not keep. A cell's come in the order in which they were added.
 func (s *segment) each(disk window.Disk, only event.Cell, fn func(*Record)) error {
+	if s.data != nil {
+		return s.eachByCell(bytes.NewReader(s.data), only, fn)
+	}
 	file := disk.Piece(s.ID)
 	if s.level > 0 {
 		return s.eachByCell(file, only, fn)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -24,6 +25,7 @@ type View struct {
 	disk     window.Disk
 	segments []segment
 	unsaved  []unsaved
+	returned []segment
 }
 
 // Start returns the time from which nothing is missing, or zero if nothing has expired.
@@ -38,8 +40,8 @@ func (v View) base() extent {
 
 // Bytes returns its size on the disk.
 func (v View) Bytes() (bytes int64) {
-	for i := range v.segments {
-		bytes += v.segments[i].Size
+	for _, s := range slices.Concat(v.segments, v.returned) {
+		bytes += s.Size
 	}
 	return bytes
 }
@@ -53,10 +55,13 @@ type part struct {
 // parts lists them in the order of their adding, but for the steps up to a Cursor.
 func (v View) parts(after Cursor) (parts []part) {
 	later := func(e *extent) bool { return e.last[0] > after[0] || e.last[1] > after[1] }
+	var before extent
 	for i := range v.segments {
-		if s := &v.segments[i]; later(&s.extent) {
-			parts = append(parts, part{s.extent, func(only event.Cell, fn func(*Record)) error { return s.each(v.disk, only, fn) }})
+		s := &v.segments[i]
+		if later(&s.extent) {
+			parts = append(parts, v.partOf(s, before.last))
 		}
+		before.join(s.extent)
 	}
 	var recent extent
 	var steps []*leasepb.Step
@@ -66,7 +71,17 @@ func (v View) parts(after Cursor) (parts []part) {
 			steps = append(steps, u.Step)
 		}
 	}
-	return append(parts, part{recent, func(only event.Cell, fn func(*Record)) error { return eachInSteps(steps, only, fn) }})
+	last := part{recent, func(only event.Cell, fn func(*Record)) error { return eachInSteps(steps, only, fn) }}
+	return append(parts, v.withReturned(last, before.last, Cursor{math.MaxInt64, math.MaxInt64}))
+}
+
+// partOf takes a segment, and the Cursor at which those before it end.
+func (v View) partOf(s *segment, before Cursor) part {
+	p := part{s.extent, func(only event.Cell, fn func(*Record)) error { return s.each(v.disk, only, fn) }}
+	if s.level == baseLevel {
+		return p
+	}
+	return v.withReturned(p, before, s.last)
 }
 
 // Between returns a cell's publications from one time to another, both included, the oldest first. Reaffirmed ones are among them.

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
@@ -93,6 +94,10 @@ var spareSteps = sync.Pool{New: func() any { return new(board.Step) }}
 
 // Apply implements replica.Prices.
 func (r *priced) Apply(step *leasepb.Step) {
+	if lease.IsReturned(step) {
+		r.takeBack(step)
+		return
+	}
 	if step.Region > uint32(event.West) || r.Has(event.Region(step.Region), event.Millis(step.CommitMs)) {
 		return
 	}

@@ -71,6 +71,8 @@ type Publisher struct {
 	books   atomic.Pointer[books] // as of the last tick
 	inquiry inquiry
 
+	recalling map[event.Range]bool // a page is being read
+
 	failures atomic.Uint64 // of formulas
 
 	// These are kept for their memory.
@@ -81,7 +83,7 @@ type Publisher struct {
 
 // New returns a Publisher that starts with its first view.
 func New(env actor.Env, cfg Config) *Publisher {
-	p := &Publisher{Config: cfg, env: env, region: env.Self().Region}
+	p := &Publisher{Config: cfg, env: env, region: env.Self().Region, recalling: map[event.Range]bool{}}
 	p.books.Store(new(books))
 	p.inquiry.id = env.Rand().Uint64() >> 1 // so that an answer to an earlier life matches nothing
 	p.inquiry.words.Store(new([]word))
@@ -102,6 +104,10 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 	case *leasepb.Kept:
 		if from.Region == p.region {
 			p.with(event.Range(msg.Range), func(r *priced, _ replica.Locked) { r.settleKept(event.Millis(msg.CommitMs)) })
+		}
+	case *leasepb.Recall:
+		if from.Region == p.region && int(msg.Range) < p.Cluster.Ranges {
+			p.recall(from, msg)
 		}
 	case *shardpb.Outcome:
 		if from.Region == p.region {

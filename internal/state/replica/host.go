@@ -88,6 +88,7 @@ type Host struct {
 	retrying bool // a timer will call loadNext
 
 	servedElsewhere []atomic.Bool // by range
+	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away
 	starting        atomic.Bool
 
 	lastHead, lastHeadAt atomic.Int64 // see LogTime
@@ -106,7 +107,8 @@ func New(env actor.Env, cfg Config) *Host {
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
 		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
-		paces: make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
+		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
 }
@@ -163,6 +165,13 @@ func (h *Host) record(reports []checkpoint.Report) {
 			delete(h.reports, report.Range)
 		}
 	}
+}
+
+// Bereft reports whether no node was found to have a checkpoint of a range that is to run here, or none but the twin's will do.
+func (h *Host) Bereft(id event.Range) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.reports[id].Bereft || h.superseded[id].Load()
 }
 
 func (h *Host) retire(id event.Range) {
@@ -234,6 +243,7 @@ func (h *Host) heard(r *running, shard event.Shard) {
 	}
 	if r.unheard[shard] = false; !slices.Contains(r.unheard, true) {
 		r.unheard = nil
+		h.superseded[r.id].Store(false)
 		h.tellManager(checkpoint.Loaded{Range: r.id, Attempt: r.origin.Attempt, Live: r})
 	}
 }
@@ -259,6 +269,9 @@ func (s *sink) Stranded(id event.Range, shard event.Shard, rebuiltFrom event.Mil
 	h := (*Host)(s)
 	if r := h.slots[id].Load(); r != nil && !h.takeBack(id, shard) {
 		h.drop(r)
+		if rebuiltFrom != 0 {
+			h.superseded[id].Store(true)
+		}
 		h.tellManager(checkpoint.Lost{Range: id, Attempt: r.origin.Attempt, At: r.at, RebuiltFrom: rebuiltFrom})
 	}
 }

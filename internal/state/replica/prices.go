@@ -46,6 +46,19 @@ func (h *Host) Lock(id event.Range) (_ Locked, served bool) {
 	return Locked{r}, r != nil
 }
 
+// LockLoaded is Lock for a range that need not be level with every log.
+func (h *Host) LockLoaded(id event.Range) (_ Locked, loaded bool) {
+	r := h.slots[id].Load()
+	if r == nil {
+		return Locked{}, false
+	}
+	if r.mu.Lock(); r.stopped {
+		r.mu.Unlock()
+		return Locked{}, false
+	}
+	return Locked{r}, true
+}
+
 // Unlock ends the use of all that the other methods have returned.
 func (l Locked) Unlock() { l.r.mu.Unlock() }
 

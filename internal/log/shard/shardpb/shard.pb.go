@@ -845,7 +845,11 @@ type Pairing struct {
 	TermLeadMs     int64 `protobuf:"varint,42,opt,name=term_lead_ms,json=termLeadMs,proto3" json:"term_lead_ms,omitempty"`
 	TwinTermLeadMs int64 `protobuf:"varint,43,opt,name=twin_term_lead_ms,json=twinTermLeadMs,proto3" json:"twin_term_lead_ms,omitempty"`
 	// The log has started over, or has been refused. Its data is the twin's, so it founds nothing with one that is empty too.
-	AwaitsRefill  bool `protobuf:"varint,70,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
+	AwaitsRefill bool `protobuf:"varint,70,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
+	// The end of the twin's hole, once the log holds all that the ranges have of it: see shard/handback.go.
+	HandedBack int64 `protobuf:"varint,71,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
+	// When forgot was last cleared by the twin's rebuild. The prices that it handed back are in entries before that.
+	MendedAt      int64 `protobuf:"varint,72,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1099,20 @@ func (x *Pairing) GetAwaitsRefill() bool {
 		return x.AwaitsRefill
 	}
 	return false
+}
+
+func (x *Pairing) GetHandedBack() int64 {
+	if x != nil {
+		return x.HandedBack
+	}
+	return 0
+}
+
+func (x *Pairing) GetMendedAt() int64 {
+	if x != nil {
+		return x.MendedAt
+	}
+	return 0
 }
 
 // Event times, both included.
@@ -2587,7 +2605,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x86\t\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xc4\t\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2629,7 +2647,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\fterm_lead_ms\x18* \x01(\x03R\n" +
 	"termLeadMs\x12)\n" +
 	"\x11twin_term_lead_ms\x18+ \x01(\x03R\x0etwinTermLeadMs\x12#\n" +
-	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\"7\n" +
+	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\x12\x1f\n" +
+	"\vhanded_back\x18G \x01(\x03R\n" +
+	"handedBack\x12\x1b\n" +
+	"\tmended_at\x18H \x01(\x03R\bmendedAt\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8e\x04\n" +

@@ -878,7 +878,10 @@ type Step struct {
 	// the zone terms that it had then. What the step says of those zones under lower terms was never in force.
 	Overruled *Zones `protobuf:"bytes,7,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	// Words about its cells, for their neighbours in its own region: see feed.Notice.
-	Notices       []byte `protobuf:"bytes,8,opt,name=notices,proto3" json:"notices,omitempty"`
+	Notices []byte `protobuf:"bytes,8,opt,name=notices,proto3" json:"notices,omitempty"`
+	// Unless empty, this is no step of a holder's, but a page of the twin's own history that the twin
+	// has lost: see shard/handback.go. It has no term and no body. From cluster version 3.
+	Returned      []byte `protobuf:"bytes,9,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +972,154 @@ func (x *Step) GetNotices() []byte {
 	return nil
 }
 
+func (x *Step) GetReturned() []byte {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+// Recall asks a range's replica for the twin's publications that were committed in (after_ms, through_ms]. From cluster version 3.
+type Recall struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Range     uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	AfterMs   int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	ThroughMs int64                  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	// The replica must have read the asker's log this far.
+	ReadMs        int64 `protobuf:"varint,4,opt,name=read_ms,json=readMs,proto3" json:"read_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Recall) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Recall) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *Recall) GetThroughMs() int64 {
+	if x != nil {
+		return x.ThroughMs
+	}
+	return 0
+}
+
+func (x *Recall) GetReadMs() int64 {
+	if x != nil {
+		return x.ReadMs
+	}
+	return 0
+}
+
+// Recalled has the first page of those, if there are any.
+type Recalled struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Recall *Recall                `protobuf:"bytes,1,opt,name=recall,proto3" json:"recall,omitempty"`
+	Page   []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	// The page has all up to here.
+	NextMs int64 `protobuf:"varint,3,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
+	// Set instead if the replica has found no checkpoint on any node.
+	Bereft        bool `protobuf:"varint,4,opt,name=bereft,proto3" json:"bereft,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recalled) Reset() {
+	*x = Recalled{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recalled) ProtoMessage() {}
+
+func (x *Recalled) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
+func (*Recalled) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Recalled) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+func (x *Recalled) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *Recalled) GetNextMs() int64 {
+	if x != nil {
+		return x.NextMs
+	}
+	return 0
+}
+
+func (x *Recalled) GetBereft() bool {
+	if x != nil {
+		return x.Bereft
+	}
+	return false
+}
+
 // Proposal holds a node's next Steps for one shard, in place of any that it proposed before.
 type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -985,7 +1136,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1148,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1161,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1051,7 +1202,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1214,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1227,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1100,7 +1251,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1263,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1276,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1160,7 +1311,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1323,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1336,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -1215,7 +1366,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1378,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1391,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -1339,7 +1490,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\vtwin_stance\x18\b \x01(\v2\x17.twinsurge.lease.StanceR\n" +
 	"twinStance\x12\x1a\n" +
 	"\bborrowed\x18\t \x01(\bR\bborrowed\x12(\n" +
-	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\"\xdb\x01\n" +
+	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\"\xf7\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -1348,7 +1499,19 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x124\n" +
 	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\x12\x18\n" +
-	"\anotices\x18\b \x01(\fR\anotices\"\xa3\x01\n" +
+	"\anotices\x18\b \x01(\fR\anotices\x12\x1a\n" +
+	"\breturned\x18\t \x01(\fR\breturned\"q\n" +
+	"\x06Recall\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x19\n" +
+	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +
+	"\n" +
+	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x17\n" +
+	"\aread_ms\x18\x04 \x01(\x03R\x06readMs\"\x80\x01\n" +
+	"\bRecalled\x12/\n" +
+	"\x06recall\x18\x01 \x01(\v2\x17.twinsurge.lease.RecallR\x06recall\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\x12\x17\n" +
+	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\x12\x16\n" +
+	"\x06bereft\x18\x04 \x01(\bR\x06bereft\"\xa3\x01\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"zones_seen\x18\x01 \x01(\x04R\tzonesSeen\x12+\n" +
@@ -1387,7 +1550,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
@@ -1400,11 +1563,13 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Expiry)(nil),       // 8: twinsurge.lease.Expiry
 	(*Table)(nil),        // 9: twinsurge.lease.Table
 	(*Step)(nil),         // 10: twinsurge.lease.Step
-	(*Proposal)(nil),     // 11: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 12: twinsurge.lease.Committed
-	(*Kept)(nil),         // 13: twinsurge.lease.Kept
-	(*Question)(nil),     // 14: twinsurge.lease.Question
-	(*Confirmation)(nil), // 15: twinsurge.lease.Confirmation
+	(*Recall)(nil),       // 11: twinsurge.lease.Recall
+	(*Recalled)(nil),     // 12: twinsurge.lease.Recalled
+	(*Proposal)(nil),     // 13: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 14: twinsurge.lease.Committed
+	(*Kept)(nil),         // 15: twinsurge.lease.Kept
+	(*Question)(nil),     // 16: twinsurge.lease.Question
+	(*Confirmation)(nil), // 17: twinsurge.lease.Confirmation
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -1424,17 +1589,18 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	7,  // 14: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
 	7,  // 15: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
 	5,  // 16: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	10, // 17: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	5,  // 18: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	10, // 19: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	14, // 20: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	4,  // 21: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 22: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 17: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	10, // 18: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	5,  // 19: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	10, // 20: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	16, // 21: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	4,  // 22: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	5,  // 23: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -1449,7 +1615,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
