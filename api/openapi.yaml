@@ -1498,6 +1498,9 @@ components:
                 events_ahead:
                     type: boolean
                     description: The log is ahead, and holds events that the other region is not known to have. From the leader only.
+                leap_unconfirmed:
+                    type: boolean
+                    description: The clocks are clocks_ahead_ms past the log, in a leap that nothing has confirmed yet.
                 detour_to:
                     type: string
                     description: The other region's leader, if this one can reach it only by way of other replicas. From the leader only.

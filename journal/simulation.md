@@ -149,7 +149,9 @@ Still excused are wrong clocks, as those files say; the publications that a regi
 
 An override used to release a region from every ack that its twin had not shown. Where it goes on from a sound disk, the region now still owes all that every replica had. That found nothing.
 
-`TestSmoothedPricesComeRightAfterAStorm` no longer leaves out `many clocks jump`, and passed 40 storms that all had it. The steady surge still does: its riders leave the windows when a log follows clocks an hour ahead, and 4 of 6 such storms then failed.
+`TestSmoothedPricesComeRightAfterAStorm` no longer leaves out `many clocks jump`, and passed 40 storms that all had it. Nor does the steady surge, whose machines don't vouch for their clocks; `-steady-wild` puts the fault in every storm, and 40 of those passed.
+Before logs held a long leap, 11 of 20 storms that were full of it failed, each with a price dated an hour ahead: a log had followed its clocks, and the riders had left its windows. Of the leaps that were traced, the twin was cut off, or had the same error, or said nothing because its clocks were behind its own log.
+That is [LOG-5](bugs/LOG-5-clocks-ahead-at-start.md), and a storm can still meet it if such a jump lasts 2.5 minutes.
 
 ## What it doesn't cover
 

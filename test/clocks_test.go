@@ -13,7 +13,7 @@ import (
 func (c *cluster) setClocks(region string, offset time.Duration) {
 	c.t.Helper()
 	for _, name := range c.names(region) {
-		must(c.t, faults.Control(c.Node(name).FaultsFile).Update(func(f *faults.Faults) { f.ClockOffset = offset }))
+		must(c.t, faults.Control(c.Node(name).FaultsFile).Update(func(f *faults.Faults) { f.ClockOffset, f.ClockVouched = offset, true }))
 	}
 }
 
@@ -56,6 +56,29 @@ func TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin(t *testing.T) {
 	c.waitUntilHealthy()
 	c.send(l, east, everyday())
 	c.verify(l)
+}
+
+// The nodes have each other's word for the wrong time, and nothing restarts them.
+func TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight(t *testing.T) {
+	long(t)
+	c, l := newFaultyCluster(t), new(ledger)
+	c.send(l, east, everyday())
+	for _, region := range regions {
+		c.kill(c.names(region)...)
+		c.setClocks(region, 2*time.Hour)
+	}
+	c.start(append(c.names(east), c.names(west)...)...)
+	c.waitUntilHealthy()
+	for _, region := range regions {
+		c.setClocks(region, 0)
+	}
+	c.eastSays("ahead of the clocks", "ahead of the clocks")
+	for _, region := range regions {
+		eventually(t, "the "+region+" gives no price and no window", func() error {
+			cell := c.any(region) + "/v1/cells/" + cells[0]
+			return unless(get(cell+"/multiplier", new(multiplier)) != nil && get(cell, new(reading)) != nil, "it does")
+		})
+	}
 }
 
 // This follows "Wrong clocks" in the runbook.

@@ -728,6 +728,8 @@ type ShardStatus struct {
 	TwinAheadMs int64 `protobuf:"varint,92,opt,name=twin_ahead_ms,json=twinAheadMs,proto3" json:"twin_ahead_ms,omitempty"`
 	// The log is ahead, and holds events that the other region is not known to have. From the leader only.
 	EventsAhead bool `protobuf:"varint,93,opt,name=events_ahead,json=eventsAhead,proto3" json:"events_ahead,omitempty"`
+	// The clocks are clocks_ahead_ms past the log, in a leap that nothing has confirmed yet.
+	LeapUnconfirmed bool `protobuf:"varint,190,opt,name=leap_unconfirmed,json=leapUnconfirmed,proto3" json:"leap_unconfirmed,omitempty"`
 	// The other region's leader, if this one can reach it only by way of other replicas. From the leader only.
 	DetourTo      string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1089,6 +1091,13 @@ func (x *ShardStatus) GetTwinAheadMs() int64 {
 func (x *ShardStatus) GetEventsAhead() bool {
 	if x != nil {
 		return x.EventsAhead
+	}
+	return false
+}
+
+func (x *ShardStatus) GetLeapUnconfirmed() bool {
+	if x != nil {
+		return x.LeapUnconfirmed
 	}
 	return false
 }
@@ -2228,7 +2237,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x8e\r\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xba\r\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2284,7 +2293,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fclocks_ahead_ms\x18Z \x01(\x03R\rclocksAheadMs\x12\"\n" +
 	"\rtime_ahead_ms\x18[ \x01(\x03R\vtimeAheadMs\x12\"\n" +
 	"\rtwin_ahead_ms\x18\\ \x01(\x03R\vtwinAheadMs\x12!\n" +
-	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12\x1c\n" +
+	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12*\n" +
+	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1c\n" +
 	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +

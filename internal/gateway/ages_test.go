@@ -42,3 +42,21 @@ func TestTheLimitInARefusalHoldsByEveryTimeThatItMayBe(t *testing.T) {
 		}
 	}
 }
+
+// The clock is 8 hours past the logs, of which any part may have been a true outage.
+func TestNoEventBetweenTheLogsTimeAndTheClocksIsRefusedForGood(t *testing.T) {
+	logs := testNow - millis(8*time.Hour)
+	w := newWorld(t, func(c *Config) { c.Earliest = func() event.Millis { return logs } })
+	for at, want := range map[event.Millis]string{
+		logs - millis(time.Minute):  `"unavailable"`,
+		logs + millis(3*time.Hour):  `"unavailable"`,
+		logs - millis(2*time.Hour):  fmt.Sprintf("more than 1h0m0s before now (%d)", logs),
+		testNow + millis(time.Hour): fmt.Sprintf("more than 1m0s after now (%d)", testNow),
+	} {
+		timed := strings.Replace(goodEvent, "1798761600123", strconv.Itoa(int(at)), 1)
+		_, body := w.nodes[0][1].curl(t, "/v1/events", `{"batches":[{"source":"a","first_seq":0,"events":[`+timed+`]}]}`)
+		if !strings.Contains(string(body), want) {
+			t.Errorf("an event %d ms from now gets %s, not %s", at-testNow, body, want)
+		}
+	}
+}

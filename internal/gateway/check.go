@@ -132,9 +132,17 @@ func (g *Gateway) refuseAge(i int, t, now event.Millis) *refusal.Error {
 	if g.Rivals != nil {
 		times = append(times, g.Rivals()...)
 	}
+	since := now
+	if g.Earliest != nil {
+		since = min(now, g.Earliest())
+	}
+	times = append(times, min(max(t, since), now), since)
 	const between = "events[%d].time_ms: %d is far from now (%d), and from each other time that it may be while this node's clock is in doubt: leave the event out"
 	switch earliest, latest := slices.Min(times), slices.Max(times); {
 	case slices.ContainsFunc(times, func(rival event.Millis) bool { return g.timely(t, rival) }):
+		if g.Doubted != nil {
+			g.Doubted(t)
+		}
 		return refusal.New(refusal.Unavailable, "events[%d].time_ms: %d is far from now (%d), but this node's clock is in doubt: resend later, or to the other region", i, t, now)
 	case t < earliest:
 		return mistimed(refusal.TooOld, i, t, g.Cluster.MaxAge, "before", earliest)

@@ -46,6 +46,10 @@ type Config struct {
 	Ready func() error
 	// Rivals returns the times that it may be instead, while Clock is in doubt. It may be nil.
 	Rivals func() []event.Millis
+	// Doubted is told the time of an event that is timely only by one of those. It may be nil.
+	Doubted func(event.Millis)
+	// Earliest returns a time that has surely come, if any from then until Clock's may be the right one, or else Clock's. It may be nil.
+	Earliest func() event.Millis
 	// Starting reports whether reads should leave the node to load its first ranges. It may be nil.
 	Starting func() bool
 	// PeerDial opens connections to other nodes. It may be nil.

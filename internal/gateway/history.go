@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -202,6 +203,19 @@ func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *r
 var errScanOverHole = refusal.New(refusal.Unsound,
 	"this region's history may have lost publications that the other region has: ask there, and see 'twinsurge status'")
 
+// checkCursor refuses a cursor from the future, which would pass over everything until that time. Logs that had
+// run ahead gave it, and have since been rebuilt or restored. It takes the word of both regions' logs to say so for good.
+func checkCursor(cursor history.Cursor, marks replica.Watermarks, now event.Millis) *refusal.Error {
+	switch lead := max(cursor[0], cursor[1]) - max(now, marks[0], marks[1]); {
+	case lead <= millis(timing.Stuck):
+		return nil
+	case partial(marks.Least(), now):
+		return refusal.New(refusal.Unavailable, "cursor: it is %d ms in the future, by a clock that may be behind: try again, or ask the other region", lead)
+	default:
+		return invalid("cursor", "it is %d ms in the future, so it was given while the clocks were wrong: start again without one; see Wrong clocks in docs/guides/runbook.md", lead)
+	}
+}
+
 // readHistory waits for a permit behind live reads.
 func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
 	q, err := g.parseRecall(req, true)
@@ -223,6 +237,9 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	}
 	if view.Lacking && req.GetScan() != nil {
 		return nil, errScanOverHole
+	}
+	if refused := checkCursor(q.After, marks, g.Clock.Now()); refused != nil {
+		return nil, refused
 	}
 	watermark := marks.Least()
 	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {

@@ -5,6 +5,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // A publication is dated back to its tick, so one from before the watermark may be yet to commit.
@@ -18,4 +23,19 @@ func TestAHistoryThatMayStillChangeIsPartial(t *testing.T) {
 			t.Errorf("the price at this very moment is called final: %s", body)
 		}
 	})
+}
+
+// Logs that had run ahead gave it, and a restore has taken them back. It would pass over every publication until its time.
+func TestACursorFromTheFutureIsRefused(t *testing.T) {
+	n := newWorld(t).nodes[0][1]
+	for lead, want := range map[event.Millis]int{1000: http.StatusOK, 600_000: http.StatusBadRequest} {
+		res, body := n.curl(t, fmt.Sprintf("/v1/ranges/0/multipliers?cursor=%d-%d", testNow, testNow+lead), "")
+		if res.StatusCode != want {
+			t.Errorf("a cursor that is %d ms ahead gets %s %s", lead, res.Status, body)
+		}
+	}
+	inACut := replica.Watermarks{testNow, testNow - 60_000}
+	if refused := checkCursor(history.Cursor{testNow, testNow + 600_000}, inACut, testNow); refused.Reason != refusal.Unavailable {
+		t.Errorf("a region that may itself be behind answers %v", refused)
+	}
 }

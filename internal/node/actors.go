@@ -41,6 +41,9 @@ type Core struct {
 	Memory          func() budget.Memory // nil sets no limits
 	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
 	Wall func() event.Millis
+	// Synchronised reports whether Wall is known to be right. It may be nil.
+	Synchronised func() bool
+	Timekeeper   shard.Timekeeper // may be nil
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.
@@ -75,7 +78,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
-				HasWitness: c.Witness != "", Wall: c.Wall, ThirdCopyLag: c.thirdCopyLag()})
+				HasWitness: c.Witness != "", Wall: c.Wall, Synchronised: c.Synchronised, Timekeeper: c.Timekeeper, ThirdCopyLag: c.thirdCopyLag()})
 			return a.Shards[s]
 		})
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,7 @@ func (n *node) build() error {
 	n.runtime = actor.NewRuntime(n.clock, n.logger, n.send)
 	n.witness = n.newWitnessClient()
 	n.Background, n.Wall = cores.Background, func() event.Millis { return event.Millis(n.faults.Wall().UnixMilli()) }
+	n.Synchronised, n.Timekeeper = n.clockIsRight, n.clock
 	n.memory.told, n.Memory = n.MaxMemory, n.memory.read
 	n.memory.measure()
 	n.Busy = n.busy(cores.NewMeter(n.cores.All()))
@@ -140,7 +142,7 @@ func (n *node) build() error {
 		PeerAddr: self.PeerAddr, WANAddr: self.WANAddr,
 		TLS: n.credentials.ForPeers(), Clock: n.clock, Deliver: n.runtime.Deliver, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Region: n.Region, Node: n.Name, Cluster: n.Cluster, Clock: n.clock,
-		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Rivals: n.rivalTimes, Starting: n.actors.State.Starting, PeerDial: n.dial,
+		Log: n, State: n.actors.State, Prices: n.actors.Prices, Admin: admin{node: n}, Pricing: newPricing(n), Ready: n.ready, Rivals: n.clock.Rivals, Doubted: n.clock.Stamped, Earliest: n.earliestTime, Starting: n.actors.State.Starting, PeerDial: n.dial,
 		Confirm:     func(c *lease.Confirm) { n.runtime.Post(n.Addr(actor.Lease, 0), c) },
 		Witnessed:   n.Witness != "",
 		PeerGuard:   n.guard.Transport,
@@ -249,13 +251,20 @@ func serveOn(server *http.Server, listener net.Listener) error {
 	return server.Serve(listener)
 }
 
-// rivalTimes adds the logs' time to what the clocks say, since in a large region few nodes hear the twin.
-func (n *node) rivalTimes() []event.Millis {
-	times := n.clock.Rivals()
-	if head, known := n.actors.State.LogTime(); known && n.clock.Now()-head > timing.Replaying {
-		times = append(times, head)
+// earliestTime is the logs' time while they don't follow the clock, since they may know better: see log/shard/time.go.
+// A node that has just started can't tell until it hears from one.
+func (n *node) earliestTime() event.Millis {
+	now := n.clock.Now()
+	if head, known := n.actors.State.LogTime(); now-head > timing.Replaying && (known || n.clock.Uptime() < timing.Restart) {
+		return head
 	}
-	return times
+	return now
+}
+
+// clockIsRight also trusts a cluster on one machine, which has no other clock to wait for.
+func (n *node) clockIsRight() bool {
+	peer, _ := netip.ParseAddrPort(n.advertised(n.PeerListen))
+	return !n.faults.ClockAdrift() && (peer.Addr().IsLoopback() || clock.Synchronised())
 }
 
 var errStopped = errors.New("asked to stop")
@@ -339,6 +348,8 @@ func (n *node) ready() error {
 			return fmt.Errorf("log shard %d is catching up, or has no leader", s.Shard)
 		case s.TimeAheadMs > 0:
 			return fmt.Errorf("the time of log shard %d is %d s ahead of the clocks; see 'twinsurge status'", s.Shard, s.TimeAheadMs/1000)
+		case s.LeapUnconfirmed:
+			return fmt.Errorf("the clocks are %d s past log shard %d, and nothing has confirmed that; see 'twinsurge status'", s.ClocksAheadMs/1000, s.Shard)
 		case s.ClocksAheadMs > 0:
 			return fmt.Errorf("the clocks here are %d s ahead of the other region's; see 'twinsurge status'", s.ClocksAheadMs/1000)
 		case s.Pairing != "paired" && s.Pairing != "twin_lost":

@@ -1,6 +1,6 @@
 # LOG-5. Seconds of wrong clocks at a start gave wrong prices for hours
 
-**Open.** Fixed unless both regions run ahead. For most of that there is [a patch](LOG-5-a-leap-waits-for-a-sender.patch), which nobody has tried to break yet.
+**Open.** Fixed unless the logs of both regions follow clocks that are ahead. They then price by that time while the clocks are wrong, and refuse once they are right.
 
 **How it showed.** A region started with its clocks eight hours ahead, for ten seconds. With every clock right again it priced 300 riders at 1.0, not partial, refused every event and read, and was called healthy.
 Emptying its disks and rebuilding it didn't help. Simulator seed 47822 was a form of it.
@@ -18,38 +18,31 @@ The twin merged any commit time, and a rebuilt log commits past what the twin ha
 
 To merge the future and wind the twin's position back at the rebuild was rejected: the feed, the boards and the history's cursors all rely on that position only rising.
 
-**Still open.** If both regions run ahead, both refuse and say why, but neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
-Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
+**A long leap is held** (`log/shard/leap.go`), so that in both regions too nothing has to go back. To the clocks a wrong start looks just like a long outage, but not to the senders.
+A log follows a leap of more than 5 minutes plus `--max-ahead` once something shows that the time has come: an event, a twin's or a sibling's commit time, or a kernel that calls its clock synchronised. A cluster on loopback trusts its one clock.
+Until then it goes on from the last time that was shown: reads are partial, no multipliers are published, and status and `/readyz` say why. That holds in a cut too. Putting the clocks right ends it, and loses nothing.
 
-**The runbook's restore** is tried on real processes by `both_boot_ahead` in test/promises. It held with the clocks two hours and ten minutes ahead: service was back 16 to 24 s after the nodes started on the backup, and every batch counted once after the resend.
-Its first runs broke, and the runbook has been corrected for what they showed:
+The first version of this had three faults, found in review:
 
-- Nodes that both regions have seconded don't follow their machines back for 10 minutes. With every machine's clock right, both regions were called healthy and ready, and gave 1.0 for a busy cell, not partial, from windows that were two hours ahead. They refuse only once they are restarted. **That is a wrong answer, and is open.**
-- A history cursor from the wrong time skips all that the restored cluster publishes, with no error. The Kafka sink keeps such cursors; it was not run.
+- It waited for ever. After a true outage no event may come: the cluster is idle, or its load balancer heeds `/readyz`, or its senders are stuck on events from before the outage. No node can tell that from wrong clocks, and P49 and P51 owe it service. So the hold ends after 2.5 minutes.
+- A takeover took its term from the held time, and could come out below an earlier one with every clock right. It now waits, and so does a rebuild.
+- Events from between the held time and the clock's were refused for good, and so were any before the node had heard a log. See [EDGE-13](EDGE-13-final-refusal-by-a-doubted-clock.md).
 
-The scenario excuses the watermarks that were given by the wrong time, which the restore takes back as a rebuild does in [ROW-5](ROW-5-watermarks-of-a-lost-region.md). Its backup is a minute old. One that is older than `--max-age` loses acknowledged events.
+**A correction is followed at once** (`platform/clock/evidence.go`). Nodes that had each other's word for the wrong time used to keep it for 10 minutes after their machines were right, and gave 1.0 for a busy cell, not partial, as healthy and ready.
+To follow every step back would break P23, as the logs would then be ahead. So the logs and the gateway give evidence: a step back is followed if the latest events have the new time, or if none has the old one and it undoes a leap. The rules for logs that are ahead then apply.
 
-**The patch** keeps a long leap out of commit time, so that nothing has to go back. To the clocks a wrong start looks just like a long outage, but not to the senders.
-A log follows a leap of more than 5 minutes plus `--max-ahead` only once something shows that the time has come: an event, a twin's or a sibling's commit time, or a kernel that calls its clock synchronised. A cluster on loopback trusts its one clock.
-Until then it goes on from the last time that was shown, as when its twin contradicts it: reads are partial, no multipliers are published, and status and `/readyz` say why. That holds in a cut too.
-The way out is to put the clocks right and restart the nodes. It needs no backup, and loses nothing. The rule is in `log/shard/leap.go`; it adds a field to `Knock` and one to the status, and nothing on disk.
+**A cursor from the future is refused.** After a restore it passed over all that was published until its time. The refusal is final only if both regions' logs are fresh.
 
-What passed with it:
+**Still open.**
 
-- Its own test of both regions starting from 10 minutes to a year ahead, with and without a cut. Without the rule it fails, with wrong prices. Another has an event end an outage of 20 minutes.
-- On real processes `both_are_held`, two hours and ten minutes ahead: healthy 5 s after the restart, with no batch lost and no wrong answer. By hand, an idle cluster followed a leap that its machine vouched for, and another within a second of one event.
-- The simulator's tests, seeds 1 to 600, the tests of `log/shard`, the two real-process tests named below, `both_boot_ahead`, and lint. Only 13 of those seeds move many clocks.
+- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Prices then go by the wrong time until the clocks are right. No node can tell that from an outage.
+- If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
+- The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
+- A cursor from the wrong time that is first used after that time looks like any other.
+- Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
-Tests that need a log to run ahead now confirm the leap, by `confirmLeap` or the fault `clock_vouched`. What they expect is unchanged.
-
-What is left before it lands:
-
-- An attack, the rest of ./test, `-race`, `chaos`, `boots_ahead_in_cut`, and a twin of an earlier release. The call to `adjtimex` has never run, since every test is on loopback.
-- **Its cost.** After a true outage of both regions of over 6 minutes, or a restore, machines that don't vouch for their clocks wait for the first event. `/readyz` fails meanwhile, so a load balancer may never send one. An operator's command to confirm the time may be wanted.
-- The gateway takes a held log's time as a rival, but that is behind by the length of the outage. If that is over `--max-ahead` and the leap over `--max-age`, sound events should still get a final `too_old`, as they do today.
-
-What it leaves open: a leap of up to 6 minutes is followed and must be waited for, and so is any that one sender or one time service with the same error confirms. `TestBothRegionsThatRanAheadServeAgain` goes on showing that.
-Nor does it help logs that are ahead already. Only a commit time that can go back would.
+**The runbook's restore** is tried on real processes by `both_boot_ahead` in test/promises. Its backup is a minute old. One that is older than `--max-age` loses acknowledged events.
+The restore takes back the watermarks of the wrong time, as a rebuild does in [ROW-5](ROW-5-watermarks-of-a-lost-region.md). So the scenario holds those reads to what was committed before the restore. It used to excuse any event that they lacked.
 
 **Other ways out that were looked at,** none of them in code:
 
@@ -62,7 +55,10 @@ Nor does it help logs that are ahead already. Only a commit time that can go bac
 A region whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. For a single node, see [STATE-12](STATE-12-a-clock-behind-stops-prices.md). A rebuild in place is refused while a log is ahead.
 A sound region that was restarted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
 `TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight`.
+After an outage of both regions of over 6 minutes, or a restore, machines that don't vouch for their clocks wait for the first event, or 2.5 minutes. The hold adds a field to `Knock` and one to the status, and nothing on disk.
+A wrong step back of all clocks is followed, and stops service for its length, if the senders make it too, or if none is sending and it is shorter than an outage that the nodes came back from. Those runs look just like a correction.
 
-**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRanAheadServeAgain` and `TestBothRegionsThatRunAheadGiveNoWrongPrice` show what is open.
-On real processes, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
+**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRunAheadGiveNoWrongPrice`, `TestBothRegionsThatStartedAheadServeAgain` and three of a long outage. `TestBothRegionsThatRanAheadServeAgain` shows what is open.
+`TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection` in platform/clock, and `TestACursorFromTheFutureIsRefused` in the gateway.
+On real processes, `both_are_held`, `both_restart_ahead`, `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight`, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
 The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start` and `wrong_clock_cut`, and holds prices' dates to the clock after them.

@@ -7,6 +7,8 @@ It is rebuilt when the west's time has come, and what it then acknowledges has c
 
 **Why there is no fix.** The east can't tell this from a plain cut with right clocks, in which its own watermark must pass its acks (P22), for as long as the cut lasts.
 The west has restarted, so it knows neither how far its clocks were ahead nor for how long the east ran on. It can't tell this from a run in which the east was lost at once, and no wait before the rebuild (P42) is long enough for every such run.
+In the run above the west does see that its log is ahead, which might seem to give it a bound. It gives none: the lead is that much plus the time for which the west was down, which it can't measure.
+If it was down for longer than the lead, it sees nothing at all, only a shorter outage with right clocks. So for any wait there is a run with a longer lead that looks like a sound one.
 
 **The simulator** used to excuse any watermark from the future of a region that was then lost (6652b7b). It now does so only if the twin's logs have been ahead too.
 

@@ -13,7 +13,11 @@ const runbook = "see Wrong clocks in docs/guides/runbook.md"
 // checkClocks goes by the logs' word, as the clock of the node that is asked may be among the wrong ones.
 func (a *assessment) checkClocks() {
 	twin := a.Region.Twin()
-	if ahead, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.ClocksAheadMs > 0 }); ahead != nil {
+	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.LeapUnconfirmed && led(s) }); held != nil {
+		a.add(unavailable, fmt.Sprintf("%s: the clocks have leapt by %v, and nothing has confirmed that, so reads are partial and no multipliers are published", named, seconds(held[0].ClocksAheadMs)),
+			"if the clocks are wrong, put them right or stop the nodes at once, as the logs follow them within minutes; else wait, or send any node an event of the present time; "+runbook)
+	}
+	if ahead, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.ClocksAheadMs > 0 && !s.LeapUnconfirmed }); ahead != nil {
 		a.add(unavailable, fmt.Sprintf("%s: the clocks of %s are %v ahead of those of %s, so reads are partial and no multipliers are published", named, a.Region, seconds(ahead[0].ClocksAheadMs), twin),
 			"put right the clocks that are wrong; "+runbook)
 	}

@@ -280,7 +280,7 @@ func TestARegionThatRanALittleAheadLosesNothingByWaiting(t *testing.T) {
 	})
 }
 
-// Once the clocks are right nothing is wrong in silence, but neither region can be rebuilt from the other.
+// A time service that is as wrong confirms the leap. Once the clocks are right nothing is wrong in silence, but neither region can be rebuilt from the other.
 func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 	bug := known.Bug(t, "LOG-5")
 	withASurge(t, 1, func(r *run, _ *region) {
@@ -301,22 +301,100 @@ func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 	})
 }
 
-// For as long as the nodes keep the wrong time, the surge's riders seem to be an hour old.
+// By the wrong time the surge's riders are an hour old.
 func TestBothRegionsThatRunAheadGiveNoWrongPrice(t *testing.T) {
-	bug := known.Bug(t, "LOG-5")
 	withASurge(t, 1, func(r *run, home *region) {
+		r.shape.adrift = true
 		for _, g := range r.regions {
 			g.restartWithClocksMoved(time.Hour)
 		}
 		r.pass(30 * time.Second)
 		for _, n := range home.nodes {
 			if got, err := n.Prices.Multiplier(crowded); err == nil && got.Value == rule.Par {
-				bug.Errorf("%s prices a crowded cell at %v", n.Name, got.Value)
+				t.Errorf("%s prices a crowded cell at %v", n.Name, got.Value)
 			}
 		}
 		for _, g := range r.regions {
 			g.moveClocks(-time.Hour)
 		}
+	})
+}
+
+// Nothing has to be undone, since the logs have not followed. The simulator's judges see that no event is lost.
+func TestBothRegionsThatStartedAheadServeAgain(t *testing.T) {
+	for by, cut := range map[time.Duration]bool{10 * time.Minute: false, time.Hour: true, 365 * 24 * time.Hour: false} {
+		withASurge(t, 1, func(r *run, g *region) {
+			r.shape.adrift = true
+			heal := done
+			if cut {
+				heal = cutRegions(g, 0)
+			}
+			for _, g := range r.regions {
+				g.restartWithClocksMoved(by)
+			}
+			r.watchSurge(10 * time.Second)
+			heal()
+			for _, g := range r.regions {
+				g.expectProblem("nothing has confirmed")
+				g.expectTimely()
+			}
+			for _, g := range r.regions {
+				g.moveClocks(-by)
+			}
+			r.watchSurge(10 * time.Second)
+			r.expect(10*time.Second, r.unhealthy)
+			g.expectPrice(crowded, 50)
+		})
+	}
+}
+
+// afterALongOutage plays a script once the east is back from 20 minutes in which neither region had power. Nobody sends events.
+func afterALongOutage(t *testing.T, script func(r *run, east *region, restoreWest func())) {
+	scenario(t, 1, func(s *shape) {
+		withWildClocks(s)
+		s.adrift, s.sendEvery, s.cluster.Shards = true, 24*time.Hour, 2
+	}, func(r *run, east, west *region) {
+		restoreEast, restoreWest := losePowerEverywhere(east, 0), losePowerEverywhere(west, 0)
+		r.pass(20 * time.Minute)
+		restoreEast()
+		r.pass(timing.Gone)
+		east.expectProblem("nothing has confirmed")
+		script(r, east, restoreWest)
+	})
+}
+
+// One request is enough for every log of both regions.
+func TestAnEventConfirmsTheEndOfALongOutage(t *testing.T) {
+	afterALongOutage(t, func(r *run, east *region, restoreWest func()) {
+		restoreWest()
+		r.pass(timing.Stuck)
+		r.crowd(east, crowded, event.RideRequest)
+		r.expect(30*time.Second, r.unhealthy)
+	})
+}
+
+// As behind a load balancer, which sends nothing to a node that isn't ready.
+func TestALongOutageEndsThoughNothingConfirmsIt(t *testing.T) {
+	afterALongOutage(t, func(r *run, _ *region, restoreWest func()) {
+		restoreWest()
+		r.expect(3*time.Minute, r.unhealthy)
+	})
+}
+
+// The west may have taken over meanwhile, unheard, under a term of that time.
+func TestATakeoverAfterALongOutageGoesByThePresentTime(t *testing.T) {
+	afterALongOutage(t, func(r *run, east *region, restoreWest func()) {
+		least := zone.Table{}.Seize(east.id, r.Now()).Top()
+		command, n, done := &shard.Command{Order: &shardpb.Order{What: takeOverOrder.What}, Timeout: timing.Lately}, east.anyNode(), false
+		command.Done = func(error) { done = true }
+		r.prices.Override(r.Elapsed(), r.Elapsed()+timing.Lately)
+		n.Post(n.addr(actor.Orders, 0), command)
+		r.pass(timing.Stuck)
+		r.crowd(east, crowded, event.RideRequest)
+		if r.pass(timing.Gone); !done || zone.Term(command.Term) < least {
+			r.fail(fmt.Errorf("the term is %d, and the time of day makes it %d", command.Term, least))
+		}
+		restoreWest()
 	})
 }
 

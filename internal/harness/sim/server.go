@@ -69,6 +69,7 @@ func (n *server) boot() {
 	n.life = l
 	core := &node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery, ReplaceAfter: r.shape.replaceAfter}
+	core.Synchronised = func() bool { return !r.shape.adrift }
 	if r.shape.witness {
 		core.Witness = actor.TheWitness.Node
 	}

@@ -35,6 +35,7 @@ type shape struct {
 	resend     float64       // the share of sends that repeat old events
 	repeats    bool          // senders say much the same again, and the feed combines it
 	wildClocks bool          // see jumpManyClocks
+	adrift     bool          // no machine calls its clock synchronised; otherwise all do, right or wrong
 	pauses     bool          // see addPauses
 	warm       bool          // the storm waits for the cluster to form
 	longCut    time.Duration // before the storm; it heals in the middle of that

@@ -75,6 +75,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 		if seed%5 == 4 {
 			s.addPauses()
 		}
+		s.adrift = seed%2 == 1
 	}, (*run).rage)
 }
 

@@ -29,6 +29,7 @@ import (
 var smoothingSeeds = flag.Uint64("smoothing-seeds", 4, "how many storms TestSmoothedPricesComeRightAfterAStorm plays")
 var removalSeeds = flag.Uint64("removal-seeds", 2, "how many removals TestSmoothingMakesNoPricePartialInARemoval plays")
 var steadySeeds = flag.Uint64("steady-seeds", 2, "how many storms TestASteadySurgeIsSmoothedRightlyThroughALongStorm plays")
+var steadyWild = flag.Bool("steady-wild", false, "have many clocks jump in each of those")
 
 func (g *region) putRules(request uint64, done func(), rules ...*apiv1.Rule) {
 	g.insist(policyOrder(request, rules...), done)
@@ -459,7 +460,10 @@ func TestASteadySurgeIsSmoothedRightlyThroughALongStorm(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
 			result := play(seed, transcript(), func(s *shape) {
-				tameClocks(s) // a surge is not steady if its windows leap an hour
+				s.adrift = true
+				if *steadyWild {
+					s.wildClocks, s.faults = true, append(s.faults, fault{"many clocks jump", jumpManyClocks})
+				}
 				s.longCut, s.sendEvery, s.cluster.MaxAge, s.cluster.Ranges = 0, 5*time.Second, time.Hour, 4
 			}, func(r *run) {
 				r.await(r.unhealthy)

@@ -84,6 +84,7 @@ func (l *leader) admit(request *Append) {
 		request.Done(Ack{}, err)
 		return
 	}
+	l.showEvents(request.Spans)
 	now := l.env.Uptime()
 	if !l.allows(request.Client) {
 		if err := l.swamped(); err != nil {

@@ -78,6 +78,7 @@ func (f *frontier) advance(e *shardpb.Entry) {
 
 // ledger is the state that a shard replicates.
 type ledger struct {
+	sightings
 	region  event.Region
 	cluster *settings.Cluster
 	history *History
@@ -131,6 +132,7 @@ func (l *ledger) remember(spans []byte, accepted event.Region, stamp event.Milli
 
 func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp event.Millis) {
 	l.dedupe.Add(key, dedupe.RecordOf(s, accepted, stamp))
+	l.youngest = max(l.youngest, s.Latest)
 	if accepted != l.region {
 		l.merged += uint64(s.Count)
 	}
@@ -139,6 +141,9 @@ func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp
 // enter applies all of an entry but its spans' identities, and returns the
 // lease sessions that should hear of it.
 func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
+	if l.closed != 0 {
+		l.leapt = max(l.leapt, event.Millis(e.Closed)-l.closed)
+	}
 	over := l.startsOver(e)
 	if l.advance(e); over {
 		l.forgetEvents()

@@ -6,7 +6,7 @@
 // ledger, and shows them to the feed through its History.
 //
 // reconcile.go counts once what both regions took, and steps.go fences prices.
-// support.go deals with the witness, and time.go and vouch.go with wrong clocks.
+// support.go deals with the witness, and time.go, leap.go and vouch.go with wrong clocks.
 // integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
@@ -70,6 +70,9 @@ type Config struct {
 	Busy       actor.Busy
 	HasWitness bool
 	Wall       func() event.Millis // the machine's time of day, uncorrected
+	// Synchronised reports whether Wall is known to be right. It may be nil.
+	Synchronised func() bool
+	Timekeeper   Timekeeper // may be nil
 	// ThirdCopyLag is that of the feed.Tracker.
 	ThirdCopyLag time.Duration
 	Tuning
@@ -129,6 +132,7 @@ type replica struct {
 
 	warmups   warmups
 	twinClock twinClock
+	shown     shownTime
 	lastSeen  time.Duration // when the last applied entry came
 
 	// unmuted is true if this process knows that the region has not been wholly
@@ -164,9 +168,7 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 			s.knockBack(from, msg)
 			return
 		}
-		if s.hearTime(from, msg); s.replica != nil && s.leader != nil {
-			s.leader.detours.knockedBack(from.Node)
-		}
+		s.hearKnock(from, msg)
 		return
 	case *ListBatches:
 		msg.Done(s.batches(msg.Source, msg.Seq))
@@ -286,6 +288,8 @@ func (s *Shard) tick(r *replica, count int) {
 		return
 	}
 	s.watchTwinTime()
+	s.watchLeap()
+	s.testify()
 	r.group.Tick()
 	if r.leader != nil {
 		r.leader.tick()

@@ -18,6 +18,8 @@ import (
 //  1. A log doesn't follow its clocks past the twin's. One that has just started asks before it commits.
 //  2. A log that ran ahead all the same, as it can in a cut, takes no events and lets nobody publish.
 //  3. A log merges no entry from its own future. So the twin stays sound, and a rebuild from it is a cure.
+//
+// Against the clocks of both regions there is leap.go.
 
 // clockSlack is how far past the twin's clocks ours may be. It covers timing.Skew and the age of an answer.
 const clockSlack = timing.Partial
@@ -79,8 +81,11 @@ func (s *Shard) ownTime() event.Millis {
 	return own
 }
 
+// clocksTime returns the time by the clocks of both regions.
+func (s *Shard) clocksTime() event.Millis { return s.heldByTwin(s.ownTime()) }
+
 // now returns the time to commit by.
-func (s *Shard) now() event.Millis { return s.heldByTwin(s.ownTime()) }
+func (s *Shard) now() event.Millis { return s.heldUntilShown(s.clocksTime()) }
 
 // heldByTwin returns the twin's time if that contradicts own, unless we have
 // kept one that it agreed with: then its own clocks may be what is wrong.
@@ -128,7 +133,7 @@ func (s *Shard) watchTwinTime() {
 		c.agreed = own - millis(now)
 	}
 	every := timing.Heartbeat
-	if known && max(own-twin, twin-own) <= clockSlack {
+	if known && max(own-twin, twin-own) <= clockSlack && !s.leapUnconfirmed() {
 		every = timing.Housekeeping
 	} else if now < c.congestedUntil {
 		every = timing.Report // more questions would only make the answers slower
@@ -174,6 +179,7 @@ func (s *Shard) hearTime(from actor.Addr, answer *shardpb.Knock) {
 func (s *Shard) describeTime(status *apiv1.ShardStatus) {
 	status.TimeAheadMs = int64(s.aheadBy())
 	status.ClocksAheadMs = int64(beyondDoubt(s.ownTime() - s.now()))
+	status.LeapUnconfirmed = s.leapUnconfirmed()
 	if l := s.leader; l != nil {
 		status.TwinAheadMs = int64(beyondDoubt(l.received - max(l.tip.closed, s.now())))
 		status.EventsAhead = status.TimeAheadMs > 0 && l.history.volumeAfter(max(l.acked, l.ledger.twinSaw)).weight > 0

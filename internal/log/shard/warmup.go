@@ -65,6 +65,9 @@ func (s *Shard) sendWarmups() {
 func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	answer := &shardpb.Knock{Back: true}
 	s.tellTime(knock, answer)
+	if s.replica != nil {
+		answer.ClosedMs = int64(s.ledger.closed)
+	}
 	if len(knock.Warmup) > 0 && s.replica != nil {
 		answer.Warmup = s.warmupFor(to.Node, 0)
 	}

@@ -1,6 +1,6 @@
 // Package clock gives a node a time of day that ignores a jump of its own
 // clock, unless most nodes around it agree with the new time: soon if the other
-// region does too, and otherwise only after a long wait.
+// region does too, or if it looks like a correction, and otherwise only after a long wait.
 package clock
 
 import (
@@ -41,6 +41,7 @@ type Steady struct {
 	inStep     time.Duration // when most peers last agreed with us; zero if never
 	vouchUntil time.Duration
 	seconded   bool // both regions have told our time at once
+	evidence
 }
 
 type reading struct {
@@ -106,6 +107,8 @@ func (c *Steady) Adjust() {
 		}
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
+	case step < 0 && c.unopposed(median, wall) && c.corrects(steady, median, now):
+		c.inStep, steady, c.leapt = now, median, c.leapt+step
 	// A time that was never seconded may be one that the region's machines started with, and have since put right.
 	case (!c.seconded || step > 0 && stood > max(remembered, step/confirmedShare)) && c.confirmed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
@@ -117,11 +120,15 @@ func (c *Steady) Adjust() {
 	c.vouches.Store(now < c.vouchUntil && steady == wall)
 }
 
-// confirmed reports whether both regions tell that time: all remote peers, of which there
-// must be some, and most of the rest. The other region may be a majority by itself.
+// confirmed reports whether both regions tell that time.
 func (c *Steady) confirmed(offset, wall time.Duration) bool {
-	remotes, differs := c.offsets(true), func(o time.Duration) bool { return !agree(o, offset) }
-	return len(remotes) > 0 && !slices.ContainsFunc(remotes, differs) && mostAgree(c.offsets(false, wall), offset)
+	return len(c.offsets(true)) > 0 && c.unopposed(offset, wall)
+}
+
+// unopposed reports whether all remote peers tell that time, and most of the rest. The other region may be a majority by itself.
+func (c *Steady) unopposed(offset, wall time.Duration) bool {
+	differs := func(o time.Duration) bool { return !agree(o, offset) }
+	return !slices.ContainsFunc(c.offsets(true), differs) && mostAgree(c.offsets(false, wall), offset)
 }
 
 // offsets returns those of the remote peers or of the others, with any more, in order.

@@ -32,6 +32,8 @@ type Faults struct {
 	FailSync bool `json:"fail_sync,omitempty"`
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
+	// ClockVouched has the machine call its clock synchronised in spite of ClockOffset, as under a time service that is wrong.
+	ClockVouched bool `json:"clock_vouched,omitempty"`
 	// DropTo and DropFrom black-hole one direction of the connections that the
 	// node dials to these addresses.
 	DropTo   []string `json:"drop_to,omitempty"`
@@ -105,6 +107,15 @@ func (in *Injector) Wall() time.Time {
 		in.report(ClockRead)
 	}
 	return now.Add(offset)
+}
+
+// ClockAdrift reports whether Wall is off, and the machine doesn't vouch for it.
+func (in *Injector) ClockAdrift() bool {
+	if in == nil {
+		return false
+	}
+	f := in.current.Load()
+	return f.ClockOffset != 0 && !f.ClockVouched
 }
 
 func (in *Injector) watch() {

@@ -1966,7 +1966,9 @@ type Knock struct {
 	// In an answer, unless the node's clock is behind its log.
 	ClockMs int64 `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The asker's time of day, which the answer repeats too. However late that comes, its clock was read after this one.
-	AskedMs       int64 `protobuf:"varint,5,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
+	AskedMs int64 `protobuf:"varint,5,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
+	// In an answer: the log's commit time, which shows that this time has come.
+	ClosedMs      int64 `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2032,6 +2034,13 @@ func (x *Knock) GetClockMs() int64 {
 func (x *Knock) GetAskedMs() int64 {
 	if x != nil {
 		return x.AskedMs
+	}
+	return 0
+}
+
+func (x *Knock) GetClosedMs() int64 {
+	if x != nil {
+		return x.ClosedMs
 	}
 	return 0
 }
@@ -2731,13 +2740,14 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vpatience_ms\x18\v \x01(\x03R\n" +
 	"patienceMs\x12\x14\n" +
 	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
-	"\x02to\x18\r \x01(\tR\x02to\"\x84\x01\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\xa1\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
-	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\"\xbb\x05\n" +
+	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
+	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\"\xbb\x05\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +

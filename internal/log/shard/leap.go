@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// To the clocks of both regions, a start with the wrong time looks just like the end of a long outage. So a log takes a long
+// leap only once something else shows that the time has come: an event, another log, or a machine that knows its clock is right.
+// Until then it goes on from the last time that was shown, which is in the past whoever is right, so nothing has to be undone.
+
+// longestHold ends the wait where nothing can confirm the time: in an idle cluster, behind a load balancer that heeds /readyz,
+// or if senders are stuck on events from before an outage. It is half of what an operator's commands wait for.
+const longestHold = timing.Lately / 2
+
+// shownTime is a time that has surely come.
+type shownTime struct {
+	offset  event.Millis // less Uptime
+	askedAt time.Duration
+	heldFor time.Duration // counted by ticks, so that a freeze doesn't use it up
+}
+
+// Timekeeper is the node's clock, which judges a step back by what the logs have seen.
+type Timekeeper interface {
+	Leapt(by event.Millis)
+	Stamped(t event.Millis)
+}
+
+// sightings is what a ledger has seen since it last told the Timekeeper. It is not replicated.
+type sightings struct {
+	leapt    event.Millis // the longest step between two entries
+	youngest event.Millis // the latest time of an event
+}
+
+// testify also tells of a leap that is being held, so that it ends once the clocks are put right.
+func (s *Shard) testify() {
+	seen := s.ledger.sightings
+	if s.ledger.sightings = (sightings{}); s.Timekeeper == nil {
+		return
+	}
+	if leapt := max(seen.leapt, s.clocksTime()-s.now()); leapt > timing.Partial {
+		s.Timekeeper.Leapt(leapt)
+	}
+	if seen.youngest != 0 {
+		s.Timekeeper.Stamped(seen.youngest)
+	}
+}
+
+// longestLeap is what a log follows on the clocks' word alone, and so the longest that it may have to be waited for.
+func (s *Shard) longestLeap() event.Millis { return millis(s.Cluster.MaxAhead + timing.Lately) }
+
+func (s *Shard) show(t event.Millis) {
+	s.shown.offset = max(s.shown.offset, min(t, s.clocksTime())-millis(s.env.Uptime()))
+}
+
+// showEvents allows for a sender whose clock is as far ahead as it may be.
+func (s *Shard) showEvents(spans []event.Span) {
+	var latest event.Millis
+	for i := range spans {
+		latest = max(latest, spans[i].Latest)
+	}
+	s.show(latest - millis(s.Cluster.MaxAhead))
+}
+
+// heldUntilShown returns t, unless nothing has shown that it is near. A log whose time has not begun has nothing to lose.
+func (s *Shard) heldUntilShown(t event.Millis) event.Millis {
+	shown := max(s.ledger.closed, s.shown.offset+millis(s.env.Uptime()))
+	if s.ledger.closed == 0 || t-shown <= s.longestLeap() {
+		return t
+	}
+	return shown
+}
+
+func (s *Shard) leapUnconfirmed() bool {
+	t := s.clocksTime()
+	return s.heldUntilShown(t) < t
+}
+
+// watchLeap asks the region's other logs how far they are, since senders may use only some. The twin's are asked anyway.
+func (s *Shard) watchLeap() {
+	if s.show(s.ledger.closed); !s.leapUnconfirmed() {
+		s.shown.heldFor = 0
+		return
+	}
+	if s.shown.heldFor += timing.Beat; s.shown.heldFor > longestHold {
+		s.show(s.clocksTime())
+	} else if s.Synchronised != nil && s.Synchronised() {
+		s.show(s.Wall())
+	}
+	if s.leader == nil {
+		return
+	}
+	s.show(s.leader.received) // a twin of an earlier release says no more
+	if s.env.Uptime()-s.shown.askedAt < timing.Heartbeat {
+		return
+	}
+	s.shown.askedAt = s.env.Uptime()
+	for other := range event.Shard(s.Cluster.Shards) {
+		for _, node := range s.view.Local.LogNodes(other) {
+			if other != s.env.Self().Shard {
+				s.env.Send(s.env.Self().Sibling(actor.Log, other).At(node), &shardpb.Knock{})
+			}
+		}
+	}
+}
+
+// hearKnock takes the answer of a twin, or of another log of this region.
+func (s *Shard) hearKnock(from actor.Addr, answer *shardpb.Knock) {
+	if s.replica == nil {
+		return
+	}
+	if s.show(event.Millis(answer.ClosedMs)); from.Region == s.env.Self().Region {
+		return
+	}
+	if s.hearTime(from, answer); s.leader != nil {
+		s.leader.detours.knockedBack(from.Node)
+	}
+}
