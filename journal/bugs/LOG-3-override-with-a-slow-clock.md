@@ -8,11 +8,13 @@
 
 **Fix and cost.** Those of [LOG-4](LOG-4-older-history-returns.md).
 
-**What is left.** Watermarks that were given out before the override, and the twin's until the heal, are past such an ack's `commit_ms` and lack its events. `TestAnOverrideInACutCommitsPastEveryWatermark` shows it.
+The twin's watermark also moved on without them after the heal, as what is logged again crosses behind all the entries of the cut. So did it after an older history's return.
+The log now says in its greetings, before it ships anything, which commit times are owed. The twin records that, and a range that has yet to read the last repeat gives a watermark from before the first.
+So that watermark can go back, and the twin's answers are partial for that moment. A log that [a rebuild has replaced](PROM-6-old-disks-acknowledge.md) needs no such hold, as it doesn't move the twin's position.
 
-One script also shows the twin's watermark moving on without them just after the heal, which may have a fix: see [JUDGE-2](JUDGE-2-prices-after-an-override-with-a-slow-clock.md).
+**What is left.** Watermarks that were given out before the override, and the twin's until the heal, are past such an ack's `commit_ms` and lack its events. `TestAnOverrideInACutCommitsPastEveryWatermark` shows it.
 
 **Why it has no fix.** In one run the other replicas died just after the survivor did, and its clock is right. In the other they ran for an hour more, and its clock is an hour slow. Its disk, its clock and the silence are the same in both.
 The first must take events on the operator's word, also in a cut, and any commit time that it gives them is behind a watermark of some run like the second.
 
-**Tests.** `TestEventsTakenAfterAnOverrideInACutReachTheTwin` in `internal/log/shard`, and `TestEventsAcknowledgedAfterAnOverrideInACutAreKept` in the simulator.
+**Tests.** `TestEventsTakenAfterAnOverrideInACutReachTheTwin` and `TestNoWatermarkOfTheTwinMovesOverWhatIsYetToBeShippedAgain` in `internal/log/shard`; `TestEventsAcknowledgedAfterAnOverrideInACutAreKept` and `TestTheTwinsWatermarkWaitsForWhatItPassedOver` in the simulator.

@@ -28,6 +28,16 @@ type Integrity struct {
 	Agreed event.Millis
 	// Vouched, unless zero, is where the region's watermark may safely stay, since the log's time has leapt and may be wrong.
 	Vouched event.Millis
+	// Some of what the twin committed after OwedAfter was passed over, and comes with its entries up to OwedUntil.
+	OwedAfter, OwedUntil event.Millis
+}
+
+// TwinWatermark returns how far a range has all that the twin committed, if it has read that far in the twin's log.
+func (i Integrity) TwinWatermark(read event.Millis) event.Millis {
+	if read < i.OwedUntil {
+		return min(read, i.OwedAfter)
+	}
+	return read
 }
 
 // unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
@@ -47,7 +57,7 @@ func (i Integrity) forReaderAt(at event.Millis) Integrity {
 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
-		Unheard:     i.Unheard,
+		Unheard: i.Unheard, OwedAfter: int64(i.OwedAfter), OwedUntil: int64(i.OwedUntil),
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched)}
 }
 
@@ -55,7 +65,7 @@ func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
 		Unheard:     pb.GetUnheard(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
-		Vouched: event.Millis(pb.GetVouched())}
+		Vouched: event.Millis(pb.GetVouched()), OwedAfter: event.Millis(pb.GetOwedAfter()), OwedUntil: event.Millis(pb.GetOwedUntil())}
 }
 
 // astray reports whether a position in this log is at an entry that it has gone on without.

@@ -20,6 +20,7 @@ import (
 //
 // Meanwhile the log is not trimmed past them, and doesn't count as drained. Neither region
 // forgets an identity until they have crossed, so they are judged as they would have been in time.
+// They cross behind the entries that were made meanwhile, so until then the twin keeps its watermark before the first of them.
 
 // twinPosition returns the furthest that the twin is known to have come.
 func (l *leader) twinPosition() event.Millis { return max(l.twinHas, l.tip.twinSaw) }
@@ -74,7 +75,10 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 		if max(next.RepeatsUntil, next.OverriddenAt) < int64(since) {
 			next.Relapses, next.RelapseEra = next.Relapses+1, l.group.Era()
 		}
-		after, err = l.logAgain(p, after, max(at, since))
+		if next.RepeatsUntil < int64(since) && next.RepeatsUntil <= int64(after) { // those of the last doubt have crossed
+			next.RepeatsAfter = 0
+		}
+		after, err = l.logAgain(p, next, after, max(at, since))
 		next.RepeatsUntil = p.Closed
 	}
 	if next.Era, next.DoubtAfter, next.DoubtSince = l.group.Era(), int64(after), int64(since); after == 0 {
@@ -88,7 +92,7 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 
 // logAgain adds to p some of the events between after and the twin's position, as far as that
 // would remember them at the commit time asOf. It returns how far it got, or zero if that is all.
-func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, error) {
+func (l *leader) logAgain(p *proposal, pairing *shardpb.Pairing, after, asOf event.Millis) (event.Millis, error) {
 	after = max(after, l.history.Extent().Trimmed)
 	twin, until := memory{asOf - millis(l.Cluster.MaxAge) - 2*ageSlack, spared(l.theirs)}, l.ledger.dedupe.Work()+l.StepWork
 	for bytes, lines := 0, 0; bytes < maxAcceptedPerEntry && lines < maxShipmentLines && l.ledger.dedupe.Work() < until; lines++ {
@@ -101,6 +105,9 @@ func (l *leader) logAgain(p *proposal, after, asOf event.Millis) (event.Millis, 
 		e, err := l.history.entry(next.Closed)
 		if err != nil {
 			return after, err
+		}
+		if len(ownSpans(e)) > 0 {
+			owe(pairing, next.Closed)
 		}
 		_ = eachSpan(ownSpans(e), func(s *event.Span) error {
 			l.logSpanAgain(p, s, twin)
@@ -125,6 +132,40 @@ func (l *leader) logSpanAgain(p *proposal, s *event.Span, twin memory) {
 			l.ledger.add(key, part, l.ledger.region, event.Millis(p.Closed))
 		}
 	}
+}
+
+// owe notes that the twin may lack something of the entry at a commit time.
+func owe(p *shardpb.Pairing, closed event.Millis) {
+	p.RepeatsAfter = min(cmp.Or(p.RepeatsAfter, int64(closed)), int64(closed)-1)
+}
+
+// hearOwed notes what the twin has logged again, unless that has come. It ships nothing before its greetings say so.
+func (l *leader) hearOwed(theirs *shardpb.Pairing) {
+	if theirs.RepeatsAfter != 0 && event.Millis(theirs.RepeatsUntil) > l.received {
+		l.owed = covering(&shardpb.Stretch{From: theirs.RepeatsAfter, Through: theirs.RepeatsUntil}, l.owed)
+	}
+}
+
+// recordOwed puts that in the first entry that could move the twin's position. An earlier stretch stays while a range may be in it.
+func (l *leader) recordOwed(p *proposal) {
+	if l.owed == nil {
+		return
+	}
+	is := cmp.Or(p.Pairing, l.tip.pairing)
+	if oldest, _ := l.history.Next(l.history.Extent().Trimmed); int64(oldest.TwinClosed) < is.TwinOwes.GetThrough() {
+		l.owed = covering(l.owed, is.TwinOwes)
+	}
+	if !proto.Equal(l.owed, is.TwinOwes) {
+		p.Pairing = proto.CloneOf(is)
+		p.Pairing.TwinOwes = l.owed
+	}
+	l.owed = nil
+}
+
+// covering returns the shortest stretch that has both. The second may be nil.
+func covering(a, b *shardpb.Stretch) *shardpb.Stretch {
+	b = cmp.Or(b, a)
+	return &shardpb.Stretch{From: min(a.From, b.From), Through: max(a.Through, b.Through)}
 }
 
 // wentBack reports whether the twin holds events or prices that this log has lost, though no operator gave them up. Its prices would go on from old ones.

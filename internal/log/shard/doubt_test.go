@@ -281,3 +281,61 @@ func TestARegionThatRestartsVouchesForItsEventsOnceItHearsTheTwin(t *testing.T) 
 		t.Fatal("its watermark is still held")
 	}
 }
+
+// What is logged again crosses behind all the entries of the cut.
+func TestNoWatermarkOfTheTwinMovesOverWhatIsYetToBeShippedAgain(t *testing.T) {
+	t.Parallel()
+	for name, passOver := range map[string]func(w *twins){
+		"a slow clock": func(w *twins) {
+			a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+			w.kill(c)
+			w.Run(20 * time.Second)
+			w.cut = true
+			w.kill(a)
+			w.kill(b)
+			w.Skew = -15 * time.Second
+			w.goOnAlone(c)
+			w.send(east, []event.Span{span("s", 0, 10)})
+			w.Skew = 0
+		},
+		"an older history": func(w *twins) {
+			w.giveUpAndLose(w.settle)
+			w.cut = true
+			w.startAll(east)
+		},
+		"a backup in between": func(w *twins) {
+			w.cut = true
+			backup := w.restartEast(nil)
+			w.send(east, []event.Span{span("s", 0, 10)})
+			own := w.restartEast(backup)
+			w.cut = false
+			w.Run(3 * time.Second)
+			w.cut = true
+			w.restartEast(own)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTwins(t, 1)
+			passOver(w)
+			w.Run(20 * time.Second)
+			w.cut = false
+			w.wantNoWatermarkOver(10)
+		})
+	}
+}
+
+// wantNoWatermarkOver follows the west's log as a range would, up to the entry that brings the last of n events.
+func (w *twins) wantNoWatermarkOver(n int) {
+	w.t.Helper()
+	history := w.leader(west).history
+	start := history.Extent().Head
+	w.wantInWest(n)
+	for at, _ := history.Next(start.Closed); len(w.recount(west, at.Closed)) > 0; at, _ = history.Next(at.Closed) {
+		if mark := history.Extent().Integrity.TwinWatermark(at.TwinClosed); mark >= start.TwinClosed {
+			w.t.Fatalf("a range that lacks acknowledged events has a watermark %d ms past that of the cut", mark-start.TwinClosed)
+		}
+	}
+	if log := history.Extent(); log.Integrity.TwinWatermark(log.Head.TwinClosed) != log.Head.TwinClosed {
+		w.t.Fatal("the watermark is still held")
+	}
+}

@@ -81,6 +81,7 @@ func (f *frontier) integrity() feed.Integrity {
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
 		Unconfirmed: p.GetUnconfirmed(), Unheard: p.GetUnheard(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
 	i.MendedAt = event.Millis(p.GetMendedAt())
+	i.OwedAfter, i.OwedUntil = event.Millis(p.GetTwinOwes().GetFrom()), event.Millis(p.GetTwinOwes().GetThrough())
 	if f.unvouched > 0 {
 		i.Vouched = max(f.vouched(), 1)
 	}

@@ -285,6 +285,7 @@ func (l *leader) commit() {
 	l.recordFindings(p)
 	l.recordIntegrity(p)
 	l.spareIdentities(p)
+	l.recordOwed(p)
 	if err := l.settleDoubt(p); err != nil {
 		l.group.Stop(err)
 		return

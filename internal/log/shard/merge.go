@@ -27,6 +27,7 @@ type inbox struct {
 	receivedEra uint64 // the twin's, when it shipped that
 	last        latest // of what is received
 	salvaging   *salvaging
+	owed        *shardpb.Stretch // see Pairing.twin_owes; not yet in an entry
 
 	pace    event.Millis
 	backlog backlog

@@ -99,6 +99,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}
 	l.twinRegister, l.twinWholeAt = g.RegisterDigest, g.WholeAt
+	l.hearOwed(theirs)
 	l.budgets.theirs = g.Limits
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {
@@ -171,7 +172,7 @@ func (l *leader) adopt(p *proposal) {
 		p.Pairing.MendedAt = p.Closed
 	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
-	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, 0, 0
+	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, nil, 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over

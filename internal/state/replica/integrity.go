@@ -64,7 +64,8 @@ func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w
 	}
 	w = r.reached(here)
 	w[here] = min(w[here], r.vouched())
-	for _, log := range r.integrity {
+	for s, log := range r.integrity {
+		w[here.Twin()] = min(w[here.Twin()], log.TwinWatermark(r.at[s].TwinClosed))
 		if mayLack(log) {
 			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
 			w[here.Twin()], held = min(w[here.Twin()], max(log.TwinIntactThrough, 1)), true

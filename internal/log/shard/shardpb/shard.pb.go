@@ -833,6 +833,10 @@ type Pairing struct {
 	// The last entry in which events were logged again for that; and the twin's, as last heard.
 	RepeatsUntil     int64 `protobuf:"varint,34,opt,name=repeats_until,json=repeatsUntil,proto3" json:"repeats_until,omitempty"`
 	TwinRepeatsUntil int64 `protobuf:"varint,35,opt,name=twin_repeats_until,json=twinRepeatsUntil,proto3" json:"twin_repeats_until,omitempty"`
+	// Unless zero, what is logged again was first committed after this time.
+	RepeatsAfter int64 `protobuf:"varint,80,opt,name=repeats_after,json=repeatsAfter,proto3" json:"repeats_after,omitempty"`
+	// The twin's repeats_after and repeats_until. Its commit times between the two are no watermark.
+	TwinOwes *Stretch `protobuf:"bytes,81,opt,name=twin_owes,json=twinOwes,proto3" json:"twin_owes,omitempty"`
 	// How often the twin has shown that this log went back with no override that it remembers, and the era of the last time.
 	Relapses   uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
 	RelapseEra uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
@@ -1045,6 +1049,20 @@ func (x *Pairing) GetTwinRepeatsUntil() int64 {
 	return 0
 }
 
+func (x *Pairing) GetRepeatsAfter() int64 {
+	if x != nil {
+		return x.RepeatsAfter
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinOwes() *Stretch {
+	if x != nil {
+		return x.TwinOwes
+	}
+	return nil
+}
+
 func (x *Pairing) GetRelapses() uint64 {
 	if x != nil {
 		return x.Relapses
@@ -1115,7 +1133,7 @@ func (x *Pairing) GetMendedAt() int64 {
 	return 0
 }
 
-// Event times, both included.
+// Event times, both included, unless a field says otherwise.
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2614,7 +2632,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xc4\t\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa0\n" +
+	"\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2645,7 +2664,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"settled_at\x18! \x01(\x03R\tsettledAt\x12#\n" +
 	"\rrepeats_until\x18\" \x01(\x03R\frepeatsUntil\x12,\n" +
-	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12\x1a\n" +
+	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12#\n" +
+	"\rrepeats_after\x18P \x01(\x03R\frepeatsAfter\x125\n" +
+	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x12\x1a\n" +
 	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
 	"\vrelapse_era\x18% \x01(\x04R\n" +
 	"relapseEra\x12\x1d\n" +
@@ -2872,39 +2893,40 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	0,  // 11: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 12: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 13: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	11, // 14: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	10, // 15: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	28, // 16: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	29, // 17: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	30, // 18: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 19: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	12, // 20: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 21: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	15, // 22: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	27, // 23: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	26, // 24: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	12, // 25: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	12, // 26: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	31, // 27: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	13, // 28: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	16, // 29: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	17, // 30: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	29, // 31: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	30, // 32: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 33: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	32, // 34: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	25, // 35: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	27, // 36: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 37: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 38: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	22, // 39: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	33, // 40: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	34, // 41: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	11, // 14: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
+	11, // 15: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	10, // 16: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	28, // 17: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	29, // 18: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	30, // 19: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 20: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	12, // 21: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 22: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	15, // 23: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	27, // 24: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	26, // 25: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	12, // 26: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	12, // 27: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	31, // 28: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	13, // 29: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	16, // 30: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	17, // 31: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	29, // 32: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	30, // 33: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 34: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	32, // 35: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	25, // 36: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	27, // 37: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 38: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 39: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	22, // 40: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	33, // 41: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	34, // 42: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

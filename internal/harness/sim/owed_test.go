@@ -1,0 +1,35 @@
+//go:build !race
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// The events that the twin passed over cross behind all that the survivor took in the rest of the cut.
+// The watermarks that were given out before the heal are excused, and none that has moved since.
+func TestTheTwinsWatermarkWaitsForWhatItPassedOver(t *testing.T) {
+	scenario(t, 3, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 40 * ms }, func(r *run, east, west *region) {
+		survivor, cell := east.nodes[0], r.clients.cells[0]
+		survivor.Kill()
+		r.pass(20 * time.Second)
+		east.givenOut = r.Now()
+		end := survivor.goOnInCut(15 * time.Second)
+		survivor.start()
+		for range 10 {
+			r.pass(time.Second)
+			r.crowdAt(east, cell, event.RideRequest, r.Now()-16_000)
+		}
+		r.pass(time.Minute) // a backlog that is merged in several entries
+		end()
+		for range 300 {
+			r.pass(10 * ms)
+			for _, n := range west.nodes {
+				r.readCell(n, cell, r.Now().Second())
+			}
+		}
+	})
+}
