@@ -127,6 +127,7 @@ func (w *witnessServer) answer(_ context.Context, r *connect.Request[witnesspb.A
 	w.mu.Lock()
 	answer := w.witness.Answer(r.Msg, time.Since(w.started))
 	if answer != nil && !answer.OnlyZones {
+		answer.ClockMs = time.Now().UnixMilli()
 		w.regions[r.Msg.Region].Asks++
 	}
 	fenced := event.Region(r.Msg.Region).Twin()

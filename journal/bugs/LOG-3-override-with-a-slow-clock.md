@@ -13,8 +13,9 @@ The log now says in its greetings, before it ships anything, which commit times 
 So that watermark can go back, and the twin's answers are partial for that moment. A log that [a rebuild has replaced](PROM-6-old-disks-acknowledge.md) needs no such hold, as it doesn't move the twin's position.
 
 **What is left.** Watermarks that were given out before the override, and the twin's until the heal, are past such an ack's `commit_ms` and lack its events. `TestAnOverrideInACutCommitsPastEveryWatermark` shows it.
+The same goes for the watermarks of the history, and [prices](JUDGE-2-prices-after-an-override-with-a-slow-clock.md) that are published before a witness has been heard, as after `region resume`.
 
 **Why it has no fix.** In one run the other replicas died just after the survivor did, and its clock is right. In the other they ran for an hour more, and its clock is an hour slow. Its disk, its clock and the silence are the same in both.
-The first must take events on the operator's word, also in a cut, and any commit time that it gives them is behind a watermark of some run like the second.
+The first must take events and publish on the operator's word, also in a cut, and any commit time that it gives them is behind a watermark of some run like the second.
 
 **Tests.** `TestEventsTakenAfterAnOverrideInACutReachTheTwin` and `TestNoWatermarkOfTheTwinMovesOverWhatIsYetToBeShippedAgain` in `internal/log/shard`; `TestEventsAcknowledgedAfterAnOverrideInACutAreKept` and `TestTheTwinsWatermarkWaitsForWhatItPassedOver` in the simulator.

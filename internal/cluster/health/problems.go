@@ -181,8 +181,11 @@ func (a *assessment) checkPairing() {
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as %s or the witness knows of entries that this region lacks, as on an old copy of its disks", named, twin),
 			fmt.Sprintf("restore the link if it is cut, since %s can tell what was lost, and rebuild if status then asks for it; don't resume, as prices would go on from old ones", twin))
 	} else if muted, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.PricingMuted }); muted != nil {
-		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin),
-			fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume`", twin))
+		advice := fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume`", twin)
+		if slices.ContainsFunc(muted, func(s *apiv1.ShardStatus) bool { return s.OverriddenMs != 0 && s.Witness != "" }) {
+			advice += "; but check the clocks first: after an abandon, the witness's word counts only once this region's time is past the witness's"
+		}
+		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin), advice)
 	}
 }
 

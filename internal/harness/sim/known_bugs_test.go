@@ -12,7 +12,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -196,35 +195,6 @@ func TestZonesGoHomeOnlyWhenEveryLogHasCaughtUp(t *testing.T) {
 					r.fail(fmt.Errorf("the cell went home to %s, which lacks the last %d ms of the west's events", n.Name, r.Now()-read.Watermarks[event.West]))
 				}
 			}
-		}
-	})
-}
-
-// The survivor prices again in the cut, under commit times that the twin has passed. The rebuild then brings over its events alone.
-func TestPricesMadeAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T) {
-	showBug(t, "JUDGE-2", "the history lacks", func(s *shape) { calmRegions(3, 1)(s); withWitness(s); s.sendEvery = 40 * ms }, func(r *run, _, _ *region) {
-		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
-		home := r.regions[r.shape.cluster.Home(quiet.Zone())]
-		r.awaitWitness()
-		survivor := home.nodes[0]
-		survivor.Kill()
-		r.pass(20 * time.Second)
-		home.givenOut = r.Now()
-		end := survivor.goOnInCut(15 * time.Second)
-		survivor.start()
-		for range 8 { // the operator must be quicker than the twin's takeover
-			r.pass(500 * ms)
-			r.attend()
-		}
-		r.crowdAt(home, quiet, event.RideRequest, r.Now()-16_000)
-		r.pass(3 * time.Second)
-		given, err := survivor.Prices.Multiplier(quiet)
-		end()
-		r.pass(time.Minute)
-		r.settle()
-		all, _, _ := r.recall(quiet)
-		if err == nil && given.Published != 0 && !slices.ContainsFunc(all[0].listed, func(l history.Record) bool { return sameQuote(&l.Quote, &given.Quote) }) {
-			r.fail(fmt.Errorf("the history lacks %+v", given))
 		}
 	})
 }

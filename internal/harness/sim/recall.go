@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -27,9 +28,33 @@ type showing struct {
 	latestDate  event.Millis // see run.latestDate
 }
 
-// mayBeLost goes by the date too, as a range that outlives its log's entries gives their last publication again.
-// That also excuses journal/bugs/JUDGE-2-prices-after-an-override-with-a-slow-clock.md.
-func (s *showing) mayBeLost() bool { return min(s.first, s.Published-lead) <= s.by.lostAt }
+// mayBeLost goes by its making too, as a range that outlives its log's entries gives their last publication again.
+// The date alone would also excuse one that a slow clock has put before the loss.
+func (s *showing) mayBeLost() bool {
+	made := s.by.run.made[making{s.Cell, s.Version, s.Published}]
+	return min(s.first, max(s.Published, made)-lead) <= s.by.lostAt
+}
+
+// making names a publication, under whatever epoch it is given.
+type making struct {
+	cell      event.Cell
+	version   uint64
+	published event.Millis
+}
+
+// noteMade records when each publication was first proposed.
+func (r *run) noteMade(msg any) {
+	proposal, _ := msg.(*leasepb.Proposal)
+	for _, proposed := range proposal.GetSteps() {
+		var step board.Step
+		r.fail(step.Parse(proposed))
+		for _, q := range step.Published {
+			if key := (making{q.Cell, q.Version, q.Published}); r.made[key] == 0 {
+				r.made[key] = r.Now()
+			}
+		}
+	}
+}
 
 // noteClocks records when a clock was last wrong, and whether enough of them have been for a log's time to follow.
 func (g *region) noteClocks() {

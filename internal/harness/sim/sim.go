@@ -42,10 +42,11 @@ type run struct {
 	regions      [2]*region
 	priceReads   []*priceRead // those not yet judged
 	shown        map[event.Cell][]showing
-	clockWrongAt event.Millis        // when one last was
-	timeWasWrong bool                // see noteClocks
-	thirdSite    *thirdSite          // nil without a witness
-	foreignDisks map[string]diskCopy // see foreignDisk
+	made         map[making]event.Millis // the true time
+	clockWrongAt event.Millis            // when one last was
+	timeWasWrong bool                    // see noteClocks
+	thirdSite    *thirdSite              // nil without a witness
+	foreignDisks map[string]diskCopy     // see foreignDisk
 	ledger       *audit.Ledger
 	prices       *audit.Prices
 	clients      clients
@@ -81,7 +82,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 
 // play lets a test bend the seed's shape, and put its own script in place of the storm.
 func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run)) (result Result) {
-	r := &run{World: world.New(seed), ledger: audit.NewLedger(), shown: map[event.Cell][]showing{}}
+	r := &run{World: world.New(seed), ledger: audit.NewLedger(), shown: map[event.Cell][]showing{}, made: map[making]event.Millis{}}
 	defer func() {
 		if crash := recover(); crash != nil {
 			r.fail(fmt.Errorf("panic: %v\n%s", crash, debug.Stack()))
@@ -116,7 +117,7 @@ func untilFailed(fn func()) {
 }
 
 func (r *run) build() {
-	r.Network.Local, r.Network.Far = r.shape.local, r.shape.far
+	r.Network.Local, r.Network.Far, r.Network.Tap = r.shape.local, r.shape.far, r.noteMade
 	for id := range r.regions {
 		r.regions[id] = newRegion(r, event.Region(id))
 		r.every(200*ms, r.regions[id].readSteps)

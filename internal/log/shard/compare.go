@@ -69,6 +69,9 @@ func (l *leader) recordFindings(p *proposal) {
 	if theirs.RepeatsUntil > ours.TwinRepeatsUntil {
 		change().TwinRepeatsUntil = theirs.RepeatsUntil
 	}
+	if theirs.DoubtAfter == 0 && theirs.DoubtSince > ours.TwinSettled {
+		change().TwinSettled = theirs.DoubtSince
+	}
 	// A further override may have lost our own record of it.
 	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot > ours.TwinForgot || theirs.TwinForgot > ours.Forgot) {
 		next := change()

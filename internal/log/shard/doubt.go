@@ -64,6 +64,9 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 		return nil
 	}
 	next := proto.CloneOf(cmp.Or(p.Pairing, ours))
+	if ours.Era != l.group.Era() {
+		next.EraSince = int64(l.tip.closed) + 1
+	}
 	after, since := l.doubt()
 	switch at := l.twinPosition(); {
 	case next.TwinIncarnation != ours.TwinIncarnation: // a twin that is rebuilt gets all that the ranges have counted
@@ -78,7 +81,10 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 		if next.RepeatsUntil < int64(since) && next.RepeatsUntil <= int64(after) { // those of the last doubt have crossed
 			next.RepeatsAfter = 0
 		}
-		after, err = l.logAgain(p, next, after, max(at, since))
+		var copied bool
+		if copied, err = l.copySteps(p, next, since); copied {
+			after, err = l.logAgain(p, next, after, max(at, since))
+		}
 		next.RepeatsUntil = p.Closed
 	}
 	if next.Era, next.DoubtAfter, next.DoubtSince = l.group.Era(), int64(after), int64(since); after == 0 {

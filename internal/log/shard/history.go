@@ -33,8 +33,8 @@ type History struct {
 const recentEntries = 8 // two pulls' worth, under a heavy load
 
 // volume is a size in the log, what the events in it weigh with the throttle, which prices always pass,
-// and the size of what was merged from the twin in the same entries.
-type volume struct{ bytes, weight, merged int64 }
+// the size of what was merged from the twin in the same entries, and the number of this region's steps.
+type volume struct{ bytes, weight, merged, steps int64 }
 
 // line locates one entry.
 type line struct {
@@ -64,11 +64,12 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	spans, steps := ownSpans(e), stepsOf(e)
-	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(spans)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
+	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(spans)+len(e.Merged)+len(steps)+len(e.Copies) == 0, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
 	}
-	h.accepted.bytes += int64(len(spans) + weighSteps(e.Steps))
+	h.accepted.bytes += int64(len(spans) + weighSteps(e.Steps) + weighSteps(e.Copies))
+	h.accepted.steps += int64(len(e.Steps))
 	h.accepted.weight += int64(weighAll(spans))
 	for _, m := range e.Merged {
 		h.accepted.merged += int64(len(m.Fresh) + len(m.Echoes) + weighSteps(m.Steps))
@@ -130,7 +131,7 @@ func (h *History) volumeAfter(t event.Millis) volume {
 	defer h.mu.Unlock()
 	if i := h.after(t); i < len(h.lines) {
 		before := h.lines[i].acceptedBefore
-		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight, h.accepted.merged - before.merged}
+		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight, h.accepted.merged - before.merged, h.accepted.steps - before.steps}
 	}
 	return volume{}
 }

@@ -293,7 +293,7 @@ func (l *leader) commit() {
 	l.tradeTermFloors(p)
 	l.clearLostTerms(p)
 	l.tradeTermLeads(p)
-	l.fence.acceptSteps(p, l.draining())
+	l.fence.acceptSteps(p, l.draining() || l.mayBePassedOver(event.Millis(p.Closed)) || copiesSteps(cmp.Or(p.Pairing, l.tip.pairing)))
 	l.handBack(p)
 	l.amend(p)
 	if expired := l.ledger.ownership.Expired(now, l.since); expired != nil {
@@ -364,7 +364,7 @@ func (l *leader) committed(c quorum.Committed) error {
 	}
 	for _, session := range notify {
 		node, grant := l.ledger.ownership.Grant(session)
-		grant.Stamp, grant.Muted = p.Closed, !p.Pricing || l.aheadBy() > 0
+		grant.Stamp, grant.Muted = p.Closed, !p.Pricing || l.aheadBy() > 0 || l.mayBePassedOver(event.Millis(p.Closed))
 		l.shorten(grant)
 		l.hearing.Sent(grant, l.env.Uptime())
 		l.env.Send(l.env.Self().Sibling(actor.Lease, 0).At(node), grant)

@@ -53,6 +53,7 @@ type twin struct {
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they or the witness have sent their zones since hearing from this leader
 	behindWitness    bool           // see fellBehind
+	lostUntil        event.Millis   // see mayBePassedOver
 
 	seed     *shardpb.Seed
 	seededAt time.Duration
@@ -61,7 +62,7 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
-		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.fence.zonesAt), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
+		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt()), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.WholeAt = int64(l.wholeAt())
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
 	g.Limits = l.budgets.ours
@@ -69,6 +70,14 @@ func (l *leader) greeting() *shardpb.Greeting {
 		g.Zones = l.ledger.ownership.Zones()
 	}
 	return g
+}
+
+// zonesAt returns the commit time of an entry by which all steps under earlier zone tables are shipped, also those that go as copies.
+func (l *leader) zonesAt() event.Millis {
+	if p := l.tip.pairing; p.GetCopied() != nil {
+		return max(l.fence.zonesAt, event.Millis(p.RepeatsUntil))
+	}
+	return l.fence.zonesAt
 }
 
 // greeted notes a greeting, and reports whether it is from our recorded twin,
@@ -172,7 +181,8 @@ func (l *leader) adopt(p *proposal) {
 		p.Pairing.MendedAt = p.Closed
 	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
-	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, nil, 0, 0
+	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinSettled = 0, nil, 0
+	p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over

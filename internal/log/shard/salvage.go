@@ -80,7 +80,7 @@ func (l *leader) readSalvage() {
 		s.Register = l.ledger.register.Records()
 	}
 	l.reading = true
-	l.env.Go(func() { l.history.fill(s, from) }, func() {
+	l.env.Go(func() { l.history.fill(s, from, nil) }, func() {
 		if l.reading = false; l.active() && l.superseded() {
 			l.offer, l.offerDigest, l.offerDue = s, digest, 0
 			l.offerSalvage()

@@ -9,7 +9,7 @@
 // support.go deals with the witness, and time.go, leap.go and vouch.go with wrong clocks.
 // integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
-// doubt.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
+// doubt.go, stepsagain.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
 // backlog.go paces the merging of a backlog to what live traffic leaves.

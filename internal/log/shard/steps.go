@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,8 +52,8 @@ func (f *fence) offer(from actor.Addr, msg *leasepb.Proposal) {
 }
 
 // acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.
-func (f *fence) acceptSteps(p *proposal, draining bool) {
-	if !p.Pricing || draining {
+func (f *fence) acceptSteps(p *proposal, paused bool) {
+	if !p.Pricing || paused {
 		f.offers = nil
 	}
 	for len(f.offers) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
@@ -95,18 +96,21 @@ func (f *fence) claimedSince(t event.Millis) bool {
 
 // twinSteps returns a twin's entry's steps as this log is to keep them. saw is how far the twin had
 // merged this log before that entry; our zone table reaches it no later than the entry at zonesAt does.
+// A step from before the entry is a copy, which was made in a cut: see stepsagain.go.
 func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.Step {
 	var overruled *leasepb.Zones
-	if len(theirs.Steps) > 0 && saw < f.zonesAt {
+	if len(theirs.Steps) > 0 && (saw < f.zonesAt || commitOf(theirs.Steps[0], theirs) < theirs.Closed) {
 		overruled = f.leases.OwnZones()
 	}
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
 		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned,
-			Region: uint32(f.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
+			Region: uint32(f.ledger.region.Twin()), CommitMs: commitOf(s, theirs), Overruled: overruled}
 	}
 	return steps
 }
+
+func commitOf(s *leasepb.Step, in *shardpb.Shipped) int64 { return cmp.Or(s.CommitMs, in.Closed) }
 
 // stepsToShip returns an entry's own steps as the twin needs them.
 func stepsToShip(e *shardpb.Entry) []*leasepb.Step {

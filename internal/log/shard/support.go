@@ -46,6 +46,9 @@ func (l *leader) hearWitness(answer *witnesspb.Answer) {
 	if !l.support.WitnessAnswered(answer, l.env.Uptime()) {
 		return
 	}
+	if l.lostUntil == 0 {
+		l.lostUntil = event.Millis(max(answer.ReachedMs, answer.ClockMs))
+	}
 	if !l.fellBehind(event.Millis(answer.ReachedMs)) {
 		l.answered = true
 	} else if !l.unmuted && !l.behindWitness {
@@ -63,10 +66,20 @@ func (l *leader) fellBehind(reached event.Millis) bool {
 	return l.history.lacks(reached) && int64(reached) > l.tip.pairing.OverriddenAt && !l.newlyOverridden()
 }
 
+// mayBePassedOver reports whether the twin may already be past a commit time, by entries that an override gave up.
+// It has then called its history of that time whole, so no price is made while that can be helped. Those entries were made
+// before this leader first heard the witness, which knows how far they went, or else what time it was then.
+func (l *leader) mayBePassedOver(closed event.Millis) bool {
+	return closed <= l.lostUntil && !l.twinHasSaid && (l.tip.pairing.GetUnconfirmed() || l.newlyOverridden())
+}
+
 // decideSupport must follow learnZones in an entry.
 func (l *leader) decideSupport(p *proposal, now time.Duration) {
 	change, support := l.change(), l.support
 	decision := support.Decide(l.fence.leases, change, event.Millis(p.Closed), p.byOperator, now)
+	if p.byOperator {
+		l.lostUntil = 1 // or a witness whose clock is far ahead would leave no way to price
+	}
 	p.decided = func() { support.Committed(decision) }
 	if change.Borrow {
 		change.NowMs = l.termTime(p)
@@ -90,6 +103,7 @@ func (l *leader) describeSupport(status *apiv1.ShardStatus) {
 	if now, table := l.env.Uptime(), l.ledger.ownership; l.open() {
 		status.Witness, status.BorrowedZones = l.support.State(table, now), table.Borrowed()
 		status.Unsupported = l.support.Left(table, now) == 0
+		status.PricingMuted = status.PricingMuted || l.mayBePassedOver(l.ledger.closed)
 		status.WentBack = !l.unmuted && (l.behindWitness || l.wentBack())
 	}
 }

@@ -15,6 +15,8 @@ type Network struct {
 	Weather
 	// Lose, if a script sets it, picks messages that never arrive.
 	Lose func(msg any) bool
+	// Tap, if it is set, is shown every message as it is sent.
+	Tap func(msg any)
 
 	cuts []*Cut
 	last map[route]time.Duration // when the latest message arrives
@@ -48,6 +50,9 @@ func (n *Network) Reaches(from, to *Machine) bool {
 // send really marshals the message, so that nodes share no memory.
 func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 	n, target := &w.Network, w.machines[to.Node]
+	if n.Tap != nil {
+		n.Tap(msg)
+	}
 	switch {
 	case target == nil || target.Region != to.Region:
 		return

@@ -165,6 +165,8 @@ type Entry struct {
 	Charges []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
 	// Resent spans that this region accepted before an override. They are shipped again, and not counted again.
 	Reshipped []byte `protobuf:"bytes,26,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
+	// Earlier steps of this region's, with the commit times that they are to have in the twin. They are only shipped. From cluster version 3.
+	Copies []*leasepb.Step `protobuf:"bytes,80,rep,name=copies,proto3" json:"copies,omitempty"`
 	// How far before closed the region's own watermark must stay. From cluster version 3.
 	Unvouched int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// What has joined that sample since the last entry that said.
@@ -320,6 +322,13 @@ func (x *Entry) GetCharges() []*Charge {
 func (x *Entry) GetReshipped() []byte {
 	if x != nil {
 		return x.Reshipped
+	}
+	return nil
+}
+
+func (x *Entry) GetCopies() []*leasepb.Step {
+	if x != nil {
+		return x.Copies
 	}
 	return nil
 }
@@ -837,6 +846,12 @@ type Pairing struct {
 	RepeatsAfter int64 `protobuf:"varint,80,opt,name=repeats_after,json=repeatsAfter,proto3" json:"repeats_after,omitempty"`
 	// The twin's repeats_after and repeats_until. Its commit times between the two are no watermark.
 	TwinOwes *Stretch `protobuf:"bytes,81,opt,name=twin_owes,json=twinOwes,proto3" json:"twin_owes,omitempty"`
+	// Set once the twin has passed over steps: see shard/stepsagain.go.
+	Copied *Copied `protobuf:"bytes,82,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The first commit time of `era`.
+	EraSince int64 `protobuf:"varint,83,opt,name=era_since,json=eraSince,proto3" json:"era_since,omitempty"`
+	// The latest doubt_since of a doubt that the twin was heard to have settled.
+	TwinSettled int64 `protobuf:"varint,84,opt,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
 	// How often the twin has shown that this log went back with no override that it remembers, and the era of the last time.
 	Relapses   uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
 	RelapseEra uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
@@ -1063,6 +1078,27 @@ func (x *Pairing) GetTwinOwes() *Stretch {
 	return nil
 }
 
+func (x *Pairing) GetCopied() *Copied {
+	if x != nil {
+		return x.Copied
+	}
+	return nil
+}
+
+func (x *Pairing) GetEraSince() int64 {
+	if x != nil {
+		return x.EraSince
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinSettled() int64 {
+	if x != nil {
+		return x.TwinSettled
+	}
+	return 0
+}
+
 func (x *Pairing) GetRelapses() uint64 {
 	if x != nil {
 		return x.Relapses
@@ -1133,6 +1169,77 @@ func (x *Pairing) GetMendedAt() int64 {
 	return 0
 }
 
+// The entries whose steps are shipped as Entry.copies.
+type Copied struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Commit times, both included.
+	From    int64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Through int64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The next copy's commit time must be past this.
+	CommitMs      int64 `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	Done          bool  `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copied) Reset() {
+	*x = Copied{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copied) ProtoMessage() {}
+
+func (x *Copied) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copied.ProtoReflect.Descriptor instead.
+func (*Copied) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Copied) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Copied) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Copied) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *Copied) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 // Event times, both included, unless a field says otherwise.
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,7 +1251,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1263,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1276,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stretch) GetFrom() int64 {
@@ -1218,7 +1325,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1337,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1350,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -1378,7 +1485,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1497,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1510,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1499,7 +1606,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1618,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1631,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1584,7 +1691,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1703,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1716,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1672,7 +1779,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1791,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1804,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -1781,7 +1888,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1900,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1913,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -1852,7 +1959,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1971,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1984,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Detour) GetFrom() string {
@@ -1993,7 +2100,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2112,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2125,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Knock) GetBack() bool {
@@ -2089,7 +2196,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2208,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2221,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -2261,7 +2368,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2380,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2393,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2452,7 +2559,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2571,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2584,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2509,7 +2616,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2628,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2641,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2576,7 +2683,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xaa\x06\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xd9\x06\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2597,7 +2704,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
-	"\treshipped\x18\x1a \x01(\fR\treshipped\x12\x1c\n" +
+	"\treshipped\x18\x1a \x01(\fR\treshipped\x12-\n" +
+	"\x06copies\x18P \x03(\v2\x15.twinsurge.lease.StepR\x06copies\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
@@ -2632,8 +2740,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa0\n" +
-	"\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x91\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2666,7 +2773,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\rrepeats_until\x18\" \x01(\x03R\frepeatsUntil\x12,\n" +
 	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12#\n" +
 	"\rrepeats_after\x18P \x01(\x03R\frepeatsAfter\x125\n" +
-	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x12\x1a\n" +
+	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x12/\n" +
+	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x12\x1b\n" +
+	"\tera_since\x18S \x01(\x03R\beraSince\x12!\n" +
+	"\ftwin_settled\x18T \x01(\x03R\vtwinSettled\x12\x1a\n" +
 	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
 	"\vrelapse_era\x18% \x01(\x04R\n" +
 	"relapseEra\x12\x1d\n" +
@@ -2680,7 +2790,12 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\x12\x1f\n" +
 	"\vhanded_back\x18G \x01(\x03R\n" +
 	"handedBack\x12\x1b\n" +
-	"\tmended_at\x18H \x01(\x03R\bmendedAt\"7\n" +
+	"\tmended_at\x18H \x01(\x03R\bmendedAt\"g\n" +
+	"\x06Copied\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x1b\n" +
+	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8e\x04\n" +
@@ -2840,7 +2955,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(Loss)(0),                  // 1: twinsurge.shard.Loss
@@ -2853,80 +2968,83 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Holdings)(nil),           // 8: twinsurge.shard.Holdings
 	(*Merged)(nil),             // 9: twinsurge.shard.Merged
 	(*Pairing)(nil),            // 10: twinsurge.shard.Pairing
-	(*Stretch)(nil),            // 11: twinsurge.shard.Stretch
-	(*Greeting)(nil),           // 12: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 13: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 14: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 15: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 16: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 17: twinsurge.shard.Comparison
-	(*Detour)(nil),             // 18: twinsurge.shard.Detour
-	(*Knock)(nil),              // 19: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 20: twinsurge.shard.Ledger
-	(*Order)(nil),              // 21: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 22: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 23: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 24: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 25: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 26: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 27: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 28: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 29: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 30: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 31: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 32: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 33: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 34: twinsurge.register.Reply
+	(*Copied)(nil),             // 11: twinsurge.shard.Copied
+	(*Stretch)(nil),            // 12: twinsurge.shard.Stretch
+	(*Greeting)(nil),           // 13: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 14: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 15: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 16: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 17: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 18: twinsurge.shard.Comparison
+	(*Detour)(nil),             // 19: twinsurge.shard.Detour
+	(*Knock)(nil),              // 20: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 21: twinsurge.shard.Ledger
+	(*Order)(nil),              // 22: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 23: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 24: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 25: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 26: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 27: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 28: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 29: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 30: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 31: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 32: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 33: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 34: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 35: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	10, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	24, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	15, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	25, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	26, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	27, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	25, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	16, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	26, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	27, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	28, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	4,  // 8: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	6,  // 9: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	26, // 10: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 11: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	1,  // 12: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
-	1,  // 13: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	11, // 14: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
-	11, // 15: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	10, // 16: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	28, // 17: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	29, // 18: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	30, // 19: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 20: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	12, // 21: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 22: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	15, // 23: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	27, // 24: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	26, // 25: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	12, // 26: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	12, // 27: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	31, // 28: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	13, // 29: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	16, // 30: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	17, // 31: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	29, // 32: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	30, // 33: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 34: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	32, // 35: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	25, // 36: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	27, // 37: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 38: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 39: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	22, // 40: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	33, // 41: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	34, // 42: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
+	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	6,  // 10: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
+	27, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 12: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	1,  // 13: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	12, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
+	11, // 16: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
+	12, // 17: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	10, // 18: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	29, // 19: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	30, // 20: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	31, // 21: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 22: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	13, // 23: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	15, // 24: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	16, // 25: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	28, // 26: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	27, // 27: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	13, // 28: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	13, // 29: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	32, // 30: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	14, // 31: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	17, // 32: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	18, // 33: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	30, // 34: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	31, // 35: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 36: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	33, // 37: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	26, // 38: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	28, // 39: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 40: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 41: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	23, // 42: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	34, // 43: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	35, // 44: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -2934,7 +3052,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[19].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[20].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -2950,7 +3068,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,6 +319,8 @@ type Answer struct {
 	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The latest commit time that the asker's log is known to have had while it could publish.
 	ReachedMs int64 `protobuf:"varint,8,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
+	// The witness's time of day. An earlier witness leaves it out.
+	ClockMs int64 `protobuf:"varint,9,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// As in the ask. Then zones is all that the twin or the witness adds, and the witness leaves it out if it isn't sure.
 	OnlyZones     bool `protobuf:"varint,7,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -404,6 +406,13 @@ func (x *Answer) GetReachedMs() int64 {
 	return 0
 }
 
+func (x *Answer) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 func (x *Answer) GetOnlyZones() bool {
 	if x != nil {
 		return x.OnlyZones
@@ -443,7 +452,7 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\tclosed_ms\x18\r \x01(\x03R\bclosedMs\x12$\n" +
 	"\x0etwin_closed_ms\x18\x0e \x01(\x03R\ftwinClosedMs\x12\x1d\n" +
 	"\n" +
-	"only_zones\x18\f \x01(\bR\tonlyZones\"\xb0\x02\n" +
+	"only_zones\x18\f \x01(\bR\tonlyZones\"\xcb\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x03ask\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x03ask\x12\x1a\n" +
 	"\bsupports\x18\x02 \x01(\bR\bsupports\x12&\n" +
@@ -452,7 +461,8 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x05zones\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x1d\n" +
 	"\n" +
-	"reached_ms\x18\b \x01(\x03R\treachedMs\x12\x1d\n" +
+	"reached_ms\x18\b \x01(\x03R\treachedMs\x12\x19\n" +
+	"\bclock_ms\x18\t \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
 	"only_zones\x18\a \x01(\bR\tonlyZonesBEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
 

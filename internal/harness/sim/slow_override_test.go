@@ -1,0 +1,194 @@
+//go:build !race
+
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+)
+
+// The witness knows how far the twin may have come, so the survivor waits for its own time to pass that.
+func TestPricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory(t *testing.T) {
+	priced := false
+	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
+		r.awaitWitness()
+		w := r.watchTwinsHistory()
+		end := w.overrideSlowly()
+		w.surge(25) // there is none if the twin has taken the zones over meanwhile
+		view, marks := w.read()
+		whole := marks[w.home.id] - lease.CommitWithin(r.shape.cluster.Lease)
+		before, _ := view.Between(w.cell, 0, whole, math.MaxInt)
+		end()
+		view = w.wantEachOnce()
+		if after, _ := view.Between(w.cell, 0, whole, math.MaxInt); !slices.EqualFunc(before, after, sameRecord) {
+			r.fail(fmt.Errorf("the history up to %d was called whole with %+v, and now has %+v", whole, before, after))
+		}
+		priced = priced || len(w.given) > 0
+	})
+	if !priced {
+		t.Error("no survivor priced again in the cut")
+	}
+}
+
+// With no witness, nothing says how far the entries that were given up went. The twin's scan is past the survivor's first
+// prices, by those of the lost entries. The survivor goes on pricing past the twin's position, and may restart in the cut.
+func TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+			w := r.watchTwinsHistory()
+			end := w.overrideSlowly()
+			w.resume()
+			if w.surge(20); len(w.given) == 0 || w.given[0].Published > w.home.givenOut-3000 || w.given[len(w.given)-1].Published < w.home.givenOut {
+				r.fail(fmt.Errorf("the survivor did not price on both sides of %d: %+v", w.home.givenOut, w.given))
+			}
+			if survivor := w.survivor; restarts {
+				survivor.Kill()
+				survivor.start()
+				r.pass(4 * time.Second)
+			}
+			end()
+			w.wantEachOnce()
+		})
+	}
+}
+
+// The survivor last ran in an earlier cut, after a restart. To it, the prices of that cut have yet to be shipped.
+func TestPricesThatAnotherHistoryHasShippedAreNotShippedAgain(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		heal, survivor := cutRegions(w.home, 0), w.survivor
+		for _, n := range w.home.nodes {
+			n.Kill()
+		}
+		for _, n := range w.home.nodes {
+			n.start()
+		}
+		r.pass(4 * time.Second)
+		w.resume()
+		if w.surge(8); len(w.given) == 0 {
+			r.fail(errors.New("there is no price in the first cut"))
+		}
+		r.pass(time.Second)
+		survivor.Kill()
+		heal()
+		r.pass(5 * time.Second)
+		end := survivor.goOnInCut(0)
+		survivor.start()
+		r.pass(8 * time.Second)
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// historyWatch scans the twin's history of one cell's range, as a sink does, and notes what the cell's own region gives out.
+type historyWatch struct {
+	*run
+	home     *region
+	survivor *server
+	cell     event.Cell
+	given    []board.Publication
+	cursor   history.Cursor
+	scanned  []history.Record
+}
+
+func (r *run) watchTwinsHistory() *historyWatch {
+	const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+	w := &historyWatch{run: r, home: r.regions[r.shape.cluster.Home(quiet.Zone())], cell: quiet}
+	w.survivor = w.home.find(w.home.plan.Ranges[quiet.Range(r.shape.cluster.Ranges)].Replicas[1])
+	r.every(50*ms, w.scan)
+	return w
+}
+
+func (w *historyWatch) read() (view history.View, marks [2]event.Millis) {
+	for _, n := range w.home.twin().nodes {
+		if !n.Running() {
+			continue
+		}
+		if view, marks, err := n.Prices.PriceHistory(w.cell.Range(w.shape.cluster.Ranges)); err == nil {
+			return view, marks
+		}
+	}
+	return view, marks
+}
+
+func (w *historyWatch) scan() {
+	view, _ := w.read()
+	page, err := view.Next(history.Query{After: w.cursor, To: math.MaxInt64, Limit: 3})
+	w.fail(err)
+	w.cursor = page.Next
+	w.scanned = append(w.scanned, slices.DeleteFunc(page.Records, func(r history.Record) bool { return r.Cell != w.cell || r.Restated })...)
+}
+
+// overrideSlowly gives up entries that have prices, and has the survivor go on in a cut under commit times that the twin has passed.
+func (w *historyWatch) overrideSlowly() (end func()) {
+	survivor := w.survivor
+	survivor.Kill()
+	w.pass(17 * time.Second)
+	w.crowd(w.home, w.cell, event.RideRequest)
+	w.pass(3 * time.Second)
+	w.home.givenOut = w.Now()
+	end = survivor.goOnInCut(15 * time.Second)
+	survivor.start()
+	w.pass(4 * time.Second)
+	return end
+}
+
+func (w *historyWatch) resume() {
+	w.home.insist(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}, func() {})
+}
+
+// surge keeps the cell's price moving for some seconds, with ever more riders and drivers by turns.
+func (w *historyWatch) surge(seconds uint64) {
+	for i := range seconds {
+		kind, people := event.RideRequest, 20*(i+1)
+		if i/3%2 == 1 {
+			kind = event.DriverAvailable
+		}
+		for try := range event.Millis(3) { // only some reach the survivor
+			w.crowdOf(people, w.home, w.cell, kind, w.Now()-16_000-try)
+		}
+		w.pass(time.Second)
+		for _, n := range w.home.nodes {
+			if !n.Running() {
+				continue
+			}
+			if got, err := n.Prices.Multiplier(w.cell); err == nil && got.Published != 0 {
+				w.given = append(w.given, got)
+			}
+		}
+	}
+}
+
+// wantEachOnce waits for the rebuild, checks the scan and every history, and returns the twin's.
+func (w *historyWatch) wantEachOnce() history.View {
+	w.pass(20 * time.Second)
+	w.settle()
+	if !slices.IsSortedFunc(w.scanned, func(a, b history.Record) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
+	}) {
+		w.fail(fmt.Errorf("the scan went back: %+v", w.scanned))
+	}
+	all, _, err := w.recall(w.cell)
+	w.fail(err)
+	for _, h := range append(all, recollection{node: "the scan", listed: w.scanned}) {
+		for _, given := range w.given {
+			others := slices.DeleteFunc(slices.Clone(h.listed), func(l history.Record) bool { return sameQuote(&l.Quote, &given.Quote) && !l.Restated })
+			if times := len(h.listed) - len(others); times != 1 {
+				w.fail(fmt.Errorf("%s has %+v %d times", h.node, given, times))
+			}
+		}
+	}
+	view, _ := w.read()
+	return view
+}
