@@ -1504,6 +1504,9 @@ components:
                 detour_to:
                     type: string
                     description: The other region's leader, if this one can reach it only by way of other replicas. From the leader only.
+                events_left_out:
+                    type: string
+                    description: At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
             description: One replica's view of a log shard.
         Shards:
             type: object

@@ -731,7 +731,9 @@ type ShardStatus struct {
 	// The clocks are clocks_ahead_ms past the log, in a leap that nothing has confirmed yet.
 	LeapUnconfirmed bool `protobuf:"varint,190,opt,name=leap_unconfirmed,json=leapUnconfirmed,proto3" json:"leap_unconfirmed,omitempty"`
 	// The other region's leader, if this one can reach it only by way of other replicas. From the leader only.
-	DetourTo      string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
+	DetourTo string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
+	// At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
+	EventsLeftOut uint64 `protobuf:"varint,180,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *ShardStatus) GetDetourTo() string {
 		return x.DetourTo
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetEventsLeftOut() uint64 {
+	if x != nil {
+		return x.EventsLeftOut
+	}
+	return 0
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -2237,7 +2246,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xba\r\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xe3\r\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2295,7 +2304,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rtwin_ahead_ms\x18\\ \x01(\x03R\vtwinAheadMs\x12!\n" +
 	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12*\n" +
 	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1c\n" +
-	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\"\xa1\x01\n" +
+	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\x12'\n" +
+	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

@@ -135,6 +135,7 @@ func (a *assessment) checkAgreement() {
 	}
 	s.NeedsRebuild = s.NeedsRebuild || ours >= theirs
 	differ += ": the regions differ"
+	a.checkLeftOut()
 	switch lost := a.Region; {
 	case ours != theirs:
 		if theirs > ours {
@@ -152,6 +153,19 @@ func (a *assessment) checkAgreement() {
 	default:
 		a.add(degraded, differ+", and nothing shows which is wrong",
 			"`twinsurge compare` names the cells, and `twinsurge region rebuild` refills the region that is wrong from the other; unless both were overridden, please report this")
+	}
+}
+
+// checkLeftOut is for regions that differ. Where they agree, the twin had those events already.
+func (a *assessment) checkLeftOut() {
+	var events uint64
+	shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.EventsLeftOut > 0 })
+	for _, s := range shards {
+		events += s.EventsLeftOut
+	}
+	if events > 0 {
+		a.add(degraded, fmt.Sprintf("%s: up to %d acknowledged events can't be shipped to %s, as they are older than --max-age, and it can't tell whether it has them", named, events, a.Region.Twin()),
+			fmt.Sprintf("after a rebuild of %s, those that weren't resent in time no longer count; the logs that hold them are kept as `log/*/*.astray`", a.Region))
 	}
 }
 

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -137,6 +138,18 @@ func TestProblems(t *testing.T) {
 		if s.Verdict != c.verdict || len(s.Problems) == 0 || !strings.Contains(s.Problems[0].What, c.what) || !strings.Contains(s.Problems[0].NextStep, c.nextStep) {
 			t.Errorf("want %s, %q; got %s, %v", c.verdict, c.what, s.Verdict, s.Problems)
 		}
+	}
+}
+
+func TestStatusSaysWhatARebuildWouldLeaveOut(t *testing.T) {
+	f := healthy()
+	shard := f.Reports["a"].Shards[0]
+	if shard.EventsLeftOut = 10; Assess(f).Verdict != "healthy" {
+		t.Error("regions that agree are not called healthy")
+	}
+	shard.Forgetful = []string{"east"}
+	if said := fmt.Sprint(Assess(f).Problems); !strings.Contains(said, "up to 10 acknowledged events") {
+		t.Errorf("status says only %s", said)
 	}
 }
 

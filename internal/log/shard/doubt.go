@@ -100,7 +100,8 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 // would remember them at the commit time asOf. It returns how far it got, or zero if that is all.
 func (l *leader) logAgain(p *proposal, pairing *shardpb.Pairing, after, asOf event.Millis) (event.Millis, error) {
 	after = max(after, l.history.Extent().Trimmed)
-	twin, until := memory{asOf - millis(l.Cluster.MaxAge) - 2*ageSlack, spared(l.theirs)}, l.ledger.dedupe.Work()+l.StepWork
+	_, since := l.doubt()
+	until := l.ledger.dedupe.Work() + l.StepWork
 	for bytes, lines := 0, 0; bytes < maxAcceptedPerEntry && lines < maxShipmentLines && l.ledger.dedupe.Work() < until; lines++ {
 		next, ok := l.history.Next(after)
 		if !ok {
@@ -115,10 +116,14 @@ func (l *leader) logAgain(p *proposal, pairing *shardpb.Pairing, after, asOf eve
 		if len(ownSpans(e)) > 0 {
 			owe(pairing, next.Closed)
 		}
+		twin := &memory{oldest: asOf - millis(l.Cluster.MaxAge) - 2*ageSlack, spared: spared(l.theirs)}
 		_ = eachSpan(ownSpans(e), func(s *event.Span) error {
 			l.logSpanAgain(p, s, twin)
 			return nil
 		})
+		if next.Closed >= since || pairing.OverriddenAt < int64(since) { // else the history that was given up had it too, and shipped it
+			l.leftOut += twin.leftOut
+		}
 		after, bytes = next.Closed, bytes+weighAll(ownSpans(e))+proto.Size(e)
 	}
 	return after, nil
@@ -126,7 +131,7 @@ func (l *leader) logAgain(p *proposal, pairing *shardpb.Pairing, after, asOf eve
 
 // logSpanAgain leaves out what the twin will be sent anyway, and what is so old that it may have forgotten having it.
 // That the twin took the same identities is no reason to: it has yet to count our copy, which may be another version.
-func (l *leader) logSpanAgain(p *proposal, s *event.Span, twin memory) {
+func (l *leader) logSpanAgain(p *proposal, s *event.Span, twin *memory) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	passedOver := func(r dedupe.Record) bool { return r.Region != l.ledger.region || r.Stamp <= l.twinPosition() }
 	events, _ := event.DecodeBlock(nil, s.Block)

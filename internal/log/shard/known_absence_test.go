@@ -3,6 +3,9 @@
 package shard
 
 import (
+	"bytes"
+	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,12 +37,33 @@ func TestWhatDisksHeldThroughALongAbsenceReachesTheTwin(t *testing.T) {
 			w.cut = false
 			w.Run(90 * time.Second)
 			w.putBack(east, own)
-			if w.Run(5 * time.Second); !w.startsOver(east) {
+			if w.Run(5 * time.Second); w.leader(east).Status().EventsLeftOut != 10 {
+				t.Errorf("status has %d events that can't be shipped, not 10", w.leader(east).Status().EventsLeftOut)
+			}
+			if !w.startsOver(east) {
 				t.Fatal("the log doesn't start over")
 			}
+			w.wantSetAside(east, span("s", 0, 10))
 			if len(w.recount(west, 0)) == 0 {
 				bug.Errorf("the rebuild drops events that the east acknowledged, and had in its log")
 			}
 		})
+	}
+}
+
+func (w *twins) wantSetAside(region event.Region, s event.Span) {
+	w.t.Helper()
+	for _, n := range w.nodes[region] {
+		if !slices.ContainsFunc(n.astrayFiles(), func(name string) bool {
+			file, err := n.disk.Open("/log/0/" + name)
+			if err != nil {
+				w.t.Fatal(err)
+			}
+			defer file.Close()
+			data, _ := io.ReadAll(file)
+			return bytes.Contains(data, s.Block)
+		}) {
+			w.t.Errorf("the events are in none of %v", n.astrayFiles())
+		}
 	}
 }

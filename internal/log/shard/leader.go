@@ -290,6 +290,7 @@ func (l *leader) commit() {
 		l.group.Stop(err)
 		return
 	}
+	l.recordLeftOut(p)
 	l.tradeTermFloors(p)
 	l.clearLostTerms(p)
 	l.tradeTermLeads(p)

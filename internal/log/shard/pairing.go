@@ -182,7 +182,7 @@ func (l *leader) adopt(p *proposal) {
 	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
 	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinSettled = 0, nil, 0
-	p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs = 0, 0
+	p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs, p.Pairing.LeftOut = 0, 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over

@@ -88,8 +88,9 @@ func (l *leader) readSalvage() {
 	})
 }
 
-func (l *leader) onSalvaged(id uint64) {
-	if l.offer != nil && id == l.offer.Salvage {
+func (l *leader) onSalvaged(r *shardpb.Receipt) {
+	if l.offer != nil && r.Salvaged == l.offer.Salvage {
+		l.leftOut += r.LeftOut
 		l.salvagedThrough, l.salvagedDigest, l.offer = event.Millis(l.offer.Through), l.offerDigest, nil
 		l.offerSalvage()
 	}
@@ -97,9 +98,10 @@ func (l *leader) onSalvaged(id uint64) {
 
 // salvaging is the shipment of a superseded log that is in the inbox.
 type salvaging struct {
-	from actor.Addr
-	id   uint64
-	end  *shardpb.Shipped
+	from    actor.Addr
+	id      uint64
+	end     *shardpb.Shipped
+	leftOut uint64
 }
 
 // takeSalvage puts a superseded log's shipment in the inbox, unless another is there, or it is from this log's future.
@@ -111,18 +113,18 @@ func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 	}
 	l.draft = l.draft.Merge(s.Register)
 	// Whatever it acknowledged since the log that replaced it was last heard is younger than this.
-	oldest := l.received - millis(l.Cluster.MaxAge) - 2*ageSlack
+	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack}
 	for _, e := range append(slices.Clip(s.Entries), new(shardpb.Shipped)) {
-		e = &shardpb.Shipped{Closed: int64(l.received), Spans: youngerThan(oldest, e.Spans), Reshipped: youngerThan(oldest, e.Reshipped), Salvaged: true}
-		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e}
+		e = &shardpb.Shipped{Closed: int64(l.received), Spans: ours.known(e.Spans), Reshipped: ours.known(e.Reshipped), Salvaged: true}
+		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e, ours.leftOut}
 	}
 }
 
-// youngerThan leaves out the events whose identities may have been forgotten.
-func youngerThan(oldest event.Millis, spans []byte) (kept []byte) {
+// known leaves out the events whose identities may have been forgotten.
+func (m *memory) known(spans []byte) (kept []byte) {
 	_ = eachSpan(spans, func(s *event.Span) error {
 		events, _ := event.DecodeBlock(nil, s.Block)
-		kept = appendRuns(kept, s, events, memory{oldest: oldest}.sift(events, make([]dedupe.Verdict, len(events))))
+		kept = appendRuns(kept, s, events, m.sift(events, make([]dedupe.Verdict, len(events))))
 		return nil
 	})
 	return kept
@@ -144,6 +146,8 @@ func (l *leader) mergedSalvage(p *proposal, theirs *shardpb.Shipped, merged *sha
 	p.salvaged = p.salvaged || len(merged.Fresh)+len(merged.Echoes) > 0
 	if s := l.salvaging; theirs == s.end {
 		l.salvaging = nil
-		p.after = append(p.after, func() { l.sendToTwin(s.from, &shardpb.Receipt{Greeting: l.greeting(), Salvaged: s.id}) })
+		p.after = append(p.after, func() {
+			l.sendToTwin(s.from, &shardpb.Receipt{Greeting: l.greeting(), Salvaged: s.id, LeftOut: s.leftOut})
+		})
 	}
 }

@@ -10,6 +10,7 @@
 // integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go, stepsagain.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
+// leftout.go keeps what is too old for that.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
 // backlog.go paces the merging of a backlog to what live traffic leaves.
@@ -142,6 +143,7 @@ type replica struct {
 	unmuted bool
 
 	carriedTerm uint64 // came with the last order to abandon
+	keptEra     uint64 // see keepLeftOut
 
 	relayed []relayed // oldest first
 }
@@ -325,6 +327,7 @@ func (s *Shard) Apply(c quorum.Committed) error {
 	if s.lastSeen = c.Seen; c.Current {
 		defer s.history.noteCurrent()
 	}
+	defer s.keepLeftOut(s.ledger.pairing.GetLeftOut())
 	if s.leader != nil {
 		return s.leader.committed(c)
 	}

@@ -47,15 +47,16 @@ func spared(p *shardpb.Pairing) (stretches []dedupe.Stretch) {
 
 // memory is the event times of which a log still knows every identity.
 type memory struct {
-	oldest event.Millis
-	spared []dedupe.Stretch
+	oldest  event.Millis
+	spared  []dedupe.Stretch
+	leftOut uint64 // by sift, so far
 }
 
 // sift calls the events of other times duplicates.
-func (m memory) sift(events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
+func (m *memory) sift(events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
 	for i, e := range events {
-		if e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through }) {
-			verdicts[i] = dedupe.Duplicate
+		if verdicts[i] != dedupe.Duplicate && e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through }) {
+			verdicts[i], m.leftOut = dedupe.Duplicate, m.leftOut+1
 		}
 	}
 	return verdicts

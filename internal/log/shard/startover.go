@@ -34,7 +34,7 @@ func (l *leader) draining() bool { return l.env.Uptime() < l.drainUntil }
 
 func (l *leader) drained() bool {
 	if l.superseded() {
-		return l.waiting.bytes == 0 && len(l.petitions) == 0 && l.salvaged() && l.draft.Digest() == l.salvagedDigest &&
+		return l.waiting.bytes == 0 && len(l.petitions) == 0 && l.leftOut == 0 && l.salvaged() && l.draft.Digest() == l.salvagedDigest &&
 			!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry)) > 0 })
 	}
 	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom && !l.inDoubt(l.ledger.pairing) &&

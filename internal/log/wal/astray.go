@@ -9,11 +9,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
-// A log that gives way to another history may have entries that nobody else has. Its files
+// A log that gives way to another history, or is rebuilt, may have entries that nobody else has. Its files
 // stay in the directory as NAME.TERM-INDEX.astray, by its last entry, and only an operator deletes them.
 const astraySuffix = ".astray"
 
-// SetAside has the next Flush keep the log's files. Call it before a Restart.
+// SetAside has the next Flush keep the log's files, whatever a later Restart or trim does.
 func (l *Log) SetAside() {
 	last := l.Last()
 	l.mu.Lock()

@@ -852,6 +852,8 @@ type Pairing struct {
 	EraSince int64 `protobuf:"varint,83,opt,name=era_since,json=eraSince,proto3" json:"era_since,omitempty"`
 	// The latest doubt_since of a doubt that the twin was heard to have settled.
 	TwinSettled int64 `protobuf:"varint,84,opt,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
+	// How many of this log's events the twin may lack, and can't take for their age: see shard/leftout.go.
+	LeftOut uint64 `protobuf:"varint,85,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// How often the twin has shown that this log went back with no override that it remembers, and the era of the last time.
 	Relapses   uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
 	RelapseEra uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
@@ -1095,6 +1097,13 @@ func (x *Pairing) GetEraSince() int64 {
 func (x *Pairing) GetTwinSettled() int64 {
 	if x != nil {
 		return x.TwinSettled
+	}
+	return 0
+}
+
+func (x *Pairing) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
 	}
 	return 0
 }
@@ -1772,7 +1781,9 @@ type Receipt struct {
 	// How many milliseconds the region's ranges are behind its log.
 	Lag int64 `protobuf:"varint,7,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The shipment with this `salvage` is durable. Such a receipt says nothing else.
-	Salvaged      uint64 `protobuf:"varint,21,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged uint64 `protobuf:"varint,21,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// How many of that shipment's events were too old to be taken.
+	LeftOut       uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1884,13 @@ func (x *Receipt) GetLag() int64 {
 func (x *Receipt) GetSalvaged() uint64 {
 	if x != nil {
 		return x.Salvaged
+	}
+	return 0
+}
+
+func (x *Receipt) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
 	}
 	return 0
 }
@@ -2740,7 +2758,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\x91\v\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xac\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2776,7 +2794,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x12/\n" +
 	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x12\x1b\n" +
 	"\tera_since\x18S \x01(\x03R\beraSince\x12!\n" +
-	"\ftwin_settled\x18T \x01(\x03R\vtwinSettled\x12\x1a\n" +
+	"\ftwin_settled\x18T \x01(\x03R\vtwinSettled\x12\x19\n" +
+	"\bleft_out\x18U \x01(\x04R\aleftOut\x12\x1a\n" +
 	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
 	"\vrelapse_era\x18% \x01(\x04R\n" +
 	"relapseEra\x12\x1d\n" +
@@ -2841,7 +2860,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xae\x02\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xc9\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -2854,7 +2873,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"last_steps\x18\b \x01(\x03R\tlastSteps\x12\x10\n" +
 	"\x03lag\x18\a \x01(\x03R\x03lag\x12\x1a\n" +
-	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\"x\n" +
+	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\x12\x19\n" +
+	"\bleft_out\x18P \x01(\x04R\aleftOut\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
