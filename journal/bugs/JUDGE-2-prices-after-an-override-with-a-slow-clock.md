@@ -16,6 +16,7 @@ After the heal and the rebuild that status asked for, those publications were in
 An earlier patch shipped only the steps that were passed over, for the history alone. They came behind later ones, so a sink would have had to drop them or go back.
 It also took every step of a doubt to be unshipped, though another history may have settled that doubt and shipped them. The twin now remembers the last doubt that it saw settled.
 The pages of [ROW-10](ROW-10-rebuild-drops-the-twins-lost-prices.md) don't serve here: they keep their commit times, which a scan at the twin may have passed.
+If the twin is rebuilt first, those pages bring the copies back. The history gives no returned publication that it has under another commit time.
 
 **Cost.** A field in the witness's answer, and from cluster version 3 one in an entry and three in `Pairing`. With a witness, a survivor gives no prices for as long as its clock is slow by, again under each new leader in the cut, unless the operator resumes.
 If any step was passed over, the steps of that cut are in the log twice, and no new one is taken while they are copied.

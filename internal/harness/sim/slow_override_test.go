@@ -24,7 +24,7 @@ func TestPricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory(t *testing.
 	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
 		r.awaitWitness()
 		w := r.watchTwinsHistory()
-		end := w.overrideSlowly()
+		end := w.overrideSlowly(100)
 		w.surge(25) // there is none if the twin has taken the zones over meanwhile
 		view, marks := w.read()
 		whole := marks[w.home.id] - lease.CommitWithin(r.shape.cluster.Lease)
@@ -47,7 +47,7 @@ func TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T
 	for _, restarts := range []bool{false, true} {
 		scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 			w := r.watchTwinsHistory()
-			end := w.overrideSlowly()
+			end := w.overrideSlowly(100)
 			w.resume()
 			if w.surge(20); len(w.given) == 0 || w.given[0].Published > w.home.givenOut-3000 || w.given[len(w.given)-1].Published < w.home.givenOut {
 				r.fail(fmt.Errorf("the survivor did not price on both sides of %d: %+v", w.home.givenOut, w.given))
@@ -61,6 +61,32 @@ func TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T
 			w.wantEachOnce()
 		})
 	}
+}
+
+// The twin has lost prices too, and is rebuilt first. It hands the copies back, which the survivor has under other commit times.
+func TestCopiesOfPricesThatAreHandedBackCountOnce(t *testing.T) {
+	scenario(t, 1, slowClimbs(3), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		r.loseAClimbEach()
+		end := w.overrideSlowly(0)
+		w.resume()
+		if w.surge(12); len(w.given) == 0 {
+			r.fail(errors.New("the survivor gives no price in the cut"))
+		}
+		end()
+		r.pass(20 * time.Second)
+		twin := w.home.twin()
+		twin.spared = false
+		for try := 0; !twin.startedOver; try++ {
+			if twin.startOver(); try > 30 {
+				r.fail(errors.New("the twin doesn't start over"))
+			}
+			r.pass(time.Second)
+		}
+		r.pass(time.Minute)
+		w.home.spared = false
+		w.wantEachOnce()
+	})
 }
 
 // The survivor last ran in an earlier cut, after a restart. To it, the prices of that cut have yet to be shipped.
@@ -130,12 +156,12 @@ func (w *historyWatch) scan() {
 	w.scanned = append(w.scanned, slices.DeleteFunc(page.Records, func(r history.Record) bool { return r.Cell != w.cell || r.Restated })...)
 }
 
-// overrideSlowly gives up entries that have prices, and has the survivor go on in a cut under commit times that the twin has passed.
-func (w *historyWatch) overrideSlowly() (end func()) {
+// overrideSlowly gives up entries that have some riders and their prices, and has the survivor go on in a cut under commit times that the twin has passed.
+func (w *historyWatch) overrideSlowly(lostRiders uint64) (end func()) {
 	survivor := w.survivor
 	survivor.Kill()
 	w.pass(17 * time.Second)
-	w.crowd(w.home, w.cell, event.RideRequest)
+	w.crowdOf(lostRiders, w.home, w.cell, event.RideRequest, w.Now())
 	w.pass(3 * time.Second)
 	w.home.givenOut = w.Now()
 	end = survivor.goOnInCut(15 * time.Second)

@@ -2,8 +2,8 @@ package feed
 
 import (
 	"cmp"
-	"maps"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"

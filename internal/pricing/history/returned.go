@@ -96,12 +96,47 @@ func (v View) withPage(p part, page *segment, region event.Region, after, throug
 		}); err != nil {
 			return err
 		}
-		return page.each(v.disk, only, func(r *Record) {
+		var lacking []Record
+		if err := page.each(v.disk, only, func(r *Record) {
 			if within(r) && !has[step{r.Commit, r.Epoch}] {
-				fn(r)
+				lacking = append(lacking, *r)
 			}
-		})
+		}); err != nil || lacking == nil {
+			return err
+		}
+		return v.eachUnlessHeld(lacking, page.extent, only, fn)
 	}}
+}
+
+// eachUnlessHeld passes over the publications that are here under another commit time, as when the twin was shipped copies of their steps.
+func (v View) eachUnlessHeld(returned []Record, of extent, only event.Cell, fn func(*Record)) error {
+	type publication struct {
+		cell    event.Cell
+		epoch   lease.Epoch
+		version uint64
+		date    event.Millis
+	}
+	held := map[publication]bool{}
+	name := func(r *Record) publication { return publication{r.Cell, r.Epoch, r.Version, r.Published} }
+	v.returned = nil
+	for _, p := range v.parts(Cursor{}) {
+		if p.to < of.from || p.from > of.to {
+			continue
+		}
+		if err := p.each(only, func(r *Record) {
+			if !r.Restated && of.from <= r.Published && r.Published <= of.to {
+				held[name(r)] = true
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	for i := range returned {
+		if r := &returned[i]; r.Restated || !held[name(r)] {
+			fn(r)
+		}
+	}
+	return nil
 }
 
 // storeReturned leaves out the pages that the base has taken in, and any that has come twice.
