@@ -59,6 +59,8 @@ Every eleventh seed starts nodes on the disks of another cluster, which is simul
 The coordinator and the mesh aren't simulated, so their stand-ins ask the real `identity` package, as with `--cluster`. These seeds show that a node without a plan serves nothing of the disk, and that the region loses nothing by it.
 The vote of a node's seeds is left to `test/identity_test.go` and the coordinator's tests.
 
+Seeds 1 to 3,000 passed at a890c5ec, the first with all of these faults.
+
 ## 100,000 seeds
 
 Seeds 1 to 100,000 were run on 9233f05. **Four failed**, for three reasons.

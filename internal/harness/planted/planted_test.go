@@ -28,6 +28,7 @@ var scenarios = map[string]string{
 	"a lease trusts the monotonic clock alone":                    "ALeaseEndsWhileItsMachineIsSuspended",
 	"a checkpoint leaves out the neighbours' targets":             "ASmoothedPriceRestsThroughARestart",
 	"the log takes a deposed holder's step":                       "AFormerHoldersStepsAreFencedOff",
+	"the log takes a step however long it was on its way":         "AStepThatWasLongOnItsWayIsNotCommitted",
 	"a lease trusts a clock that was set back":                    "ALeaseEndsIfTheClockIsSetBackDuringASuspension",
 	"a cell isn't woken by its neighbours":                        "SmoothingAtTheEdgeOfARegion",
 	"a claim leaves the other region's prices in place":           "AZoneComesHomeAfterATakeoverWithTheTakersPrices",
@@ -55,9 +56,10 @@ func TestSimulatorCatches(t *testing.T) {
 	for _, bug := range Bugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
-			symptom := `seed \d+: .*?` + bug.Symptom + `.*`
+			words := `\b` + bug.Symptom // or "checkpoint_lost:" in a status would pass for a loss
+			symptom := `seed \d+: .*?` + words + `.*`
 			cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
-				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", bug.Symptom)
+				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", words)
 			cmd.Env = append(os.Environ(), "GOGC=800")
 			out, _ := cmd.CombinedOutput()
 			caught := regexp.MustCompile(symptom).Find(out)

@@ -10,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -69,5 +73,38 @@ func TestAStarvedClusterServesAgainAsSoonAsItHasCPU(t *testing.T) {
 			fresh := r.Now() - timing.Partial
 			return errors.Join(r.unpriced(), r.behind([2]event.Millis{fresh, fresh}))
 		})
+	})
+}
+
+// The holder keeps its lease, as no other node bids for it, and only its steps are held up. See readSteps for the check.
+func TestAStepThatWasLongOnItsWayIsNotCommitted(t *testing.T) {
+	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+		east.climbSlowly(cells[0])
+		if east.holderOf(cells[0]) == east.leader() { // its steps would not cross the network
+			east.swapReplicas(0)
+			r.pass(3 * time.Second)
+		}
+		const held = 5 * time.Second
+		holder, leader := east.holderOf(cells[0]), east.leader()
+		for _, n := range east.nodes {
+			if n != holder {
+				n.Stall(actor.Lease, held+2*time.Second)
+			}
+		}
+		var late *leasepb.Proposal
+		r.Network.Lose = func(msg any) bool {
+			p, ok := msg.(*leasepb.Proposal)
+			if ok && late == nil {
+				late = proto.CloneOf(p)
+			}
+			return ok
+		}
+		if r.pass(held); late == nil {
+			r.fail(errors.New("no step was held up"))
+			return
+		}
+		leader.Post(leader.addr(actor.Log, 0), late)
+		r.pass(time.Second)
+		r.Network.Lose = nil
 	})
 }
