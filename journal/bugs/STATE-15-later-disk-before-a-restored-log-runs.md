@@ -20,4 +20,6 @@ To second a replica only if most have applied as much was tried first. Two nodes
 and a range that reaches the limit of unsaved events is loaded again. A copy that every returning replica has trimmed past isn't served until the log has a leader.
 While the later disk is in place, reads may hold its events, which were acknowledged.
 
+This is for a log that waits. If all its replicas are up, the later disk wins its election: see [STATE-18](STATE-18-later-disk-wins-a-restored-log.md).
+
 **Tests.** `TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun` in internal/harness/sim, and `TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack` in internal/state/replica.
