@@ -1397,6 +1397,9 @@ components:
                 rebuild_awaits:
                     type: string
                     description: In words, if a rebuild that has been ordered can't give the other region the prices that it has lost. From the leader only.
+                unconfirmed:
+                    type: boolean
+                    description: The log has restarted or been overridden, and the other region has yet to say whether it lost anything.
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.

@@ -675,6 +675,8 @@ type ShardStatus struct {
 	Superseded bool `protobuf:"varint,48,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// In words, if a rebuild that has been ordered can't give the other region the prices that it has lost. From the leader only.
 	RebuildAwaits string `protobuf:"bytes,171,opt,name=rebuild_awaits,json=rebuildAwaits,proto3" json:"rebuild_awaits,omitempty"`
+	// The log has restarted or been overridden, and the other region has yet to say whether it lost anything.
+	Unconfirmed bool `protobuf:"varint,172,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
 	// With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.
@@ -899,6 +901,13 @@ func (x *ShardStatus) GetRebuildAwaits() string {
 		return x.RebuildAwaits
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *ShardStatus) GetPricingMuted() bool {
@@ -2246,7 +2255,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xe3\r\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x86\x0e\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2272,7 +2281,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x180 \x01(\bR\n" +
 	"superseded\x12&\n" +
-	"\x0erebuild_awaits\x18\xab\x01 \x01(\tR\rrebuildAwaits\x12#\n" +
+	"\x0erebuild_awaits\x18\xab\x01 \x01(\tR\rrebuildAwaits\x12!\n" +
+	"\vunconfirmed\x18\xac\x01 \x01(\bR\vunconfirmed\x12#\n" +
 	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12\x1c\n" +
 	"\twent_back\x18\x97\x01 \x01(\bR\bwentBack\x12\x1a\n" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +

@@ -235,13 +235,13 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if view.Lacking && req.GetScan() != nil {
+	watermark := marks.Least()
+	if view.Lacking && req.GetScan() != nil && q.To > watermark-lease.CommitWithin(g.Cluster.Lease) { // else its span ends before the hole
 		return nil, errScanOverHole
 	}
 	if refused := checkCursor(q.After, marks, g.Clock.Now()); refused != nil {
 		return nil, refused
 	}
-	watermark := marks.Least()
 	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {
 		return nil, tooOld(q.field, q.start)
 	}

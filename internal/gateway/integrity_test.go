@@ -74,5 +74,9 @@ func TestNoCursorPassesAHoleInTheHistory(t *testing.T) {
 		if got, err := east.ListMultipliers(t.Context(), list); err != nil || !got.Msg.Partial {
 			t.Errorf("a list in a cut: %v, %v", got, err)
 		}
+		scan.Msg.ToMs = int64(testNow - 70_000)
+		if page, err := east.ScanHistory(t.Context(), scan); err != nil || page.Msg.FinalMs < scan.Msg.ToMs {
+			t.Errorf("a scan of a span before the hole: %v, %v", page, err)
+		}
 	})
 }

@@ -15,7 +15,6 @@ Nor can a node tell by it which replica is fresh, so every read asks both.
 `watermark_ms` and `partial` were held by the twin's entry already. One field in `Pairing`, from cluster version 3, and one in the feed's `Integrity`.
 
 Nodes that were abandoned while they ran, as in a partition, hold nothing: the operator's word was false, and they may never have stopped.
-The history of prices is not held, as that would stop the Kafka sink of a region that has restarted and taken over.
-Its answers are `partial` by the twin's watermark. But if old disks are told to price in the cut, a scan that had yet to read what they lack goes on past it.
+The history of prices was at first not held: see [LOG-23](LOG-23-old-disks-vouch-for-the-history.md).
 
 **Tests.** `TestNoWatermarkPassesWhatAForgottenOverrideAcknowledged` and `TestARegionThatRestartsVouchesForItsEventsOnceItHearsTheTwin` in `internal/log/shard`.

@@ -14,7 +14,7 @@ it sends the twin its register, and all its events that were never confirmed, wi
 - The twin forgets identities by that position, so a cut of any length loses nothing.
 
 The twin leaves out events that are past `--max-age` at that position, since it may have had them and forgotten. Those were acknowledged before the rebuild: see [LOG-18](LOG-18-disks-away-past-the-age-limit.md).
-Prices that the old disks published are not sent.
+Prices that the old disks published are sent when the rebuild is ordered: see [LOG-23](LOG-23-old-disks-vouch-for-the-history.md).
 
 **Cost.** Two fields between twins, which an older program passes over; the rebuild then waits for the upgrade. One shipment is on its way at a time, which is about 1 MB a second for each shard.
 

@@ -24,4 +24,4 @@ The twin stores the stretch around its hole up to three times until that expires
 - To refuse the rebuild until those prices have expired. Both regions refuse scans meanwhile, so the sink and the export would lose more than the rebuild does.
 - To give them back as later steps. A replica that ran ahead of its log has them already, so a scan that changes replicas would give them twice, or not at all.
 
-**Shown by** `TestARebuildKeepsThePricesThatTheTwinHasLostToo` and its neighbours in internal/harness/sim/handback_test.go, and `TestReturnedRecordsAreReadOnceAndInTheirPlace` in internal/pricing/history. `TestARangeLacksPricesUntilItHasReadThoseThatWereHandedBack` is in internal/log/feed. On real processes, `both_lose_prices` of test/promises has a hole of several pages.
+**Shown by** `TestARebuildKeepsThePricesThatTheTwinHasLostToo` and its neighbours in internal/harness/sim/handback_test.go and olddisks_test.go, and `TestReturnedRecordsAreReadOnceAndInTheirPlace` in internal/pricing/history. `TestARangeLacksPricesUntilItHasReadThoseThatWereHandedBack` is in internal/log/feed. On real processes, `both_lose_prices` of test/promises has a hole of several pages.

@@ -58,6 +58,7 @@ func (a *assessment) findProblems() {
 		a.checkHandback()
 		a.checkLostRanges()
 		a.checkPairing()
+		a.checkConfirmed()
 		a.checkAgreement()
 		a.checkWitness()
 		a.checkRanges()
@@ -186,6 +187,14 @@ func (a *assessment) checkPairing() {
 			advice += "; but check the clocks first: after an abandon, the witness's word counts only once this region's time is past the witness's"
 		}
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin), advice)
+	}
+}
+
+// checkConfirmed explains why scans are refused. With the link up that lasts a moment, and a muted region has nothing new to scan.
+func (a *assessment) checkConfirmed() {
+	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Unconfirmed && !s.PricingMuted }); held != nil {
+		a.add(degraded, fmt.Sprintf("%s: scans of the history wait, and so does the Kafka sink, as only %s can tell whether this region came back with all its prices", named, a.Region.Twin()),
+			fmt.Sprintf("that ends once %s is heard, or rebuilt; reads and streams have the prices meanwhile", a.Region.Twin()))
 	}
 }
 

@@ -102,6 +102,7 @@ func (g *region) copyDisks() (putBack func()) {
 			g.nodes[i].restore(c)
 			g.nodes[i].start()
 		}
+		g.watchHistory(15 * time.Second)
 	}
 }
 

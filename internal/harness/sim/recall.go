@@ -56,6 +56,11 @@ func (r *run) noteMade(msg any) {
 	}
 }
 
+// crossed reports whether the twin's log was seen to hold it, and has given up nothing since. It is then owed, whatever its own region has lost.
+func (s *showing) crossed() bool {
+	return slices.ContainsFunc(s.by.twin().twinPrices[s.Cell], func(held history.Record) bool { return sameQuote(&held.Quote, &s.Quote) })
+}
+
 // noteClocks records when a clock was last wrong, and whether enough of them have been for a log's time to follow.
 func (g *region) noteClocks() {
 	r, right := g.run, slices.DeleteFunc(g.present(), (*server).clockIsWrong)
@@ -143,13 +148,15 @@ func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis
 		if s.Published > s.latestDate {
 			return fmt.Errorf("dated ahead: %+v was given out at %d", s.Publication, s.first)
 		}
-		if s.Published > final || s.Published == 0 || s.mayBeLost() {
+		if s.Published > final || s.Published == 0 || s.mayBeLost() && !s.crossed() {
 			continue
 		}
 		if !slices.ContainsFunc(h.listed, func(l history.Record) bool { return sameQuote(&l.Quote, &s.Quote) }) {
 			return fmt.Errorf("history lacks: %s has no %+v, which the %v gave out at %d", h.node, s.Publication, s.by.id, s.first)
 		}
-		r.Reached["publication found in the history"]++
+		if r.Reached["publication found in the history"]++; s.mayBeLost() { // which was in force then is not known
+			continue
+		}
 		if err := r.checkInForce(h, &s, final); err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ var unknownIntegrity = Integrity{Unconfirmed: true, Unheard: true}
 func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.Unheard || i.LacksEvents }
 
 // MayLackPrices is the same for publications.
-func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.LacksPrices }
+func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.Unheard || i.LacksPrices }
 
 // forReaderAt keeps the hole open for a range that has yet to read the entries that fill it.
 func (i Integrity) forReaderAt(at event.Millis) Integrity {

@@ -18,6 +18,8 @@ import (
 // A rebuild replaces the ranges' histories with the twin's. If the twin has lost prices too, these may hold the last copy.
 // So before a log drains, its leader has the replicas of each range read what they have from the twin's hole, and commits that as steps
 // of its own. They reach the twin's ranges as any step does, so a drained log has left them on three of the twin's disks.
+//
+// A superseded log ships no steps, so it hands over in the same way what it has published itself. See salvage.go.
 
 // handback is a leader's progress in that. Its successor begins again, which does no harm.
 type handback struct {
@@ -25,6 +27,7 @@ type handback struct {
 	holeEnd     int64
 	recollected []*recollection // of the ranges that are not done
 	pages       []*leasepb.Step
+	pagedAt     event.Millis // the commit time of the last entry with any
 }
 
 // recollection is one range's. Each replica is asked for all of the hole, since one may have read a step that the logs then lost.
@@ -44,7 +47,14 @@ type recall struct {
 const patience = int(timing.Gone / timing.Silence)
 
 // twinsHole returns the twin's commit times between which it may have lost steps that this log merged, unless it has yet to find out.
+// If this log is superseded, they are its own instead: from the twin's position, behind which nothing may appear, to its last step.
 func (l *leader) twinsHole() (after, through int64, known bool) {
+	if l.superseded() {
+		if l.history.volumeAfter(l.heirsPosition).steps == 0 {
+			return 0, 0, true
+		}
+		return int64(l.heirsPosition), int64(l.drainFrom), l.heirsPosition != 0 && l.draining()
+	}
 	t := l.theirs
 	if t.GetForgot() != shardpb.Loss_LOSS_NONE {
 		after, through = t.IntactThrough, max(t.OverriddenAt, t.RepeatsUntil) // the second for a slow clock, or an override that it has forgotten
@@ -54,14 +64,14 @@ func (l *leader) twinsHole() (after, through int64, known bool) {
 
 func (l *leader) handedBack() bool {
 	_, through, known := l.twinsHole()
-	return !l.view.Allows(3) || l.superseded() || known && (through == 0 || through == l.ledger.pairing.GetHandedBack())
+	return !l.view.Allows(3) || known && (through == 0 || through == l.ledger.pairing.GetHandedBack())
 }
 
 // recall asks for each range's next pages. It is called for as long as an operator waits for the drain.
 func (l *leader) recall() {
 	l.handback.askedAt = l.env.Uptime()
 	after, through, known := l.twinsHole()
-	if !known || l.ledger.twinClosed < min(event.Millis(through), l.received) {
+	if !known || !l.holds(event.Millis(through)) {
 		return
 	}
 	if l.holeEnd != through {
@@ -70,11 +80,19 @@ func (l *leader) recall() {
 	l.recollected = slices.DeleteFunc(l.recollected, l.recollect)
 }
 
+// holds reports whether the log has committed all the steps that it will have of a hole.
+func (l *leader) holds(holeEnd event.Millis) bool {
+	if l.superseded() {
+		return l.ledger.closed >= holeEnd
+	}
+	return l.ledger.twinClosed >= min(holeEnd, l.received)
+}
+
 func (l *leader) beginHandback(after, through int64) {
 	l.holeEnd, l.recollected, l.pages = through, nil, nil
 	for id := range event.Range(l.Cluster.Ranges) {
 		if id.LeaseShard(l.Cluster.Shards) == l.env.Self().Shard {
-			first := &leasepb.Recall{Range: uint32(id), AfterMs: after, ThroughMs: through, ReadMs: int64(l.ledger.closed)}
+			first := &leasepb.Recall{Range: uint32(id), AfterMs: after, ThroughMs: through, ReadMs: int64(l.ledger.closed), Own: l.superseded()}
 			l.recollected = append(l.recollected, &recollection{first: first, replicas: map[string]*recall{}})
 		}
 	}
@@ -124,7 +142,7 @@ func (l *leader) handbackAwaits() string {
 	if l.handback.askedAt == 0 || l.env.Uptime()-l.handback.askedAt > timing.SlowCall || l.handedBack() {
 		return ""
 	}
-	if _, _, known := l.twinsHole(); !known {
+	if _, _, known := l.twinsHole(); !known && !l.superseded() {
 		return "the other region has yet to find out whether it has lost prices"
 	}
 	for _, c := range l.recollected {
@@ -142,7 +160,7 @@ func (l *leader) handBack(p *proposal) {
 	for len(l.pages) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
 		page := l.pages[0]
 		page.Region, page.CommitMs = uint32(l.ledger.region), p.Closed
-		p.Steps, l.pages = append(p.Steps, page), l.pages[1:]
+		p.Steps, l.pages, l.pagedAt = append(p.Steps, page), l.pages[1:], event.Millis(p.Closed)
 	}
 	if l.holeEnd != 0 && len(l.recollected)+len(l.pages) == 0 && l.tip.pairing.HandedBack != l.holeEnd {
 		p.Pairing = proto.CloneOf(cmp.Or(p.Pairing, l.tip.pairing))

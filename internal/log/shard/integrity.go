@@ -17,7 +17,7 @@ import (
 // says that the log is unconfirmed, and the ranges give no watermark past the hole until an entry says that there is none.
 //
 // No disk need remember the override: to those from before it, or from before a rebuild, coming back is a plain restart.
-// So counts are held in the same way after a unanimous election, unless a replica has been running throughout.
+// So counts and prices are held in the same way after a unanimous election, unless a replica has been running throughout.
 
 // integrityVersion is the cluster version from which a Pairing says where a hole may be.
 const integrityVersion = 3

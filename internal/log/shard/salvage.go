@@ -9,6 +9,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -22,7 +24,8 @@ import (
 
 // salvage is a superseded leader's progress in that.
 type salvage struct {
-	heir            string // the twin's leader; empty unless this log is superseded
+	heir            string       // the twin's leader; empty unless this log is superseded
+	heirsPosition   event.Millis // how far it has the log that replaced this one, or zero until it has said
 	salvagedThrough event.Millis
 	salvagedDigest  uint64 // of the register
 
@@ -57,7 +60,7 @@ func (l *leader) unsalvaged() event.Millis {
 
 // salvaged reports whether the twin has all that is committed.
 func (l *leader) salvaged() bool {
-	return l.history.volumeAfter(l.unsalvaged()).weight == 0 && l.salvagedDigest == l.ledger.register.Digest()
+	return l.history.volumeAfter(l.unsalvaged()).weight == 0 && l.pagedAt <= l.unsalvaged() && l.salvagedDigest == l.ledger.register.Digest()
 }
 
 // offerSalvage repeats the shipment that is on its way, or reads the next.
@@ -115,9 +118,14 @@ func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 	// Whatever it acknowledged since the log that replaced it was last heard is younger than this.
 	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack}
 	for _, e := range append(slices.Clip(s.Entries), new(shardpb.Shipped)) {
-		e = &shardpb.Shipped{Closed: int64(l.received), Spans: ours.known(e.Spans), Reshipped: ours.known(e.Reshipped), Salvaged: true}
+		e = &shardpb.Shipped{Closed: int64(l.received), Spans: ours.known(e.Spans), Reshipped: ours.known(e.Reshipped), Steps: pagesOf(e.Steps), Salvaged: true}
 		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e, ours.leftOut}
 	}
+}
+
+// pagesOf leaves out the holders' steps, which would move the prices in force.
+func pagesOf(steps []*leasepb.Step) []*leasepb.Step {
+	return slices.DeleteFunc(slices.Clone(steps), func(s *leasepb.Step) bool { return !lease.IsReturned(s) })
 }
 
 // known leaves out the events whose identities may have been forgotten.
@@ -143,7 +151,7 @@ func appendRuns(spans []byte, s *event.Span, events []event.Event, verdicts []de
 // mergedSalvage follows the merge of one of that shipment's entries.
 func (l *leader) mergedSalvage(p *proposal, theirs *shardpb.Shipped, merged *shardpb.Merged) {
 	merged.Closed = 0 // or a range that stands at the twin's position would pass over it
-	p.salvaged = p.salvaged || len(merged.Fresh)+len(merged.Echoes) > 0
+	p.salvaged = p.salvaged || len(merged.Fresh)+len(merged.Echoes)+len(merged.Steps) > 0
 	if s := l.salvaging; theirs == s.end {
 		l.salvaging = nil
 		p.after = append(p.after, func() {

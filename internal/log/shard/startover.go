@@ -32,10 +32,17 @@ type drain struct {
 
 func (l *leader) draining() bool { return l.env.Uptime() < l.drainUntil }
 
+func (l *leader) keepDraining() {
+	if !l.draining() {
+		l.drainFrom = l.tip.closed + 1
+	}
+	l.drainUntil = l.env.Uptime() + drainLasts
+}
+
 func (l *leader) drained() bool {
 	if l.superseded() {
-		return l.waiting.bytes == 0 && len(l.petitions) == 0 && l.leftOut == 0 && l.salvaged() && l.draft.Digest() == l.salvagedDigest &&
-			!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry)) > 0 })
+		return l.waiting.bytes == 0 && len(l.petitions) == 0 && l.leftOut == 0 && l.handedBack() && l.salvaged() && l.draft.Digest() == l.salvagedDigest &&
+			!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
 	}
 	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom && !l.inDoubt(l.ledger.pairing) &&
 		l.handedBack() && l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
@@ -63,13 +70,13 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 	case len(l.group.Status().Voters) < plan.Copies:
 		return false, "a rebuild ends only once it is on three disks; start or add nodes first"
 	case msg.GetDrain() && !l.handedBack():
+		if l.superseded() { // it must stop publishing first
+			l.keepDraining()
+		}
 		l.recall()
 		return false, l.handbackAwaits()
 	case msg.GetDrain():
-		if !l.draining() {
-			l.drainFrom = l.tip.closed + 1
-		}
-		l.drainUntil = l.env.Uptime() + drainLasts
+		l.keepDraining()
 		return l.drained(), ""
 	case !l.drained():
 		return false, "it has events that the other region lacks"

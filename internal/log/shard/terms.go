@@ -13,16 +13,26 @@ import (
 
 // This file keeps new terms clear of those that a log can't know of. With the link up, tradeTermFloors does that too.
 
-// clearLostTerms goes beyond the term that an operator has carried to an override. And as a witness can let a region
+// clearLostTerms goes beyond the term that an operator has carried to an override. And as a witness or an operator can let a region
 // resume on disks that nobody knows to be old, it passes over as many terms as would fit in the time that they were down.
 func (l *leader) clearLostTerms(p *proposal) {
 	if l.newlyOverridden() && l.carriedTerm != 0 {
 		l.relapsePast(p, l.carriedTerm)
 	}
-	if l.unmuted || !l.HasWitness || l.tip.closed != l.ledFrom || l.fence.leases.LastTerm() == 0 || !l.view.Allows(3) {
+	if l.unmuted || l.fence.leases.LastTerm() == 0 || !l.view.Allows(3) {
 		return
 	}
-	if term, fits := l.fence.leases.TermsWithin(time.Duration(p.Closed-int64(l.ledFrom)) * time.Millisecond); fits {
+	switch pairing := cmp.Or(p.Pairing, l.tip.pairing); {
+	case l.HasWitness && l.tip.closed == l.ledFrom:
+		l.passOverTerms(p, l.ledFrom)
+	case !l.HasWitness && p.byOperator && pairing.Unheard:
+		l.passOverTerms(p, event.Millis(pairing.IntactThrough))
+	}
+}
+
+// passOverTerms leaves room for all that the ranges could have used since a commit time.
+func (l *leader) passOverTerms(p *proposal, since event.Millis) {
+	if term, fits := l.fence.leases.TermsWithin(time.Duration(p.Closed-int64(since)) * time.Millisecond); fits {
 		l.change().TermsAfter = term
 	} else {
 		l.relapsePast(p, l.fence.leases.LastTerm())

@@ -11,7 +11,7 @@ import (
 // maxRecalled is about how many records a page of lost history has.
 const maxRecalled = 20_000
 
-// recall gives the log's leader a page of the twin's history. That takes no lease. If there is no answer, it asks again.
+// recall gives the log's leader a page of the history. That takes no lease. If there is no answer, it asks again.
 func (p *Publisher) recall(leader actor.Addr, ask *leasepb.Recall) {
 	id, answer := event.Range(ask.Range), &leasepb.Recalled{Recall: ask}
 	if answer.Bereft = p.State.Bereft(id); answer.Bereft {
@@ -29,11 +29,15 @@ func (p *Publisher) recall(leader actor.Addr, ask *leasepb.Recall) {
 	if locked.Unlock(); read < event.Millis(ask.ReadMs) {
 		return
 	}
+	by := p.region.Twin()
+	if ask.Own {
+		by = p.region
+	}
 	var next event.Millis
 	var err error
 	p.recalling[id] = true
 	p.env.Go(func() {
-		answer.Page, next, err = view.Recall(p.region.Twin(), event.Millis(ask.AfterMs), event.Millis(ask.ThroughMs), maxRecalled)
+		answer.Page, next, err = view.Recall(by, event.Millis(ask.AfterMs), event.Millis(ask.ThroughMs), maxRecalled)
 	}, func() {
 		if delete(p.recalling, id); err != nil {
 			p.env.Logger().Warn("can't read the prices that the other region has lost", "range", id, "error", err)

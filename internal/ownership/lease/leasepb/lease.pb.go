@@ -986,7 +986,9 @@ type Recall struct {
 	AfterMs   int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
 	ThroughMs int64                  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
 	// The replica must have read the asker's log this far.
-	ReadMs        int64 `protobuf:"varint,4,opt,name=read_ms,json=readMs,proto3" json:"read_ms,omitempty"`
+	ReadMs int64 `protobuf:"varint,4,opt,name=read_ms,json=readMs,proto3" json:"read_ms,omitempty"`
+	// It asks for this region's own instead, as the log is from before a rebuild.
+	Own           bool `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1049,13 @@ func (x *Recall) GetReadMs() int64 {
 		return x.ReadMs
 	}
 	return 0
+}
+
+func (x *Recall) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
 }
 
 // Recalled has the first page of those, if there are any.
@@ -1500,13 +1509,14 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x124\n" +
 	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\x12\x18\n" +
 	"\anotices\x18\b \x01(\fR\anotices\x12\x1a\n" +
-	"\breturned\x18\t \x01(\fR\breturned\"q\n" +
+	"\breturned\x18\t \x01(\fR\breturned\"\x83\x01\n" +
 	"\x06Recall\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +
 	"\n" +
 	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x17\n" +
-	"\aread_ms\x18\x04 \x01(\x03R\x06readMs\"\x80\x01\n" +
+	"\aread_ms\x18\x04 \x01(\x03R\x06readMs\x12\x10\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\"\x80\x01\n" +
 	"\bRecalled\x12/\n" +
 	"\x06recall\x18\x01 \x01(\v2\x17.twinsurge.lease.RecallR\x06recall\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x17\n" +

@@ -1,0 +1,215 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+)
+
+var resumeOrder = &shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}
+
+func slowClimbsUnwitnessed(s *shape) { slowClimbs(3)(s); s.witness = false }
+
+// A follower scans a cell's range in one region, by a cursor, wherever the gateway would let it.
+type follower struct {
+	cell    event.Cell
+	cursor  history.Cursor
+	records []history.Record
+}
+
+// follow also has the history judged at each of the region's nodes.
+func (f *follower) follow(g *region, d time.Duration) {
+	r := g.run
+	for end := r.Elapsed() + d; r.Elapsed() < end && r.err == nil; r.pass(20 * ms) {
+		for _, n := range g.nodes {
+			if !n.Running() {
+				continue
+			}
+			r.readHistory(n, f.cell)
+			if v, _, err := n.Prices.PriceHistory(g.rangeOf(f.cell)); err == nil && !v.Lacking {
+				if page, err := v.Next(history.Query{After: f.cursor, To: math.MaxInt64, Limit: 1000}); err == nil {
+					f.cursor, f.records = page.Next, append(f.records, page.Records...)
+				}
+			}
+		}
+	}
+}
+
+// expectAllOf wants it to have had every record that a region has now.
+func (f *follower) expectAllOf(g *region, by event.Region) {
+	held := g.scanned(f.cell, by)
+	f.follow(g, time.Second)
+	for _, owed := range held {
+		if !slices.ContainsFunc(f.records, func(got history.Record) bool { return got.Cell == f.cell && sameRecord(got, owed) }) {
+			g.run.fail(fmt.Errorf("a cursor has passed over %+v", owed))
+		}
+	}
+}
+
+// The disks are from the start of a climb, the rest of which the twin has. No event is lost.
+func TestOldDisksVouchForNoPricesUntilTheyHearTheTwin(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		scenario(t, 2, slowClimbsUnwitnessed, func(r *run, east, _ *region) {
+			cells, release := east.holdStill()
+			putBack := east.snapshotInASurge(cells[0])
+			r.pass(15 * time.Second)
+			east.spared, r.prices.Unordered = true, true
+			heal, sink := done, &follower{cell: cells[0]}
+			if cut {
+				heal = cutRegions(east, 0)
+			}
+			if putBack(); cut {
+				r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
+				east.insist(resumeOrder, func() {})
+			}
+			sink.follow(east, 10*time.Second)
+			heal()
+			sink.follow(east, 5*time.Second)
+			release()
+			east.spared = false
+			r.pass(time.Minute)
+			r.await(r.unhealthy)
+			sink.expectAllOf(east, event.East)
+		})
+	}
+}
+
+func TestOldDisksThatAreToldToPriceGiveNoOldEpoch(t *testing.T) {
+	for _, order := range []*shardpb.Order{resumeOrder, takeOverOrder} {
+		scenario(t, 1, slowClimbsUnwitnessed, func(r *run, east, _ *region) {
+			cells, release := east.holdStill()
+			defer release()
+			putBack := east.snapshotInASurge(cells[0])
+			r.pass(15 * time.Second)
+			last := east.awaitPrice(cells[0])
+			defer cutRegions(east, 0)()
+			putBack()
+			r.prices.Unordered = true                              // the west runs on
+			r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
+			if east.insist(order, func() {}); !east.expectNothingBefore(last) {
+				r.fail(errors.New("the east doesn't resume"))
+			}
+		})
+	}
+}
+
+// The disks are from before the region's own rebuild. In a cut they can't know that, and are told to price.
+func TestWhatDisksFromBeforeARebuildPublishedStaysInTheHistory(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		scenario(t, 2, slowClimbsUnwitnessed, func(r *run, east, west *region) {
+			cells, release := west.holdStill()
+			release()
+			putBack := west.copyDisks()
+			r.await(r.unhealthy)
+			loseRegion(west, 0)()
+			r.await(func() error {
+				if !west.established {
+					return errors.New("the west is being rebuilt")
+				}
+				return nil
+			})
+			r.await(r.unhealthy)
+			r.crowd(west, cells[0], event.RideRequest)
+			r.pass(10 * time.Second)
+			r.prices.Unordered, west.spared = true, true
+			for _, n := range west.nodes {
+				n.Kill()
+			}
+			r.pass(time.Second) // or a late message would tell the old disks of the later ones
+			heal, sink := done, &follower{cell: cells[0]}
+			if cut {
+				heal = cutRegions(east, 0)
+			}
+			var given []history.Record
+			if putBack(); cut {
+				west.insist(resumeOrder, func() {})
+				r.pass(5 * time.Second)
+				r.crowd(west, cells[1], event.RideRequest)
+			}
+			if sink.follow(west, 10*time.Second); cut {
+				west.awaitPrice(cells[1])
+				if given = west.scanned(cells[1], event.West); len(given) == 0 {
+					r.fail(errors.New("the old disks have published nothing"))
+				}
+			}
+			heal()
+			sink.follow(west, 5*time.Second)
+			west.spared, west.startedOver = false, true
+			r.pass(time.Minute)
+			r.await(r.unhealthy)
+			sink.expectAllOf(west, event.West)
+			for _, g := range r.regions {
+				g.expectScanned(cells[1], event.West, given)
+			}
+		})
+	}
+}
+
+// The west is on old disks, and the east, which holds what those lack, is rebuilt first.
+func TestPricesAreHandedBackToOldDisks(t *testing.T) {
+	scenario(t, 1, slowClimbs(3), func(r *run, east, west *region) {
+		east.spared, west.spared, r.prices.Unordered = true, true, true
+		own, release := east.holdStill()
+		release()
+		r.crowd(east, own[0], event.RideRequest)
+		r.pass(2 * time.Second)
+		east.abandonBehind(8 * time.Second)
+		cells, release := west.holdStill()
+		putBack := west.snapshotInASurge(cells[0])
+		r.pass(15 * time.Second)
+		putBack()
+		release()
+		r.pass(30 * time.Second)
+		r.rebuildBoth(cells[0], east.scanned(cells[0], event.West))
+	})
+}
+
+// The west's hole ends later than its override's first commit time.
+func TestPricesAreHandedBackAfterAnOverrideWithASlowClock(t *testing.T) {
+	scenario(t, 1, slowClimbs(3), func(r *run, east, west *region) {
+		east.spared, west.spared = true, true
+		own, release := east.holdStill()
+		release()
+		r.crowd(east, own[0], event.RideRequest)
+		r.pass(2 * time.Second)
+		east.abandonBehind(8 * time.Second)
+		cells, release := west.holdStill()
+		r.crowd(west, cells[0], event.RideRequest)
+		r.pass(2 * time.Second)
+		survivor := west.nodes[0]
+		survivor.Kill()
+		r.pass(20 * time.Second)
+		held, end := east.scanned(cells[0], event.West), survivor.goOnInCut(15*time.Second)
+		survivor.start()
+		r.pass(8 * time.Second)
+		end()
+		release()
+		r.pass(40 * time.Second)
+		r.rebuildBoth(cells[0], held)
+	})
+}
+
+// watchHistory has each node's history judged for a while, of every cell that the twin has prices of. The usual reads are too few for a short fault.
+func (g *region) watchHistory(d time.Duration) {
+	const every = 50 * ms
+	for _, cell := range slices.Sorted(maps.Keys(g.twin().twinPrices)) {
+		for _, n := range g.nodes {
+			if n.Running() {
+				g.run.readHistory(n, cell)
+			}
+		}
+	}
+	if d > 0 {
+		g.run.After(every, func() { g.watchHistory(d - every) })
+	}
+}
