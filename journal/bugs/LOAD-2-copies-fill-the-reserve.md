@@ -1,6 +1,6 @@
 # LOAD-2: copies of checkpoints filled a disk to its last byte
 
-**Open.** Found at 03d6772. Copies no longer fill a disk, but a keeper that has no room for even one range's checkpoint can't switch.
+**Open.** Found at 03d6772. Copies no longer fill a disk, and the logs no longer take a keeper's room. But one that has none for even one range's checkpoint when its source dies can't switch.
 
 **How it showed.** Half a minute after a node died, a survivor had 0 bytes free, with nothing sent, and its logs stopped. A rescale seemed to do the same.
 
@@ -11,15 +11,23 @@ A copy that restores a range's third, or second, can't wait for that, as the log
 A keeper's copy of an ordinary round needs no loan, but leaves those 64 MiB too: when it only had to fit, the ranges that had switched filled the disk, and no pack could then be emptied.
 A node that is into its reserve empties packs that waste a ninth, not two thirds, so that what a copy replaces comes back. A full disk unpins what was fetched.
 While a copy waits for room, packs are emptied and swept five times a round. With once, the ranges that had switched used up what came back, and a keeper of twelve with half its reserve had not finished in 100 rounds. It now takes about ten.
+The logs wait for the keeper, and merging went on until the leader had 128 MiB free, which left no room for a range of over 64 MiB. Now a log that waits for checkpoints counts the largest waiting copy as written, and merges only what a majority has room for.
 Status warns of a node that couldn't copy again all that it keeps, and the sizing guide counts that.
 
-**Cost.** A move to a node without room waits until it has some. On a short disk a keeper takes minutes to switch, and the region may refuse events meanwhile.
+**Cost.** A move to a node without room waits until it has some. On a short disk a keeper takes minutes to switch, and the region may refuse events, and stop merging, meanwhile.
 A replaced checkpoint there stays readable for 3 s and not 15, so a slow copy from that node may have to ask again.
 
-**What is left.** A range's new checkpoint must fit beside its old one, above the last 64 MiB: the old one is one of the last two, and is of use only whole. The logs wait for the keeper, and merging goes on until 128 MiB are free,
-so a range of over 64 MiB can be left without that room. Its region's logs are then not trimmed until the dead node returns or the keeper is given room.
+**What is left.** A range's new checkpoint must fit beside its old one, above the last 64 MiB: the old one is one of the last two, and is of use only whole.
+A keeper that lacks that room already, and of which status has warned, holds up its region's logs until the dead node returns or it is given room.
 In the package's rig, where the checkpoints are as large as the reserve, keepers of 4, 12 and 24 ranges switch with three eighths of it free. With a quarter they mostly can't follow even a source that lives.
 
-**To try.** Switch at no cost in room: have the two replicas cut the same pieces, or have the keeper run one range at a time from its own checkpoint, which costs memory that the sizing guide doesn't count.
+**Ways round it, none of which was built.**
 
-**Test.** `room_test.go` in `internal/state/checkpoint`, where `TestAKeeperWithoutRoomForOneRangeSwitchesToo` shows what is left.
+- The keeper gives up its old checkpoint first. That leaves one copy on the nodes that run, and the log behind it is gone.
+- It runs one range at a time from its own checkpoint. That takes memory that the sizing guide doesn't count, on one of the last two nodes, and a round for each range, while the logs grow.
+- The surviving replica goes on from the keeper's checkpoint. The range is then not served while it replays.
+- The two replicas cut the same pieces. They would have to cut at the same positions, where now they take turns.
+
+Unless a range is over 448 MiB, a keeper that is left so is into its reserve, and with a node dead its region refuses events whether it switches or not.
+
+**Test.** `room_test.go` in `internal/state/checkpoint`, where `TestAKeeperWithoutRoomForOneRangeSwitchesToo` shows what is left, and `TestMergingLeavesAFollowerTheRoomThatItsCopyWaitsFor` in `internal/log/shard`.

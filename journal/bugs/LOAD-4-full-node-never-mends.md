@@ -1,12 +1,12 @@
 # LOAD-4: a node at 0 bytes could never free its own disk
 
-**Open.** Found at 03d6772, and fixed for one full node, but not for two.
+**Open.** Found at 03d6772, and fixed for one full node, and for a cut that outlasts the disks. Two nodes that get to their last bytes all the same still wait for an operator.
 
 **How it showed.** Eighteen minutes after the load had ended, a node that its own data had filled still had 0 bytes free, though the others held half as much.
 
 **Cause.** Everything that freed room needed a write first. A log can't open without copying its last segment, and each try left that copy behind.
 
-**Fix.**
+**Fix for one node.**
 
 - The others trim without it ([LOAD-1](LOAD-1-dead-node-stops-trimming.md)), and a leader no longer keeps the log for a replica that is short of room. So all that the node holds becomes outdated.
 - When its next checkpoint doesn't fit, it gives up the one that it has, if two other nodes hold one that is `--replace-after` later and one of them runs the range. That needs no write. The two latest copies can never be given up so.
@@ -14,19 +14,26 @@
 
 **Cost.** A log replica stops 32 MiB earlier, and asks for the free space at each flush. A range has two checkpoints until the node has room again, which in a cut is after the drain.
 
-**What is left.** If two of three nodes are full, their log has no majority, so nothing is trimmed and neither has two ahead of it. They wait until one is given room, and nothing is lost.
-Either could only make room by deleting one of the last two copies. `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves` shows it.
+**Two nodes, or all.** They got there by a cut. Events are refused in time, but prices and empty entries go on, and nothing was trimmed until the twin's whole backlog had been merged. No fixed amount of room is enough for that, least of all beside a twin with larger disks.
 
-**How they get there.** By a cut that outlasts the disks. Room is already held back for mending: events are refused while the reserve and as much again as the region's own backlog are free. But prices and empty entries go on, and can't be trimmed either.
-In the simulator, with 500 KiB on all six nodes and a reserve of 128, the regions mended after cuts of 40, 50 and 60 s, and not after 70, 80 and 100. With 200 to 500 KiB on two or three eastern nodes, none of ten runs mended after two minutes.
-`TestRegionsMendAfterACutThatOutlastsTheirDisks` shows that.
+The log was kept only to compare its events with the twin's. But the twin makes the same comparison as it merges ours, and where it finds no clash, our dedupe records give the same verdicts as our copies. So (`internal/log/shard/release.go`):
 
-**Why more room held back doesn't end it.** Nothing is trimmed until the twin's whole backlog has been merged, so that is what the room must hold, and no fixed amount, such as a ballast file, is enough for every cut.
+- A receipt says how far the twin has merged the log without a clash with an entry that we have yet to merge. Neither side says or believes that in a doubt, or if either has lost entries.
+- The leader puts that in its entries, and a replica that is short of room trims to there, if the checkpoints are past it. Each region's merging makes room for the other's. The ledger at that point is found by reading the log again, so it works after a restart.
+- A log that is cut off rests once most of its replicas have under half the reserve free, if it is itself what fills them. It wakes when it hears the twin.
+- A leader merges only what a majority has room for, and near the end only a part of that at a time. It went by its own disk, and filled its followers'.
 
-- To keep the room from its own prices, a region would have to stop them, with much of its disk still free, in a cut that might end the next second. Prices are promised to go on when events are refused.
-- Even that would leave a twin with larger disks, whose backlog a region can neither see nor limit in a cut.
+On real processes, with 168 MiB of log and 175 MiB free on all six nodes at the heal, the drain stood still before this. Now it was over in 30 s, and a recount of 69 million events was right.
 
-**To try.** Merge without keeping the whole backlog: drop the twin's entries from the middle of the log once they are checkpointed, or move this region's own entries of the cut aside, so that the log can be trimmed past them. Either changes the log's format.
-A few bytes would also have to be held back for the election and the first entries.
+**What that costs.** In a cut that has filled the disks, prices stop with 256 MiB free, and not with 32. What is trimmed early is read once more.
+A twin that loses, by an override, what it had merged in such a drain can't be sent it again, and must be rebuilt; after an ordinary trim that is so too, but later. There are four new fields, of which `Entry.released` waits for version 3.
 
-**Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself` and `TestALogThatOutgrowsOneDiskIsTakenUpAgain` in `internal/harness/sim`, and `room_test.go` in `internal/log/wal`.
+**What is left.** If two of three nodes have no room to open their log, it has no majority, so nothing is trimmed and neither has two ahead of it. They wait until one is given room, and nothing is lost.
+Either could only make room by deleting one of the last two copies. `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves` shows it, by taking their room away at once.
+Their own data gets them there only if the drain stands still for long, since a log that hears its twin doesn't rest:
+
+- An identity was reused in the two regions, with more of the backlog between the two versions than there is room for. The copy is then kept, since dropping it could lose the other version.
+- The twin is heard and merges nothing, or one log has lost entries.
+- The snapshot, with the identities of the whole cut, is larger than the room that is left.
+
+**Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.

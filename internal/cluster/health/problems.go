@@ -143,7 +143,7 @@ func (a *assessment) checkLogs() {
 	}
 	if full, named := a.shardsWhere((*apiv1.ShardStatus).GetNoRoomToMerge); full != nil {
 		a.add(degraded, fmt.Sprintf("%s: %s has no room for the backlog from %s, so reads stay partial", named, full[0].Node, a.Region.Twin()),
-			fmt.Sprintf("grow this region's disks by three times the backlog that %s reports, in all; waiting won't help, as logs are trimmed only once all of it is merged", a.Region.Twin()))
+			fmt.Sprintf("the logs make room as the other region merges them; if this lasts, grow this region's disks, by at most three times the backlog that %s reports, in all", a.Region.Twin()))
 	}
 	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool {
 		return s.Refusing != "" && s.Pairing == "paired" && s.TimeAheadMs == 0

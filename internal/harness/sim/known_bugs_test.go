@@ -106,21 +106,6 @@ func (g *region) copyDisks() (putBack func()) {
 	}
 }
 
-// Events are refused in time, but prices and empty entries go on, and take the room that was kept for the twin's backlog.
-func TestRegionsMendAfterACutThatOutlastsTheirDisks(t *testing.T) {
-	showBug(t, "LOAD-4", "a minute after the cut", smallDisks, func(r *run, east, west *region) {
-		for _, n := range slices.Concat(east.nodes, west.nodes) {
-			n.Disk.Capacity = 400 << 10
-		}
-		heal := cutRegions(east, 0)
-		r.pass(100 * time.Second)
-		heal()
-		if r.pass(time.Minute); r.unhealthy() != nil {
-			r.fail(fmt.Errorf("a minute after the cut, %w", r.unhealthy()))
-		}
-	})
-}
-
 // As TestANodeThatItsOwnDataHasFilledMendsByItself, but neither has two nodes ahead of it.
 func TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves(t *testing.T) {
 	showBug(t, "LOAD-4", "a minute after the cut", smallDisks, func(r *run, east, _ *region) {

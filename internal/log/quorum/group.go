@@ -13,7 +13,9 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -86,6 +88,7 @@ type Group struct {
 	wish    plan.Shard
 	down    []string
 	diskLow bool
+	free    int64 // on the disk; zero until it is known
 
 	id      uint64
 	raft    *raft.RawNode
@@ -114,6 +117,7 @@ type peer struct {
 	clock    event.Millis  // its time of day, less our Uptime
 	uptimeMs int64         // its own, when it said so
 	diskLow  bool
+	free     int64
 	snapshot time.Duration // if one is on its way: when to give up on it
 	copying
 }
@@ -122,19 +126,21 @@ type peer struct {
 // returns the replica, not yet started. It blocks on the disk.
 func Replay(log *wal.Log, snapshot []byte, state State) (*Group, error) {
 	g := &Group{log: log, rivals: map[string]rival{}, strays: map[string]stray{}}
-	if err := g.restore(log.Base().Index, snapshot, state); err != nil {
+	if err := g.replay(log.Base().Index, log.State().Commit, snapshot, state); err != nil {
 		return nil, err
 	}
-	for g.applied < log.State().Commit {
-		e, err := log.Entry(g.applied + 1)
-		if err == nil {
+	return g, nil
+}
+
+func (g *Group) replay(base, through uint64, snapshot []byte, state State) error {
+	err := g.restore(base, snapshot, state)
+	for err == nil && g.applied < through {
+		var e wal.Entry
+		if e, err = g.log.Entry(g.applied + 1); err == nil {
 			err = g.apply(e, Committed{}, state)
 		}
-		if err != nil {
-			return nil, err
-		}
 	}
-	return g, nil
+	return err
 }
 
 // Start makes the replica a stranger, looking for its group.
@@ -182,6 +188,9 @@ func (g *Group) SetDown(nodes []string) { g.down = nodes }
 
 // SetDiskLow says whether this node is short of room; see DiskLow.
 func (g *Group) SetDiskLow(low bool) { g.diskLow = low }
+
+// SetFree says how many bytes this node's logs may yet write; see Free.
+func (g *Group) SetFree(bytes int64) { g.free = max(bytes, 1) }
 
 // Tick moves the replica's timers on. The owner calls it at each timing.Beat.
 func (g *Group) Tick() {
@@ -315,6 +324,16 @@ func (g *Group) DiskLow() bool {
 	return roomy <= g.size()/2 && (g.diskLow || roomy <= len(g.voterPeers()))
 }
 
+// Free returns how many bytes a majority of the voters can still take, as far as is known.
+func (g *Group) Free() int64 {
+	free := []int64{cmp.Or(g.free, math.MaxInt64)}
+	for _, p := range g.voterPeers() {
+		free = append(free, cmp.Or(p.free, math.MaxInt64))
+	}
+	slices.Sort(free)
+	return free[max(len(free)-1-g.size()/2, 0)]
+}
+
 // Status describes a replica.
 type Status struct {
 	Leader           string // empty if none is known
@@ -355,7 +374,7 @@ func (g *Group) nodeOf(id uint64) string {
 func (g *Group) send(node string, e *quorumpb.Envelope) {
 	l := g.log.State().Lineage
 	e.Lineage = &quorumpb.Lineage{Term: l.Term, Parent: l.Parent, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index, Overrides: l.Overrides}
-	e.ClockMs, e.UptimeMs, e.DiskLow = int64(g.env.Now()), g.env.Uptime().Milliseconds(), g.diskLow
+	e.ClockMs, e.UptimeMs, e.DiskLow, e.DiskFree = int64(g.env.Now()), g.env.Uptime().Milliseconds(), g.diskLow, g.free
 	if status := g.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		e.Leads = status.GetTerm()
 	}

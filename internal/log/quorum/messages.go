@@ -48,7 +48,7 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	now := g.env.Uptime()
 	p := g.peer(m.GetFrom(), from)
 	if p.heard = now; e.UptimeMs >= p.uptimeMs {
-		p.uptimeMs, p.clock, p.diskLow = e.UptimeMs, event.Millis(e.ClockMs-now.Milliseconds()), e.DiskLow
+		p.uptimeMs, p.clock, p.diskLow, p.free = e.UptimeMs, event.Millis(e.ClockMs-now.Milliseconds()), e.DiskLow, e.DiskFree
 	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

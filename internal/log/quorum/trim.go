@@ -28,6 +28,32 @@ func (g *Group) Mark() Mark { return Mark{g.applied, g.logRoster, g.ancestry} }
 // Trim replaces the entries up to a mark by the state as it was there, then
 // calls done. It reports false if this isn't the moment.
 func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
+	return g.trim(&to, func() error { return nil }, encode, done)
+}
+
+// TrimUnmarked is Trim to any entry that has been applied. It first brings state to there, in the background, by reading the log again.
+func (g *Group) TrimUnmarked(index uint64, state State, encode func(io.Writer) error, done func()) bool {
+	to, base := &Mark{Index: index}, g.log.Base()
+	last, _ := g.log.Header(index)
+	return g.trim(to, func() (err error) {
+		var stored wal.ID
+		var snapshot []byte
+		if base.Index > 0 {
+			if stored, snapshot, err = g.log.Snapshot(); err != nil {
+				return err
+			}
+		}
+		again := &Group{log: g.log}
+		err = again.replay(base.Index, index, snapshot, state)
+		if now, _ := g.log.Header(index); stored != base || g.log.Base() != base || now != last {
+			return wal.ErrTrimmed // the log was started again meanwhile
+		}
+		*to = again.Mark()
+		return err
+	}, encode, done)
+}
+
+func (g *Group) trim(to *Mark, prepare func() error, encode func(io.Writer) error, done func()) bool {
 	if g.stopped() || g.compacting || g.catchingUpBefore(to.Index) {
 		return false
 	}
@@ -43,7 +69,11 @@ func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
 	}
 	g.compacting = true
 	var err error
-	g.background(func() { err = work() }, func() {
+	g.background(func() {
+		if err = prepare(); err == nil {
+			err = work()
+		}
+	}, func() {
 		if g.compacting = false; err != nil {
 			g.env.Logger().Warn("could not trim the log", "error", err)
 		} else if !g.stopped() {

@@ -62,6 +62,8 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.aheadBy() > 0:
 		return refusal.New(refusal.Unavailable, "the log's time is ahead of the clocks; send to the other region, and see 'twinsurge status'")
+	case l.resting:
+		return refusal.New(refusal.DiskFull, "the log's disks are full, and it has stopped until it reaches the other region or is given room; resend later, or there")
 	case l.group.DiskLow():
 		return refusal.New(refusal.DiskFull, "the log's disks are nearly full; resend later, or to the other region")
 	}

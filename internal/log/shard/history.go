@@ -23,7 +23,8 @@ type History struct {
 	log      *wal.Log // nil while closed
 	extent   feed.Extent
 	lines    []line
-	accepted volume // of this region's spans and steps in every line ever added
+	clashes  []clash // in those lines
+	accepted volume  // of this region's spans and steps in every line ever added
 	damage   error
 
 	// The latest entries, by index, which the feed would otherwise parse again. They are never changed.
@@ -48,14 +49,14 @@ type line struct {
 func (h *History) attach(log *wal.Log) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.log, h.extent, h.lines, h.damage = log, feed.Extent{Dated: true}, nil, nil
+	h.log, h.extent, h.lines, h.clashes, h.damage = log, feed.Extent{Dated: true}, nil, nil, nil
 	clear(h.recent[:])
 }
 
 func (h *History) reset(at *frontier) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.extent, h.lines = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated}, nil
+	h.extent, h.lines, h.clashes = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated}, nil, nil
 	clear(h.recent[:])
 	h.moveHead(at)
 }
@@ -74,6 +75,7 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	for _, m := range e.Merged {
 		h.accepted.merged += int64(len(m.Fresh) + len(m.Echoes) + weighSteps(m.Steps))
 	}
+	h.noteClashes(e)
 	h.recent[index%recentEntries] = e
 	h.moveHead(at)
 }
@@ -95,6 +97,7 @@ func (h *History) trim(through event.Millis) {
 	defer h.mu.Unlock()
 	h.extent.Trimmed = max(h.extent.Trimmed, through)
 	h.lines = slices.Clone(h.lines[h.after(through):])
+	h.clashes = slices.DeleteFunc(h.clashes, func(c clash) bool { return c.with <= through })
 }
 
 // noteCurrent follows an entry that the present leader wrote.

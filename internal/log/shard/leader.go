@@ -54,6 +54,8 @@ type leader struct {
 	nonce    uint64
 	settings uint64 // the cluster's fingerprint
 
+	resting bool // see release.go
+
 	vouchOffset event.Millis // how far an entry may vouch, less Uptime
 
 	// What waits for an entry, and for the twin.
@@ -138,6 +140,9 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		l.receiveFromTwin(from, msg)
 		return
 	}
+	if _, progress := msg.(*feedpb.Progress); l.resting && !progress {
+		return // it would be stale by the next entry
+	}
 	switch msg := msg.(type) {
 	case *leasepb.Renewal:
 		if query := l.hearing.Doubt(msg, l.Cluster.Lease, l.env.Uptime()); query != nil {
@@ -213,7 +218,7 @@ func (l *leader) tick() {
 	case shardpb.Phase_PHASE_OPEN:
 		// A backlog gets no entries of its own, after which a sender would have to wait CommitEvery.
 		if l.env.Uptime()-l.lastAt > l.CloseEvery-timing.Beat/2 {
-			l.commit()
+			l.commitOrRest()
 		}
 	}
 	l.commitSoon()
@@ -286,6 +291,7 @@ func (l *leader) commit() {
 	l.recordIntegrity(p)
 	l.spareIdentities(p)
 	l.recordOwed(p)
+	l.recordRelease(p)
 	if err := l.settleDoubt(p); err != nil {
 		l.group.Stop(err)
 		return

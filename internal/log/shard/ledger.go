@@ -93,6 +93,8 @@ type ledger struct {
 
 	twinIdentityBytes int64 // the limit of its table, as last heard; zero if it never was
 
+	released event.Millis // as the last entry says
+
 	pricing          bool   // as the last entry says
 	accepted, merged uint64 // events applied by this process
 
@@ -148,7 +150,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if l.advance(e); over {
 		l.forgetEvents()
 	}
-	l.pricing = e.Pricing
+	l.pricing, l.released = e.Pricing, event.Millis(e.Released)
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
 	_ = eachSpan(e.Accepted, func(s *event.Span) error {
 		l.accepted += uint64(s.Count)
@@ -206,14 +208,23 @@ func writeSnapshot(w io.Writer, at *shardpb.Ledger, identities dedupe.View) erro
 
 // Restore implements quorum.State.
 func (l *ledger) Restore(snapshot []byte) error {
+	identities, err := l.restoreHead(snapshot)
+	if err != nil {
+		return err
+	}
+	return l.dedupe.Load(identities)
+}
+
+// restoreHead restores all but the identities, which it returns.
+func (l *ledger) restoreHead(snapshot []byte) ([]byte, error) {
 	at := new(shardpb.Ledger)
 	if len(snapshot) > 0 {
 		size, n := binary.Uvarint(snapshot)
 		if n <= 0 || size > uint64(len(snapshot)-n) {
-			return errors.New("malformed snapshot")
+			return nil, errors.New("malformed snapshot")
 		}
 		if err := proto.Unmarshal(snapshot[n:][:size], at); err != nil {
-			return err
+			return nil, err
 		}
 		snapshot = snapshot[n+int(size):]
 	}
@@ -221,11 +232,11 @@ func (l *ledger) Restore(snapshot []byte) error {
 		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register),
 		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}, event.Millis(at.Unvouched)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
-	l.clashes, l.lastClash = at.Clashes, at.LastClash
+	l.clashes, l.lastClash, l.released = at.Clashes, at.LastClash, 0
 	l.forgetEvents()
 	l.recall(at.CellsSeen)
 	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes
-	return l.dedupe.Load(snapshot)
+	return snapshot, nil
 }
 
 // forgetEvents leaves no identities, and no history before the frontier.

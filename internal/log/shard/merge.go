@@ -33,9 +33,16 @@ type inbox struct {
 	backlog backlog
 }
 
-// noRoomToMerge can last until an operator makes room. Our own entries of a cut
-// are kept to compare with the whole backlog, and the log is trimmed only from its start.
-func (l *leader) noRoomToMerge() bool { return l.free < l.DiskReserve/4 }
+// noRoomToMerge lasts until the twin releases some of the log: see release.go.
+func (l *leader) noRoomToMerge() bool { return l.roomToMerge() < 0 }
+
+func (l *leader) roomToMerge() int64 { return min(l.free, l.group.Free()) - l.DiskReserve/4 }
+
+// mergeFits lets a log take only a part of that room before it is measured again. The node's other
+// logs draw on it too, a follower's word is late, and the wal wants room for each write twice.
+func (l *leader) mergeFits() bool {
+	return 4*int64(max(l.replicasHere, 1))*l.unmeasured <= l.roomToMerge()
+}
 
 // enqueue takes a shipment, and reports whether it follows on from the last.
 func (l *leader) enqueue(s *shardpb.Shipment) bool {
@@ -84,7 +91,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 	if !l.backlog.draining && event.Millis(p.Closed)-l.tip.twinClosed < timing.Backlog && l.lag <= timing.Lagging {
 		l.pace = l.received
 	}
-	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry && !l.noRoomToMerge(); {
+	for bytes := 0; len(l.queue) > 0 && bytes < maxMergedPerEntry && l.mergeFits(); {
 		if event.Millis(l.queue[0].Closed-p.Closed) > timing.Ahead {
 			break // its time would stay in this region, and come back in every rebuild of the twin
 		}
@@ -104,7 +111,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		if bytes += size; !live {
 			l.backlog.spend(size)
 		}
-		l.free -= int64(sizeOf(l.queue[0])) // until it is next measured, by when a backlog could have filled the disk
+		l.unmeasured += int64(sizeOf(l.queue[0])) // by the next measure, a backlog could have filled the disk
 		l.waiting.clients.Charge(theTwin, int64(weight), l.throttle.memory())
 		l.mergeEntry(p, l.dequeue())
 	}

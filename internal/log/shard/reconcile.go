@@ -33,23 +33,29 @@ func (rc *reconciler) forget() { rc.own, rc.outlines, rc.study = copies{}, nil, 
 // reconcile adds the spans of the twin's entry to merged, once its study is complete.
 func (rc *reconciler) reconcile(p *proposal, merged *shardpb.Merged) {
 	for i := range rc.study.spans {
-		s := &rc.study.spans[i]
-		if s.unclear {
-			p.noteClash(&s.Span, 1, 0, s.Count-1)
-		}
-		if s.repeated == nil {
-			rc.settle(p, merged, s.key, &s.Span, s.events, s.contested)
-			continue
-		}
-		p.noteClashes(&s.Span, s.repeated)
-		for from, to := range dedupe.Runs(s.repeated) {
-			if s.repeated[from] != dedupe.Duplicate {
-				part := event.NewSpan(s.Source, s.FirstSeq+uint64(from), s.events[from:to])
-				rc.settle(p, merged, s.key, &part, s.events[from:to], s.contested[from:to])
-			}
+		s, clashes := &rc.study.spans[i], p.Clashes
+		if rc.reconcileSpan(p, merged, s); p.Clashes > clashes {
+			merged.ClashesWith = max(merged.ClashesWith, int64(s.latest))
 		}
 	}
 	rc.study = nil
+}
+
+func (rc *reconciler) reconcileSpan(p *proposal, merged *shardpb.Merged, s *twinSpan) {
+	if s.unclear {
+		p.noteClash(&s.Span, 1, 0, s.Count-1)
+	}
+	if s.repeated == nil {
+		rc.settle(p, merged, s.key, &s.Span, s.events, s.contested)
+		return
+	}
+	p.noteClashes(&s.Span, s.repeated)
+	for from, to := range dedupe.Runs(s.repeated) {
+		if s.repeated[from] != dedupe.Duplicate {
+			part := event.NewSpan(s.Source, s.FirstSeq+uint64(from), s.events[from:to])
+			rc.settle(p, merged, s.key, &part, s.events[from:to], s.contested[from:to])
+		}
+	}
 }
 
 // settle merges a span of the twin's, given a verdict for each event if we may have accepted any too. Each event that

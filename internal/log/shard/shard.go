@@ -11,6 +11,7 @@
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go, stepsagain.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
 // leftout.go keeps what is too old for that.
+// space.go trims the log, and release.go does so in a drain that would not fit on the disk.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
 // backlog.go paces the merging of a backlog to what live traffic leaves.
@@ -76,6 +77,8 @@ type Config struct {
 	Timekeeper   Timekeeper // may be nil
 	// ThirdCopyLag is that of the feed.Tracker.
 	ThirdCopyLag time.Duration
+	// Awaited returns the room that a copy of a checkpoint waits for on this disk. It may be nil.
+	Awaited func() int64
 	Tuning
 }
 
@@ -127,6 +130,7 @@ type replica struct {
 	since  time.Duration
 	free   int64 // on the disk
 
+	unmeasured   int64       // merged since free was measured
 	disk         budget.Room // for this region's events
 	keptForTwin  int64       // of the disk, for its backlog
 	replicasHere int         // of any log, in the plan
@@ -307,6 +311,7 @@ func (s *Shard) tick(r *replica, count int) {
 		s.checkDisk()
 		s.ledger.forgetCharges()
 		s.trim()
+		s.trimReleased()
 		s.sendWarmups()
 		s.publishStatus()
 		if r.group.Status().Retired {

@@ -22,9 +22,9 @@ type mark struct {
 // like ours: none of ours can be trimmed until all of it has been merged.
 // What has been merged is on the disk already, and needs no more room.
 func (s *Shard) checkDisk() {
-	s.free = 1 << 62
+	s.free, s.unmeasured = 1<<62, 0
 	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
-		s.free = int64(usage.AvailBytes)
+		s.free = int64(usage.AvailBytes) - s.leftForCopies()
 	}
 	s.replicasHere = 0
 	for i := range s.view.Local.Shards {
@@ -37,6 +37,15 @@ func (s *Shard) checkDisk() {
 	s.keptForTwin = int64(s.replicasHere) * max(backlog.bytes-backlog.merged, 0)
 	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - s.keptForTwin}
 	s.group.SetDiskLow(s.disk.Free < 0)
+	s.group.SetFree(s.free)
+}
+
+// leftForCopies keeps a log that waits for checkpoints from taking the room that they wait for.
+func (s *Shard) leftForCopies() int64 {
+	if s.Awaited == nil || s.ledger.checkpointed > s.ledger.confirmed() {
+		return 0
+	}
+	return s.Awaited()
 }
 
 // thirdCopyLag sets no limit in a rebuild, which is over only once every range is on three disks.
@@ -67,16 +76,22 @@ func (s *Shard) trim() {
 	if len(s.marks) == 0 || event.Millis(s.marks[0].ledger.Closed) > limit {
 		return
 	}
-	to, identities := s.marks[0], s.ledger.dedupe
+	to := s.marks[0]
 	if !s.worthTrimming(to) {
 		return
 	}
-	view := identities.View()
-	s.group.Trim(to.Mark, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, func() {
+	view := s.ledger.dedupe.View()
+	s.group.Trim(to.Mark, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, s.forgetting(event.Millis(to.ledger.Closed)))
+}
+
+// forgetting returns what follows a trim, unless the ledger has been replaced by then.
+func (s *Shard) forgetting(through event.Millis) func() {
+	identities := s.ledger.dedupe
+	return func() {
 		if s.ledger.dedupe == identities {
-			s.history.trim(event.Millis(to.ledger.Closed))
+			s.history.trim(through)
 		}
-	})
+	}
 }
 
 // worthTrimming weighs the log that a snapshot frees against copying all the

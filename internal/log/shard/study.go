@@ -40,6 +40,8 @@ type twinSpan struct {
 	contested []dedupe.Verdict
 	// unclear says that some of its events clash, and that nothing shows which.
 	unclear bool
+	// latest is the commit time of the last entry of ours that it meets.
+	latest event.Millis
 }
 
 // match is a record of ours that shares seqs with a span of the twin's.
@@ -124,7 +126,7 @@ func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
 		}
 	}
 	for _, r := range overlaps {
-		rc.study.todo = append(rc.study.todo, match{r, s})
+		rc.study.todo, s.latest = append(rc.study.todo, match{r, s}), max(s.latest, r.Stamp)
 	}
 }
 

@@ -19,9 +19,10 @@ type holding struct {
 	saved    *Manifest // in the store's catalog
 	savedAt  event.Millis
 	added    int64
-	damaged  bool // the store lacks some of saved's pieces
-	noRoom   bool // the last one made here didn't fit on the disk
-	inCommit bool // saved may be about to change
+	damaged  bool  // the store lacks some of saved's pieces
+	noRoom   bool  // the last one made here didn't fit on the disk
+	awaits   int64 // the size of a copy that restores this one, once it has had to wait for room
+	inCommit bool  // saved may be about to change
 	reported Report
 
 	attempt uint64 // the Load that the state actor is running, or zero
@@ -95,7 +96,7 @@ func (h *holding) install(m *Manifest, now event.Millis) {
 			had[p.ID] = true
 		}
 	}
-	h.saved, h.savedAt, h.added, h.pinned, h.noRoom = m, now, 0, nil, false
+	h.saved, h.savedAt, h.added, h.pinned, h.noRoom, h.awaits = m, now, 0, nil, false, 0
 	for _, p := range m.Pieces {
 		if !had[p.ID] {
 			h.added += p.Size

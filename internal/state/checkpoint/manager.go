@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,7 @@ type Manager struct {
 	fetcher  fetcher
 	server   server
 	loan     loan
+	awaited  atomic.Int64
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -258,6 +260,7 @@ func (c *Manager) reconcile() {
 		c.serve()
 	}
 	c.write()
+	c.publishAwaited()
 }
 
 // due reports whether the time t has come, and if not, arranges to reconcile then.
@@ -289,7 +292,7 @@ func (c *Manager) direct(h *holding) {
 		h.role = Gone
 	}
 	if h.role == Leaving || !h.needsPeers() {
-		h.transfer, h.pinned = nil, nil
+		h.transfer, h.pinned, h.awaits = nil, nil, 0
 	}
 }
 

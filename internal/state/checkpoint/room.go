@@ -16,6 +16,7 @@ import (
 //   - One that restores a range's copies can't: the logs may be waiting for it, and so have
 //     filled the disk up to the reserve. It borrows, a little at a time, and while it waits
 //     the writer empties and deletes packs between rounds too, so that the room soon comes back.
+//     The logs leave the largest such copy its room meanwhile: see Awaited.
 //   - No copy takes the last eighth. The logs need it, and so does emptying the packs that copies leave behind.
 
 // loanSweeps are enough for what a copy replaces to be relocated from, and deleted.
@@ -86,6 +87,17 @@ func (c *Manager) borrow(need, free int64) bool {
 	}
 	l.bytes += need
 	return true
+}
+
+// Awaited returns the size of the largest copy that waits for room, and that the logs may be waiting for. It may be called from any goroutine.
+func (c *Manager) Awaited() int64 { return c.awaited.Load() }
+
+func (c *Manager) publishAwaited() {
+	var largest int64
+	for _, h := range c.holdings {
+		largest = max(largest, h.awaits)
+	}
+	c.awaited.Store(largest)
 }
 
 // yieldRoom ends the transfers whose room something else has taken since they began.

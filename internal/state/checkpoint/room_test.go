@@ -106,6 +106,21 @@ func TestAKeeperWithoutRoomForOneRangeSwitchesToo(t *testing.T) {
 	}
 }
 
+func TestAKeeperSaysHowMuchRoomItWaitsFor(t *testing.T) {
+	g := heavyRig(t, 2)
+	keeper := g.node("c")
+	keeper.leave(reserve * 3 / 8)
+	g.node(keeper.manager.holding(0).source.Node).kill()
+	died := g.Now()
+	if g.Run(4 * interval); keeper.manager.Awaited() < reserve/4 {
+		t.Fatalf("the keeper waits for %d bytes", keeper.manager.Awaited())
+	}
+	keeper.leave(keeper.manager.Awaited() + reserve/4) // as the logs do
+	if !g.RunUntil(40*interval, func() bool { return keeper.savedSince(died) && keeper.manager.Awaited() == 0 }) {
+		t.Fatalf("with that room, it still waits for %d bytes", keeper.manager.Awaited())
+	}
+}
+
 func TestAKeeperFollowsItsSourceIntoTheReserve(t *testing.T) {
 	g := heavyRig(t, 12)
 	g.node("c").leave(reserve / 2)

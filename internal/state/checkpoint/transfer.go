@@ -52,8 +52,12 @@ type request struct {
 func (c *Manager) startTransfer(h *holding, m *Manifest, sources []actor.Addr, offers []offer) {
 	missing := c.store.lacking(m)
 	floor, found := c.findRoom(h, m, sizeOf(missing), offers)
+	if floor == c.cfg.DiskReserve { // a move can wait
+		h.awaits = 0
+	} else if !found {
+		c.writer.cramped, h.awaits = true, sizeOf(missing)
+	}
 	if !found {
-		c.writer.cramped = c.writer.cramped || floor < c.cfg.DiskReserve // a move can wait
 		c.makeRoom(h, offers)
 		return
 	}

@@ -83,6 +83,8 @@ type Envelope struct {
 	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	DiskLow bool                   `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	// The bytes that are free for its logs. Zero says nothing, as from an older program.
+	DiskFree int64 `protobuf:"varint,130,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
 	// The sender's, so that a message that was overtaken doesn't speak for its clock or disk.
 	UptimeMs int64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// What the sender's lineage has to show for itself, to a replica of another. One that passes over these is no worse off.
@@ -153,6 +155,13 @@ func (x *Envelope) GetDiskLow() bool {
 		return x.DiskLow
 	}
 	return false
+}
+
+func (x *Envelope) GetDiskFree() int64 {
+	if x != nil {
+		return x.DiskFree
+	}
+	return 0
 }
 
 func (x *Envelope) GetUptimeMs() int64 {
@@ -959,11 +968,12 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xca\x04\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xe8\x04\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
-	"\bdisk_low\x18\x03 \x01(\bR\adiskLow\x12\x1b\n" +
+	"\bdisk_low\x18\x03 \x01(\bR\adiskLow\x12\x1c\n" +
+	"\tdisk_free\x18\x82\x01 \x01(\x03R\bdiskFree\x12\x1b\n" +
 	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x126\n" +
 	"\bstanding\x18\v \x01(\x0e2\x1a.twinsurge.quorum.StandingR\bstanding\x12\x14\n" +
 	"\x05leads\x18\n" +

@@ -173,8 +173,10 @@ type Entry struct {
 	CellsSeen *CellsSeen `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
 	// Limits.identity_bytes of the twin. Set when it changes.
 	TwinIdentityBytes int64 `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a drain: the twin's latest Receipt.released. From cluster version 3.
+	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -350,6 +352,13 @@ func (x *Entry) GetCellsSeen() *CellsSeen {
 func (x *Entry) GetTwinIdentityBytes() int64 {
 	if x != nil {
 		return x.TwinIdentityBytes
+	}
+	return 0
+}
+
+func (x *Entry) GetReleased() int64 {
+	if x != nil {
+		return x.Released
 	}
 	return 0
 }
@@ -736,9 +745,11 @@ type Merged struct {
 	// Zero if it is from a log that a rebuild has replaced.
 	Closed int64 `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	// A span of which we had accepted only some events is whole in here, with those marked as echoes in its block.
-	Fresh         []byte          `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	Echoes        []byte          `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
-	Steps         []*leasepb.Step `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
+	Fresh  []byte          `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Echoes []byte          `protobuf:"bytes,3,opt,name=echoes,proto3" json:"echoes,omitempty"`
+	Steps  []*leasepb.Step `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
+	// If it has clashes: the commit time of the latest entry of this log that they may be with.
+	ClashesWith   int64 `protobuf:"varint,130,opt,name=clashes_with,json=clashesWith,proto3" json:"clashes_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +810,13 @@ func (x *Merged) GetSteps() []*leasepb.Step {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *Merged) GetClashesWith() int64 {
+	if x != nil {
+		return x.ClashesWith
+	}
+	return 0
 }
 
 type Pairing struct {
@@ -1783,7 +1801,9 @@ type Receipt struct {
 	// The shipment with this `salvage` is durable. Such a receipt says nothing else.
 	Salvaged uint64 `protobuf:"varint,21,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// How many of that shipment's events were too old to be taken.
-	LeftOut       uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// Entries up to here are merged, and have no clash with any that their sender has yet to merge. See shard/release.go.
+	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1891,6 +1911,13 @@ func (x *Receipt) GetSalvaged() uint64 {
 func (x *Receipt) GetLeftOut() uint64 {
 	if x != nil {
 		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Receipt) GetReleased() int64 {
+	if x != nil {
+		return x.Released
 	}
 	return 0
 }
@@ -2701,7 +2728,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xd9\x06\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf6\x06\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2727,7 +2754,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
-	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\":\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12\x1b\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleased\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\x03R\aamounts\"K\n" +
@@ -2753,12 +2781,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x18\n" +
 	"\aclients\x18\x04 \x03(\tR\aclients\x12\x18\n" +
-	"\aamounts\x18\x05 \x03(\x03R\aamounts\"{\n" +
+	"\aamounts\x18\x05 \x03(\x03R\aamounts\"\x9f\x01\n" +
 	"\x06Merged\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xac\v\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xac\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2860,7 +2889,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xc9\x02\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xe6\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -2874,7 +2903,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"last_steps\x18\b \x01(\x03R\tlastSteps\x12\x10\n" +
 	"\x03lag\x18\a \x01(\x03R\x03lag\x12\x1a\n" +
 	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\x12\x19\n" +
-	"\bleft_out\x18P \x01(\x04R\aleftOut\"x\n" +
+	"\bleft_out\x18P \x01(\x04R\aleftOut\x12\x1b\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleased\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
