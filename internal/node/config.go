@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Config is everything that a node is told.
@@ -46,7 +47,7 @@ type Config struct {
 // DefaultConfig lacks only a name, a region, a directory and the addresses of others.
 func DefaultConfig() *Config {
 	return &Config{
-		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: 15 * time.Second, HistoryShare: 0.1,
+		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: timing.Checkpoint, HistoryShare: 0.1,
 			Loaders: min(runtime.GOMAXPROCS(0), 9), ReplaceAfter: planner.DefaultReplaceAfter},
 		Expect: plan.Copies,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",

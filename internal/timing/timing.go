@@ -62,6 +62,8 @@ const (
 	Heartbeat = 2 * Poll
 	// Report is how often state that changes slowly is passed on.
 	Report = 5 * Heartbeat
+	// Checkpoint is how often a range is saved, unless a flag says otherwise.
+	Checkpoint = 15 * Report
 	// Housekeeping is the period of work that no request waits for.
 	Housekeeping = 5 * Report
 	// Compare is how often, in commit time, the regions' totals are compared.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,12 +18,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const (
-	// An event leaves the checkpoints this long after the history has passed it.
-	savedLife = 16 * time.Minute
-	// savingRounds is how many times over the charges of a second or two may be spent before a checkpoint shows them.
-	savingRounds = 15
-)
+// An event leaves the checkpoints this long after the history has passed it.
+const savedLife = 16 * time.Minute
 
 // accountant holds a leader's clients to the rule of package budget.
 //
@@ -151,6 +148,11 @@ func (a *accountant) estimated(store budget.Store, room budget.Room, client admi
 // leaders returns how many let events in at once.
 func (a *accountant) leaders() int64 { return 2 * int64(a.Cluster.Shards) }
 
+// savingRounds is how many times over the charges of a second or two may be spent before a checkpoint shows them.
+func (a *accountant) savingRounds() int64 {
+	return max(int64(cmp.Or(a.CheckpointEvery, timing.Checkpoint)/timing.Report), 2)
+}
+
 // tab is what one request has used, and what it may, while its spans are accepted.
 type tab struct {
 	client  admission.Client
@@ -174,7 +176,7 @@ func (a *accountant) openTab(client admission.Client) tab {
 	t.limit = [...]int64{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk),
 		budget.Cells:       left(budget.Cells)/a.leaders() - lately.cells,
 		budget.Windows:     left(budget.Windows)/a.leaders() - growth(lately.charged, budget.Windows),
-		budget.Checkpoints: left(budget.Checkpoints)/a.leaders()/savingRounds - growth(lately.charged, budget.Checkpoints)}
+		budget.Checkpoints: left(budget.Checkpoints)/a.leaders()/a.savingRounds() - growth(lately.charged, budget.Checkpoints)}
 	return t
 }
 

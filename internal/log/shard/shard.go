@@ -77,6 +77,8 @@ type Config struct {
 	Timekeeper   Timekeeper // may be nil
 	// ThirdCopyLag is that of the feed.Tracker.
 	ThirdCopyLag time.Duration
+	// CheckpointEvery is how late a checkpoint may show an event; zero is the usual time.
+	CheckpointEvery time.Duration
 	// Awaited returns the room that a copy of a checkpoint waits for on this disk. It may be nil.
 	Awaited func() int64
 	Tuning

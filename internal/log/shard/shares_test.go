@@ -116,6 +116,30 @@ func fillCheckpoints(t *testing.T, age time.Duration, rounds int) {
 	w.wantTaken(east, "modest", span("m", 0, each))
 }
 
+// A client is held to what it could send before a checkpoint shows it.
+func TestAClientNearsItsShareOfTheCheckpointsAsFastAsTheyAreMade(t *testing.T) {
+	const room, each = 2 << 20, 2000
+	takenAtOnce := func(every time.Duration) (batches int) {
+		w := newTwins(t, 1)
+		for _, n := range w.nodes[east] {
+			n.CheckpointEvery = every
+		}
+		w.reportDisks(east, 0, room)
+		for ; batches < 100; batches++ {
+			rider := func(i int) event.Event {
+				return event.Event{Cell: 1, Kind: event.RideRequest, Actor: uint64(1+batches)<<50 + uint64(i)}
+			}
+			if _, err := w.try(east, "lone", w.events(east, each, rider)); err != nil {
+				break
+			}
+		}
+		return batches
+	}
+	if often, usual, seldom := takenAtOnce(3*time.Second), takenAtOnce(timing.Checkpoint), takenAtOnce(time.Minute); often < 3*usual || seldom >= usual {
+		t.Errorf("with checkpoints every 3, 15 and 60 s, %d, %d and %d batches were taken", often, usual, seldom)
+	}
+}
+
 func TestOneFullDiskAmongTheRangesRefusesNobody(t *testing.T) {
 	w := newTwins(t, 1)
 	w.Run(10 * time.Second)

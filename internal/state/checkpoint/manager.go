@@ -76,7 +76,7 @@ type damageFound struct{}
 
 // NewManager returns at once, and opens the store in the background.
 func NewManager(env actor.Env, cfg Config) *Manager {
-	cfg.Interval = cmp.Or(cfg.Interval, 15*time.Second)
+	cfg.Interval = cmp.Or(cfg.Interval, timing.Checkpoint)
 	c := &Manager{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
 	// Until they have found their turns, a random phase keeps nodes from writing all at once.
 	c.writer.roundAt = env.Uptime() + time.Duration(env.Rand().Int64N(int64(cfg.Interval)))
