@@ -147,7 +147,7 @@ and at this size was past the 1,000 a second that a one-core machine has room fo
 
 At the end of every run, each replica's history of each cell is held to the others', in both regions, and to what clients were given. It must list every publication, and give for a past time the one that clients had then,
 within 250 ms on one side and `lease.CommitWithin` on the other. No publication may be dated over half a second ahead. That found [JUDGE-1](bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md), [JUDGE-2](bugs/JUDGE-2-prices-after-an-override-with-a-slow-clock.md) and [JUDGE-3](bugs/JUDGE-3-in-force-before-its-date.md).
-Still excused are wrong clocks, as those files say; the publications that a region made before it was wiped, restored or gave up data; and `at_ms`, in a run whose epochs may be out of order.
+Still excused are the dates that come of two or more wrong clocks in a region, as JUDGE-1 says; the publications that a region made before it was wiped, restored or gave up data; and `at_ms`, in a run whose epochs may be out of order.
 
 An override used to release a region from every ack that its twin had not shown. Where it goes on from a sound disk, the region now still owes all that every replica had. That found nothing.
 

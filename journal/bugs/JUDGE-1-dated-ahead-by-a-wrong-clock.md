@@ -1,21 +1,28 @@
-# JUDGE-1: `at_ms` gives an earlier price than clients had, if a holder's clock was seconds ahead
+# JUDGE-1: `at_ms` gives another price than clients had, if clocks were wrong
 
-**Open.** Found when the simulator's seeds began to judge `at_ms`: 3 of 400 showed it.
+**Open.** One wrong clock among three voters no longer does it. What is left, wrong clocks on half of them, has no fix.
 
-**How it shows.** A holder's clock is 1.5 s ahead. Clients are given 1.4, and the history later says that 1.0 was in force then, in an answer that isn't partial (P34). The live prices and their order are right.
-A running node filters such a jump, so on real nodes it takes a clock that gets past the filter. It has been seen only in the simulator.
+**How it showed.** A holder's clock is 1.5 s ahead. Clients are given 1.4, and the history later says that 1.0 was in force then, in an answer that isn't partial (P34). The live prices and their order are right.
+It was found when the simulator's seeds began to judge `at_ms`, and has been seen only there.
 
-**Cause.** A publication is dated by its holder's clock, and the history goes by that date. A holder stands down only if its clock is 2 s past the log. Until [PRICE-19](PRICE-19-price-of-windows-that-are-over.md) that was a lease and `timing.Ahead`.
-If most of a region's clocks are wrong, the log's time may follow them, and dates are then off by any amount, either way. One slow clock may be enough: in one seed of 1,500 more, a step was dated 3 s before clients last had the one before, just after its holder had been paused with its clocks.
+**Causes, and their fixes.** The rule is now that a price is dated by its log's time, and made only while that is sure.
 
-**Tried, and not yet merged.** [The patch](JUDGE-1-dated-ahead-by-a-wrong-clock.patch) fixes the case of one wrong clock among three. A grant carries the voters' time of day, and is timed from when it was asked for.
-A holder whose clock is outside what that allows dates its prices by the voters. Nobody stands down for it, so a slow leader stops no prices. The script fails without it, with a clock 1.5 s or 3 s ahead, and passes with it.
-It also lifts the dates of a slow holder, which no script shows.
-Apply it with `git apply -3`, delete it, and run `make generate`, as it leaves the generated code out. Nobody has tried to break it, and it has not run on real processes. With the patches of JUDGE-1, JUDGE-2 and ROW-25 together, 900 seeds passed, and all but one of the simulator's tests (see JUDGE-2).
+- A publication was dated by its holder's clock. That clock now counts only while it is within `timing.Skew` of what the last grant allows, on both sides: see `Date` in internal/ownership/lease.
+- A log believes a step forward only once it has stood for 2 s. A leader that started with a slow clock, or was paused with its clocks, takes the other voters' time for such a step, and prices were dated seconds early meanwhile. It now accepts no step of prices for that long.
+- A log with two voters goes by the slower, and a holder with that clock dated prices as early. The log now accepts none while the other voter and the twin are both over 2 s ahead of it.
+- A cell's dates only rise. So a price that kept moving stayed as far ahead as it had once been, and each new owner could add a tick, also with right clocks (seed 101615 at cd4a5653). A price now waits for a date that is up to a second ahead, unless it drops to a cap or a `max`.
 
-**What it leaves.** Wrong clocks on half of a log's voters, for which it has a new script that still fails, and a holder that is paused with its clocks. The simulator's allowances are not tightened.
-The twin's clocks could outvote a region's while the link is up, but `clockSlack` lets 2 s pass. To have `at_ms` go by the commit time would not help there, as that follows the same clocks.
+A first patch put the time of half of the voters in each grant. The log's own time needs no new field, so it holds at any cluster version, and of two voters it sides with the slower. That is the lesser harm: an early date doesn't push the next ones along.
 
-**The simulator** allows a date that much ahead for as long as one clock was wrong and a second ahead from then on, as a price that keeps moving stays so, an early date throughout a run in which any clock is ever wrong, even before that, and any date once several of a region have been.
+**Cost.** Prices stand still for 2 s when most of a log's clocks step forward by over a second, and one above a new cap is refused meanwhile. They also do while a log follows the slower of two voters by over 2 s, as they already did at holders with right clocks. A handover may cost a tick more.
+While a log's time trails right clocks, by under 2 s, dates trail with it. They are then those of the windows that the prices were made from.
 
-**Shown by** `TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead` in internal/harness/sim.
+**Why the rest has no fix.** A node sees only how clocks differ. Take a run in which two of a log's three voters are 1.5 s ahead, and another in which the true time is 1.5 s later: those two are right, and every other clock is behind.
+Every reading and message is the same in both, so the dates are, and P34 wants them 1.5 s apart. To let the twin's clocks outvote most of the voters would only change which of such a pair is served wrongly, and a cut takes them away while P10 wants prices.
+To stop pricing whenever any clocks differ would let one clock stop a region, against P23, and would not help where all are wrong alike.
+
+A holder that is paused with its clocks, and wakes before its next grant, is one whose step is slow to arrive. The log takes that step only within `lease.CommitWithin` of its date, as it does any.
+
+**The simulator** excuses an early date only while two or more of that region's clocks are wrong, and for 3 s after. It excuses a late one only once a log has been seen to run ahead after that, and only by as far as the log came and the cell's later publications add.
+
+**Shown by** `TestThePastPriceIsWhatClientsHadThoughARegionsClocksWereAhead` in internal/harness/sim. The fixes have dates_test.go there, and `TestAMovingPriceWaitsForItsDateButADropDoesNot` in internal/pricing/board.

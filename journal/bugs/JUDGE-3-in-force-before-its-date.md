@@ -6,6 +6,6 @@
 
 **Fix.** It counts from the later of the two. That costs nothing, and changes no format.
 
-**What is left.** A claim is still dated by its log's time. If that lags, the history has a takeover, and so the end of a publication that it missed, earlier than it was. No run has shown that, and the simulator doesn't judge it.
+**What is left.** A claim is still dated by its log's time. That lags only as [JUDGE-1](JUDGE-1-dated-ahead-by-a-wrong-clock.md) says, and the simulator holds a claim to the same bounds as a publication.
 
 **Test.** `TestNoPublicationIsInForceBeforeItsDate` in internal/pricing/history. The simulator holds every past price to its date.

@@ -11,7 +11,7 @@ A cap was set meanwhile, and no drop was published, so the last that streams gav
 
 The rule can't be recalled if over 64 policies, or 1 MiB of them, have smoothed the cell since that range went down. Nor is it for a range whose rings a rebuild has emptied, since its prices have left it behind.
 Reads are then refused as before, but the drop is made all the same, under the latest policy and with no `neighbours_target`, as for a lowered `max`. The judge in test/outside was not changed, and would report such a drop.
-`chaos` did report one, as `price_step`, just after a rebuild (seed 3437220142). It now allows the drop within 10 s of a region's being wiped or overridden, and at no other time.
+`chaos` did report one, as `price_step`, just after a rebuild (seed 3437220142). That is [PRICE-21](PRICE-21-drop-to-a-cap-lacks-an-input.md).
 
 The first fix noted that in memory alone. So a region that restarted just after its rebuild took the empty rings for a first wait, and published by a rule from before any smoothing, however old.
 The rings now keep what the twin's had reached (`Rings.Reached`), in one more field of the checkpoint.

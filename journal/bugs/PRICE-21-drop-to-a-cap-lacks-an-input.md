@@ -1,13 +1,17 @@
 # PRICE-21: A drop to a cap can lack `neighbours_target`
 
-**Open.** It came with the fix of [PRICE-17](PRICE-17-no-drop-without-a-rule.md), where streams stayed above the cap, which was worse.
+**Open.** It is fixed after a rebuild, where it was seen. It came with the fix of [PRICE-17](PRICE-17-no-drop-without-a-rule.md), where streams stayed above the cap, which was worse.
 
-**How it shows.** `chaos` with seed 3437220142 reported `price_step` just after a rebuild: a price came down to a cap under a policy that smooths, and its inputs had no `neighbours_target`. The price was the cap's, and so right.
+**How it showed.** `chaos` with seed 3437220142 reported `price_step` just after a rebuild: a price came down to a cap under a policy that smooths, and its inputs had no `neighbours_target`. The price was the cap's, and so right.
 
-**Cause.** The cell has not heard its neighbours, and has no earlier rule to go by. The cap must bind within 2 s, and to wait for them could take any time.
+**Cause.** The cell had not heard its neighbours, and had no earlier rule to go by. The cap must bind within 2 s, and to wait for them could take any time.
 
-**The judge.** `chaos` allows such a drop within 10 s of a wipe or an override. That is looser than it was, and should end with this bug. test/outside still reports one.
+**Fix.** A rebuilt range keeps the twin's rings until its own are complete, and the drop takes the neighbours' targets from those. No price is made from them. `chaos` allowed the drop for a while, and no longer does.
 
-**To try.** After a rebuild, keep the neighbours' targets from the twin's checkpoint until the region's own have come. Nothing has been tried yet.
+**Cost.** One more field of the checkpoint, and the memory of those rings for about a second.
 
-**Shown by** `TestADropToACapHasEveryInputOfItsPolicy` in internal/harness/sim.
+**What is left.** A neighbour's range is down from before a cell is first smoothed until over 64 more policies have been stored, and the cell's holder restarts.
+Nobody knows the neighbours' targets then, as [PRICE-18](PRICE-18-smoothing-begins-beside-a-range-that-is-down.md) shows, and the cell's earlier rule has left the register.
+The drop is owed (P31), so it can only leave the input out, make one up, or name a policy that `policy log` no longer has, from which nobody could work it out either. It leaves it out. A longer register would only move the number.
+
+**Shown by** `TestADropToACapHasEveryInputOfItsPolicy` in internal/harness/sim. The fix has `TestADropToACapAfterARebuildHasTheNeighboursTargets` there.

@@ -305,6 +305,33 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 	}
 }
 
+// The rebuilt region's first step comes before it has heard any neighbour.
+func TestADropToACapAfterARebuildHasTheNeighboursTargets(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 8), func(r *run, east, west *region) {
+		r.prices = audit.NewPrices(1000)
+		cells, release := east.holdStill()
+		release()
+		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.1)}))
+		for _, cell := range around(cells[0], 1)[:3] {
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(stride)
+		}
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(40 * time.Second)
+		before := east.awaitPrice(cells[0])
+		r.ledger.LoseRegion(east.id, r.Elapsed())
+		east.wipe()
+		began := r.Now()
+		west.acknowledge(capOrder(1.5))
+		east.restartWithClocksMoved(0)
+		r.pass(30 * time.Second)
+		const input = "neighbours_target"
+		if made := east.publications(cells[0], began); len(made) != 1 || made[0].Receipt.Values()[input] != before.Receipt.Values()[input] {
+			r.fail(fmt.Errorf("after %v came %+v", before.Receipt.Values(), made))
+		}
+	})
+}
+
 // The price is right. But it names a policy that smooths, and lacks one of that policy's inputs.
 func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
 	bug := known.Bug(t, "PRICE-21")

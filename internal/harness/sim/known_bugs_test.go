@@ -12,7 +12,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
@@ -136,51 +135,9 @@ func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
 	})
 }
 
-// A holder stands down only once its clock is timing.Partial ahead of the log.
-func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T) {
+// No node can tell this from a run in which the twin's clocks are behind.
+func TestThePastPriceIsWhatClientsHadThoughARegionsClocksWereAhead(t *testing.T) {
 	showBug(t, "JUDGE-1", "the history has", calmRegions(3, 1), func(r *run, _, _ *region) {
-		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
-		home := r.regions[r.shape.cluster.Home(quiet.Zone())]
-		_, release := home.holdStill()
-		defer release()
-		holder := home.find(home.holders(0)[0])
-		holder.ClockError += 1500 * ms
-		r.crowd(home, quiet, event.RideRequest)
-		r.pass(time.Second)
-		given, at := home.awaitPrice(quiet), r.Now()
-		holder.ClockError -= 1500 * ms
-		r.pass(10 * time.Second)
-		view, _, _ := holder.Prices.PriceHistory(0)
-		if past, _ := view.At(quiet, home.id, at+skew); given.Published != 0 && (past == nil || past.Version < given.Version) {
-			r.fail(fmt.Errorf("clients had %+v at %d, and the history has %+v", given.Quote, at, past))
-		}
-	})
-}
-
-// Each log hands its cells back when its own backlog is across, but a cell's windows are made from every log.
-func TestZonesGoHomeOnlyWhenEveryLogHasCaughtUp(t *testing.T) {
-	showBug(t, "ROW-25", "went home", func(s *shape) { calmRegions(6, 2)(s); withWitness(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
-		cells, release := east.holdStill()
-		defer release()
-		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return c.Range(2).LeaseShard(2) == 0 })]
-		r.awaitWitness()
-		heal := isolate(east, 0)
-		west.expectTakeover()
-		r.pass(10 * time.Second)
-		for _, name := range east.plan.Shards[1].Nodes {
-			defer east.find(name).hold()()
-			east.find(name).Kill()
-		}
-		heal()
-		for end := r.Elapsed() + 20*time.Second; r.Elapsed() < end; r.pass(stride) {
-			for _, n := range east.nodes {
-				if _, err := n.Prices.Multiplier(cell); err != nil {
-					continue
-				}
-				if read, ok := r.readCell(n, cell, r.Now().Second()); ok && r.Now()-read.Watermarks[event.West] >= timing.Partial {
-					r.fail(fmt.Errorf("the cell went home to %s, which lacks the last %d ms of the west's events", n.Name, r.Now()-read.Watermarks[event.West]))
-				}
-			}
-		}
+		r.priceByWrongClocks(1500*ms, func(g *region) []*server { return g.nodes })
 	})
 }

@@ -61,12 +61,28 @@ func (s *showing) crossed() bool {
 	return slices.ContainsFunc(s.by.twin().twinPrices[s.Cell], func(held history.Record) bool { return sameQuote(&held.Quote, &s.Quote) })
 }
 
-// noteClocks records when a clock was last wrong, and whether enough of them have been for a log's time to follow.
+// A spell is a span of true time in which half of a log's voters may have had wrong clocks. No node can know
+// the time then, so only there is a wrong date excused: see journal/bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md.
+type spell struct{ from, to event.Millis }
+
 func (g *region) noteClocks() {
-	r, right := g.run, slices.DeleteFunc(g.present(), (*server).clockIsWrong)
-	if wrong := len(g.present()) - len(right); wrong > 0 {
-		r.clockWrongAt, r.timeWasWrong = r.Now(), r.timeWasWrong || wrong > 1
+	nodes := g.present()
+	right := slices.DeleteFunc(slices.Clone(nodes), (*server).clockIsWrong)
+	if len(nodes)-len(right) < 2 {
+		return
 	}
+	now := g.run.Now()
+	if n := len(g.spells) - 1; n >= 0 && now <= g.spells[n].to {
+		g.spells[n].to = now + timing.Backlog
+	} else {
+		g.spells = append(g.spells, spell{now, now + timing.Backlog}) // readings outlast their clocks
+	}
+}
+
+// mayDateEarly reports whether the region's logs may have stood at a time, or before it, when that was long past.
+func (g *region) mayDateEarly(at event.Millis) bool {
+	within := lease.CommitWithin(g.run.shape.cluster.Lease) + skew
+	return slices.ContainsFunc(g.spells, func(s spell) bool { return s.from-within <= at && at <= s.to })
 }
 
 func (r *run) noteShown(read *priceRead) {
@@ -75,19 +91,32 @@ func (r *run) noteShown(read *priceRead) {
 		shown[n].last = read.now
 		return
 	}
-	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, r.latestDate(read.now)})
+	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, r.latestDate(read)})
 }
 
-// latestDate bounds the time that a publication may name, if it is given out now. See journal/bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md.
-func (r *run) latestDate(now event.Millis) event.Millis {
-	switch {
-	case r.clockWrongAt == 0:
-		return now + lead
-	case r.timeWasWrong:
-		return math.MaxInt64
+// latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
+// A cell's dates only rise, so each publication that follows may add to it.
+func (r *run) latestDate(read *priceRead) event.Millis {
+	for _, n := range r.nodes() {
+		if len(n.region.spells) == 0 || !n.Running() {
+			continue
+		}
+		for _, replica := range n.Shards {
+			if closed := replica.History().Extent().Head.Closed; closed > r.Now()+skew {
+				r.ranAheadTo = max(r.ranAheadTo, closed)
+			}
+		}
 	}
-	const lingers = 1000 // dates only rise, so a price that keeps moving stays that far ahead
-	return max(now+lingers, r.clockWrongAt+event.Millis(r.shape.cluster.Lease/ms)+timing.Ahead) + lead
+	if r.ranAheadTo == 0 {
+		return read.now + lead
+	}
+	var last board.Quote
+	if shown := r.shown[read.got.Cell]; len(shown) > 0 {
+		last = shown[len(shown)-1].Quote
+	}
+	const perVersion = 1000 // see board.Quote.Toward
+	since := event.Millis(read.got.Version - min(last.Version, read.got.Version))
+	return max(read.now, r.ranAheadTo+since*perVersion, last.Published+since*board.Tick) + lead
 }
 
 // recollection is one replica's history of a cell.
@@ -172,7 +201,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 	cluster := &r.shape.cluster
 	since, until := max(s.first, s.Published)+skew, s.last-lease.CommitWithin(cluster.Lease)-skew
 	for _, at := range []event.Millis{since, until} {
-		if at > final || at <= h.Start() || at == until && r.clockWrongAt != 0 { // a slow clock dates the next too early
+		if at > final || at <= h.Start() {
 			continue
 		}
 		got, err := h.At(s.Cell, cluster.Home(s.Cell.Zone()), at)
@@ -186,7 +215,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 		if got.Published > at {
 			return fmt.Errorf("not in force: %s has %+v at %d, before it was published", h.node, *got, at)
 		}
-		if at == until && got.Epoch.ZoneTerm() > s.Epoch.ZoneTerm() { // a claim is dated by its log's time, which may lag
+		if at == until && r.regions[got.Region].mayDateEarly(at) {
 			continue
 		}
 		later := got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version

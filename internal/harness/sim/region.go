@@ -49,6 +49,7 @@ type region struct {
 	oneHistoryAt time.Duration // when status last showed no two
 	givenOut     event.Millis  // watermarks up to here don't cover later acknowledgements: see overrideInCut
 
+	spells       []spell
 	stepsRead    int                  // how many times
 	stepsThrough map[int]event.Millis // by shard
 }

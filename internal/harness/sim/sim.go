@@ -43,8 +43,7 @@ type run struct {
 	priceReads   []*priceRead // those not yet judged
 	shown        map[event.Cell][]showing
 	made         map[making]event.Millis // the true time
-	clockWrongAt event.Millis            // when one last was
-	timeWasWrong bool                    // see noteClocks
+	ranAheadTo   event.Millis            // see latestDate
 	thirdSite    *thirdSite              // nil without a witness
 	foreignDisks map[string]diskCopy     // see foreignDisk
 	ledger       *audit.Ledger

@@ -86,6 +86,8 @@ type leader struct {
 	lag        event.Millis
 	trimmable  event.Millis
 	held       bool // every range whose lease is kept here
+
+	ownThrough, twinThrough event.Millis // see lease.Table.Through
 }
 
 // proposal is an entry in the making, or on its way to being committed.
@@ -197,6 +199,7 @@ func (l *leader) tick() {
 		l.lag, l.trimmable = l.readers.Assess(l.tip.pairing.GetIncarnation(), now)
 		l.lag = max(0, l.lag-feed.OrdinaryLag(l.view.Local))
 		l.held = l.ledger.ownership.Held(l.env.Self().Shard, now, l.since)
+		l.ownThrough, l.twinThrough = l.ledger.ownership.Through(now)
 		l.hearing.Forget(now)
 		l.budgets.assessRoom(l.readers)
 	}

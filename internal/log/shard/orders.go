@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -89,7 +90,15 @@ func (l *leader) due(o *order) bool {
 }
 
 func (l *leader) twinCanPrice() bool {
-	return l.theirsHeld && l.linked() && l.ledger.closed-l.acked < timing.Backlog
+	return l.theirsHeld && l.linked() && l.ledger.closed-l.acked < timing.Backlog && !l.twinsWindowsLag()
+}
+
+// twinsWindowsLag reports whether the twin's holders would give partial answers, for want of events that ours have from any log.
+// It goes by our windows and not by the time, so that a log that is down here keeps no zone here. Nor does a slow link:
+// their word may be as old as this log's receipts, and the rounds of a holder's reports more.
+func (l *leader) twinsWindowsLag() bool {
+	allowed := max(timing.Partial, l.ledger.closed-l.acked+timing.Overloaded) + feed.OrdinaryLag(l.view.Local)
+	return l.theirsThrough != 0 && l.ownThrough-l.theirsThrough >= allowed
 }
 
 // settled reports whether a committed order has had its whole effect.

@@ -50,6 +50,7 @@ type twin struct {
 	theirNonce, echo uint64 // as last heard, and as last committed after
 	theirZones       uint64
 	theirsHeld       bool
+	theirsThrough    event.Millis   // see Greeting.priced_through
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they or the witness have sent their zones since hearing from this leader
 	behindWitness    bool           // see fellBehind
@@ -63,7 +64,7 @@ type twin struct {
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt()), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
-	g.WholeAt = int64(l.wholeAt())
+	g.WholeAt, g.PricedThrough = int64(l.wholeAt()), int64(l.twinThrough)
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
 	g.Limits = l.budgets.ours
 	if g.ZonesDigest != l.theirZones {
@@ -104,6 +105,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 		return false
 	}
 	l.theirNonce, l.theirZones, l.theirsHeld = g.Nonce, g.ZonesDigest, g.Held
+	l.theirsThrough = event.Millis(g.PricedThrough)
 	if g.Draining {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}

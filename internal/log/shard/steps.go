@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // maxStepBytesPerEntry leaves further nodes' proposals for the next entry.
@@ -52,8 +53,9 @@ func (f *fence) offer(from actor.Addr, msg *leasepb.Proposal) {
 }
 
 // acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.
+// None does while the log's time is in doubt, since prices are dated by it.
 func (f *fence) acceptSteps(p *proposal, paused bool) {
-	if !p.Pricing || paused {
+	if !p.Pricing || paused || len(f.offers) > 0 && f.timeInDoubt(event.Millis(p.Closed)) {
 		f.offers = nil
 	}
 	for len(f.offers) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
@@ -70,6 +72,13 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 			p.after = append(p.after, func() { f.confirm(o.from, accepted) })
 		}
 	}
+}
+
+// timeInDoubt reports whether a commit time may be seconds behind: the log has yet to believe a leap,
+// or it goes by the slower of two voters, and the twin sides with the other.
+func (f *fence) timeInDoubt(commit event.Millis) bool {
+	twin, known := f.twinTime()
+	return f.group.TimeHeldBack() || known && min(twin, f.group.TimeOfHalf())-commit > timing.Partial
 }
 
 // apply moves the fence by an entry's change of ownership.

@@ -27,6 +27,8 @@ type Candidate struct {
 	// Load is new each time that the range is loaded, so that a term never spans two copies of its prices.
 	Load    uint64
 	Fitness Fitness
+	// OwnThrough and TwinThrough are as in a leasepb.Bid, or zero.
+	OwnThrough, TwinThrough event.Millis
 }
 
 // Fitness ranks a bid before the plan does. A replica that lags still bids,
@@ -186,7 +188,8 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 			b.since = last.since
 		}
 		bids[r] = b
-		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.Load, Rank: h.rank(r, b.Fitness)})
+		renewal.Bids = append(renewal.Bids, &leasepb.Bid{Range: uint32(r), Load: b.Load, Rank: h.rank(r, b.Fitness),
+			OwnThrough: int64(b.OwnThrough), TwinThrough: int64(b.TwinThrough)})
 	}
 	t.bids, held.holdings = bids, maps.Clone(held.holdings)
 	maps.DeleteFunc(held.holdings, func(r event.Range, h holding) bool { return !t.stillBids(r, h.load, t.answered) })

@@ -240,6 +240,21 @@ func (t *Table) Held(shard event.Shard, now, since time.Duration) bool {
 	return true
 }
 
+// Through returns how far the best bidder's windows have this region's events, and the worst holder's the twin's.
+// Each is zero if none says. A holder is taken to have kept pace since it renewed, or a long lease would make it seem to lag.
+func (t *Table) Through(now time.Duration) (own, twin event.Millis) {
+	for _, s := range t.sessions {
+		for _, bid := range s.Bids {
+			own = max(own, event.Millis(bid.OwnThrough))
+			if at := event.Millis(bid.TwinThrough); at != 0 && t.holdings[event.Range(bid.Range)].GetSession() == s.Session {
+				at += event.Millis((now - s.seen).Milliseconds())
+				twin = min(cmp.Or(twin, at), at)
+			}
+		}
+	}
+	return own, twin
+}
+
 // renumber gives every holding a term beyond floor, and returns their sessions.
 // They keep their ranges, since their leases may still be running.
 func (t *Table) renumber(floor uint64) (sessions []uint64) {

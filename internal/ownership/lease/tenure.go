@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Epoch orders a cell's owners: the zone's term, then the range's.
@@ -46,6 +47,17 @@ type granted struct {
 // LogTime returns the latest that the shard's commit time can be at an Uptime, whatever this node's clock reads.
 func (g *granted) LogTime(uptime time.Duration) event.Millis {
 	return g.Stamp + event.Millis((uptime - g.askedAt).Milliseconds())
+}
+
+// Date returns the time to give a publication that is made at an Uptime, when this node's clock says own.
+// The history goes by it, so the log, which has outvoted any one clock, overrules one that no delay of its last grant explains.
+func (g *granted) Date(own event.Millis, uptime time.Duration) event.Millis {
+	const skew = event.Millis(timing.Skew / time.Millisecond)
+	earliest := g.Stamp + event.Millis((uptime - g.StampedAt).Milliseconds())
+	if own < earliest-skew || own > g.LogTime(uptime)+skew {
+		return earliest
+	}
+	return max(own, g.Stamp)
 }
 
 type holding struct {

@@ -45,6 +45,36 @@ func TestAClimbSpreadsEachSecondsStepOverItsTicks(t *testing.T) {
 	}
 }
 
+// Each owner may add a tick to a date that is ahead.
+func TestAMovingPriceWaitsForItsDateButADropDoesNot(t *testing.T) {
+	q := New(cluster).Quote(stadium)
+	q, _ = q.Toward(50, termsOf(5, 50), noon+Tick)
+	if next, moved := q.Toward(50, termsOf(5, 50), noon); moved {
+		t.Errorf("it went on to %+v", next)
+	}
+	if next, _ := q.Toward(11, termsOf(5, 11), noon); next.Value != 11 {
+		t.Errorf("a cap gave %+v", next)
+	}
+}
+
+func TestTheOtherRegionsRingsAreKeptUntilTheseAreComplete(t *testing.T) {
+	b := New(cluster)
+	_, ring := b.Rings.Set(stadium, 1, 40)
+	b.Rings.Complete(0, 1, 7)
+	for _, region := range []event.Region{event.West, event.West, event.East} { // a rebuild, a restart, and a rebuild back
+		saved := b.Snapshot()()
+		if b = New(cluster); b.Restore(saved) != nil {
+			t.Fatal("it can't be restored")
+		}
+		if b.Rings.KeepFor(region); b.Rings.Len() != 0 || b.Rings.Inherited(stadium, 7) != ring.Neighbours(stadium) || b.Rings.Inherited(stadium, 8) != rule.Unheard {
+			t.Fatalf("the %v has %+v", region, b.Rings)
+		}
+	}
+	if b.Rings.Complete(0, 1, 7); b.Rings.Inherited(stadium, 7) != rule.Unheard {
+		t.Error("they were kept on")
+	}
+}
+
 // The clock jumps about, as it does from one owner to the next, and each quote goes through its stored form.
 func TestNoSecondHoldsMoreThanAStep(t *testing.T) {
 	for seed := range uint64(200) {

@@ -53,6 +53,10 @@ type Publication struct {
 func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (next Quote, moved bool) {
 	next.Cell, next.Version, next.Previous = q.Cell, q.Version+1, q.Value
 	next.Published = max(now/Tick*Tick, q.Published+Tick) // the last owner's clock may have been ahead
+	if now < q.Published && q.Published <= now+second && q.Value <= terms.Ceiling {
+		next.Value = q.Value
+		return next, false // or a price that keeps moving would stay ahead of the time, and get further with each owner
+	}
 	moves := [...]rule.Tenths{distance(q.Value, q.Previous), q.earlier[0], q.earlier[1]}
 	if rested := (next.Published-q.Published)/Tick - 1; rested < event.Millis(len(next.earlier)) {
 		copy(next.earlier[rested:], moves[:])

@@ -25,6 +25,7 @@ type Rings struct {
 	heard    []bool   // by range: it has been Complete since the neighbours' targets last aged
 
 	inherited uint64 // the policy that the other region's were complete for, when KeepFor emptied them
+	former    *Rings // those, until these are complete. They never change, and may be nil
 }
 
 type ringEntry struct {
@@ -62,10 +63,27 @@ func (r *Ring) Neighbours(cell event.Cell) rule.Mean {
 
 // KeepFor empties Rings that are another region's, as they are in a checkpoint that a rebuild has fetched.
 func (t *Rings) KeepFor(region event.Region) {
-	if t.region != region {
-		*t = Rings{region: region, inherited: t.Reached()}
+	if t.region == region {
+		return
 	}
+	former := t.former
+	if t.least != 0 {
+		former = new(*t)
+	}
+	*t = Rings{region: region, inherited: t.Reached(), former: former}
 }
+
+// Inherited returns the mean around a cell as the other region last heard it, or rule.Unheard unless that was under a policy from this one on.
+func (t *Rings) Inherited(cell event.Cell, policy uint64) rule.Mean {
+	if t.former == nil || t.former.least < policy {
+		return rule.Unheard
+	}
+	ring := t.former.Of(cell)
+	return ring.Neighbours(cell)
+}
+
+// Disinherit frees what Inherited goes by.
+func (t *Rings) Disinherit() { t.former = nil }
 
 // Reached returns the latest policy that they, or those that KeepFor emptied, were complete for.
 // The range's prices have left every earlier rule behind.
@@ -134,6 +152,9 @@ func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
 		t.policies[r] = policy
 		t.least = slices.Min(t.policies)
 	}
+	if t.least != 0 {
+		t.Disinherit()
+	}
 }
 
 // CompleteFor returns the highest policy that Complete has noted for a range, or zero.
@@ -184,7 +205,7 @@ func (r *Ring) age(neighbours bool) (stirred bool) {
 
 // encode is hardly slower than a copy would be, and its result is under half the size.
 func (t *Rings) encode() *boardpb.Rings {
-	if len(t.entries)+len(t.policies) == 0 && t.inherited == 0 {
+	if t == nil || len(t.entries)+len(t.policies) == 0 && t.inherited == 0 {
 		return nil
 	}
 	const usualBytes = 11
@@ -200,7 +221,7 @@ func (t *Rings) encode() *boardpb.Rings {
 			rows = binary.AppendUvarint(rows, uint64(a<<2|a/oneAge))
 		}
 	}
-	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies), Inherited: t.inherited}
+	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies), Inherited: t.inherited, Former: t.former.encode()}
 }
 
 // offPar has a bit for each side with an announcement. Which those are is too random for a branch.
@@ -215,6 +236,12 @@ func (t *Rings) restore(pb *boardpb.Rings) error {
 	*t = Rings{region: event.Region(pb.GetRegion()), policies: pb.GetPolicies(), inherited: pb.GetInherited()}
 	if len(t.policies) > 0 {
 		t.least = slices.Min(t.policies)
+	}
+	if pb.GetFormer() != nil {
+		t.former = new(Rings)
+		if err := t.former.restore(pb.Former); err != nil {
+			return err
+		}
 	}
 	const cellBytes = 8
 	for rows := pb.GetRows(); len(rows) > 0; {

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"math"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -16,6 +17,21 @@ const (
 	// another. A holder needs half as long, so one that was late together with its standby keeps it.
 	recovery = timing.Gone
 )
+
+func (p *Publisher) candidate(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure) lease.Candidate {
+	c := lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
+	if p.Cluster.Shards == 1 || !p.view.Allows(3) { // a lone log's receipts say as much
+		return c
+	}
+	if !locked.Abstains() { // or any windows are better than these
+		c.OwnThrough = locked.At().Least()
+	}
+	c.TwinThrough = math.MaxInt64
+	for _, at := range locked.At() {
+		c.TwinThrough = min(c.TwinThrough, max(at.TwinClosed, 1))
+	}
+	return c
+}
 
 // fitness judges a replica by the stamp of its last grant, which tells how far the log has got
 // whatever the clocks say, and also when the actor that reads the log is short of CPU.

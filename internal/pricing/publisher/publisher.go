@@ -160,13 +160,13 @@ func (p *Publisher) tick() {
 			tenure := p.follow(id, r, locked)
 			p.reportKept(id, r, locked)
 			if !locked.Retired() {
-				candidacy[id] = lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
+				candidacy[id] = p.candidate(id, r, locked, tenure)
 			}
 			if (p.ticks+int(id))%forgetTicks == 0 && !r.inFlight() {
 				r.Forget(p.read(id, locked) - priceHistory(p.Cluster))
 			}
 			if (p.ticks+int(id))%forgetTicks == forgetTicks/2 {
-				r.ageRings()
+				r.ageRings(books.Book)
 			}
 			if books.neededBy(r).unready {
 				books.recall(r.Rings.Reached())

@@ -78,9 +78,12 @@ func (p *Publisher) announceAfresh(id event.Range, r *priced) {
 func (r *priced) claimed(cell event.Cell) bool { return r.ZoneTerm(cell.Zone()).Owner() == r.region }
 
 // ageRings has the holder repeat its announcements, and look at the cells that have lost one.
-func (r *priced) ageRings() {
+func (r *priced) ageRings(book *rule.Book) {
 	r.stir(r.Rings.Age())
 	r.declared = false
+	if book != nil && !book.Smooths && book.Version > r.Rings.Reached() { // they will never be complete
+		r.Rings.Disinherit()
+	}
 }
 
 // announcing reports whether any own target may have to be announced, or withdrawn.

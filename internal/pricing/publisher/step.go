@@ -139,8 +139,7 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 
 // move fills in the publications of the cells that are off their targets, and the notices.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
-	// The log's time is no upper bound for a wrong clock: after an outage it can trail right ones by as long as that lasted.
-	now, announcing := max(p.env.Now(), tenure.Stamp), r.announcing()
+	now, announcing := tenure.Date(p.env.Now(), p.env.Uptime()), r.announcing()
 	// The feed may be seconds behind that date. The present can't come back, so a clock alone must not move it.
 	windows.Advance(min(now, tenure.LogTime(p.env.Uptime())).Second(), 0)
 	r.changes(windows, func(changes []window.Change) {
@@ -193,13 +192,14 @@ func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbour
 }
 
 // approachUnsmoothed moves a price that waits for its neighbours by its earlier rule, if it has one.
-// The latest rule's max needs no neighbours, and binds at once. So does a cap, even if the register has dropped the earlier rule.
+// The latest rule's max needs no neighbours, and binds at once. So does a cap, even if there is no earlier rule to go by.
+// After a rebuild there is none, and the neighbours' targets stand as the twin last heard them.
 func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim, books *books, now event.Millis) {
 	earlier, terms := books.of(a.Cell)
 	if q := r.Quote(a.Cell); q.Value > a.terms.Ceiling && (a.terms.Cap == 0 || earlier.Book == nil) {
 		next, _ := q.Toward(a.terms.Ceiling, a.terms, now)
 		next.Cap = a.terms.Cap
-		s.Published = append(s.Published, a.explain(next, windows, rule.Unheard))
+		s.Published = append(s.Published, a.explain(next, windows, r.Rings.Inherited(a.Cell, books.oldest().Version)))
 	} else if earlier.Book != nil {
 		in := inputs(terms.Rule, windows, a.Change)
 		approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, rule.Unheard, a.terms.Ceiling, now)

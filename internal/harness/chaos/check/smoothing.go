@@ -18,8 +18,7 @@ func (t terms) blend(own, neighbours int64) int64 {
 }
 
 // targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.
-// afterRebuild says that it may be from a region that had yet to hear any neighbour.
-func (t terms) targetOf(got record.Multiplier, afterRebuild bool) (target int64, consistent bool) {
+func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
 	in, want := got.Inputs, record.Inputs{}
 	own := t.own(got.Demand, got.Supply, in.Requests60+in.Trips60, in.FreeDrivers)
 	switch t.formula {
@@ -35,9 +34,7 @@ func (t terms) targetOf(got record.Multiplier, afterRebuild bool) (target int64,
 		want.OwnTarget = float64(own) / 10
 	}
 	// A drop to the rule's max doesn't wait for the neighbours, whose targets have no part in it.
-	// Nor does one to a cap, where there is no earlier rule to go by.
-	toCeiling := got.Cap == "" && tenths(got.Multiplier) == t.max || got.Cap != "" && afterRebuild
-	if dropped := toCeiling && got.Previous > got.Multiplier; t.smoothing != 0 && (!dropped || in.NeighboursTarget != 0) {
+	if dropped := got.Cap == "" && tenths(got.Multiplier) == t.max && got.Previous > got.Multiplier; t.smoothing != 0 && (!dropped || in.NeighboursTarget != 0) {
 		want.NeighboursTarget = max(in.NeighboursTarget, 1)
 	}
 	return t.blend(own, sumOf(in.NeighboursTarget)), in == want

@@ -244,10 +244,8 @@ func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
 // followsTerms reports whether a publication is a step toward the target, or a drop to the ceiling, by what it names.
 func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 	value, previous := tenths(got.Multiplier), tenths(got.Previous)
-	published := record.FromMS(got.PublishedMS)
-	afterRebuild := !c.timeline.throughout(published.Add(-lossSpan), published, func(c record.Conditions) bool { return c.Wiped == "" && c.Overridden == "" })
 	return slices.ContainsFunc(c.steering.termsNamed(call, got), func(t terms) bool {
-		goal, consistent := t.targetOf(got, afterRebuild)
+		goal, consistent := t.targetOf(got)
 		if got.Cap != "" {
 			k := c.steering.caps[got.Cap]
 			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != tenths(k.Max) {

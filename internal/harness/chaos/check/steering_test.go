@@ -118,24 +118,3 @@ func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyARebuiltRegionMayDropToACapBeforeItHearsTheNeighbours(t *testing.T) {
-	for _, test := range []struct {
-		wiped    string
-		previous float64
-		right    bool
-	}{{"east", 5, true}, {"", 5, false}, {"east", 1.4, false}} {
-		s := newSteeredStory()
-		s.under(record.Conditions{Mode: record.Faulty, Wiped: test.wiped})
-		s.put.Steer.Policy.Rules[0].Smoothing = 0.2
-		c := New(func(Violation) {})
-		c.Add(record.Entry{Conditions: &s.conditions[0]})
-		c.note(s.set)
-		c.note(s.put)
-		drop := *priceOf(s.capped)
-		drop.Previous, drop.PolicyVersion, drop.Inputs = test.previous, 7, record.Inputs{OwnTarget: 2}
-		if c.followsTerms(s.topped, drop) != test.right {
-			t.Errorf("%+v is judged wrongly", test)
-		}
-	}
-}

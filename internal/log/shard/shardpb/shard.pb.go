@@ -1333,6 +1333,8 @@ type Greeting struct {
 	Zones *leasepb.Zones `protobuf:"bytes,6,opt,name=zones,proto3" json:"zones,omitempty"`
 	// Every range whose lease is kept here has a holder.
 	Held bool `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
+	// The least Bid.twin_through of those holders. From cluster version 3.
+	PricedThrough int64 `protobuf:"varint,70,opt,name=priced_through,json=pricedThrough,proto3" json:"priced_through,omitempty"`
 	// The leader has stopped taking events, so that its log can start over.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	// No price under an earlier zone table was committed after this time.
@@ -1427,6 +1429,13 @@ func (x *Greeting) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *Greeting) GetPricedThrough() int64 {
+	if x != nil {
+		return x.PricedThrough
+	}
+	return 0
 }
 
 func (x *Greeting) GetDraining() bool {
@@ -2846,7 +2855,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\bR\x04done\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8e\x04\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xb5\x04\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -2854,7 +2863,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12!\n" +
 	"\fzones_digest\x18\x05 \x01(\x04R\vzonesDigest\x12,\n" +
 	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x12\n" +
-	"\x04held\x18\a \x01(\bR\x04held\x12\x1a\n" +
+	"\x04held\x18\a \x01(\bR\x04held\x12%\n" +
+	"\x0epriced_through\x18F \x01(\x03R\rpricedThrough\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x19\n" +
 	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\x12'\n" +
 	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x12(\n" +

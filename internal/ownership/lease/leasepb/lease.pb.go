@@ -168,7 +168,10 @@ type Bid struct {
 	// Lower is better: the node's fitness, and then its place among the range's replicas.
 	Rank uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	// Only version 1 set this, for a range that it had priced.
-	Priced        int64 `protobuf:"varint,4,opt,name=priced,proto3" json:"priced,omitempty"`
+	Priced int64 `protobuf:"varint,4,opt,name=priced,proto3" json:"priced,omitempty"`
+	// The commit times up to which its windows have every log of this region, and of the twin. From cluster version 3.
+	OwnThrough    int64 `protobuf:"varint,7,opt,name=own_through,json=ownThrough,proto3" json:"own_through,omitempty"`
+	TwinThrough   int64 `protobuf:"varint,8,opt,name=twin_through,json=twinThrough,proto3" json:"twin_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +230,20 @@ func (x *Bid) GetRank() uint32 {
 func (x *Bid) GetPriced() int64 {
 	if x != nil {
 		return x.Priced
+	}
+	return 0
+}
+
+func (x *Bid) GetOwnThrough() int64 {
+	if x != nil {
+		return x.OwnThrough
+	}
+	return 0
+}
+
+func (x *Bid) GetTwinThrough() int64 {
+	if x != nil {
+		return x.TwinThrough
 	}
 	return 0
 }
@@ -1437,12 +1454,15 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\x12\x19\n" +
 	"\x05heard\x18\x06 \x01(\x03H\x00R\x05heard\x88\x01\x01B\b\n" +
-	"\x06_heard\"g\n" +
+	"\x06_heard\"\xab\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
-	"\x06priced\x18\x04 \x01(\x03R\x06pricedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf3\x02\n" +
+	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x1f\n" +
+	"\vown_through\x18\a \x01(\x03R\n" +
+	"ownThrough\x12!\n" +
+	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf3\x02\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +

@@ -1,0 +1,94 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T) {
+	for _, by := range []time.Duration{1500 * ms, 3 * time.Second} {
+		scenario(t, 3, calmRegions(3, 1), func(r *run, _, _ *region) {
+			r.priceByWrongClocks(by, func(g *region) []*server { return []*server{g.find(g.holders(0)[0])} })
+		})
+	}
+}
+
+// The log's leader takes the other voters' time for a leap, and follows it only once that has stood.
+func TestNoPriceIsDatedByALeaderThatIsAboutToFollowItsVoters(t *testing.T) {
+	steered(t, calmRegions(3, 3), func(r *run, east *region, cells []event.Cell) {
+		leader := east.leaderOf(0)
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) == leader })]
+		for range 30 { // a region that is behind, of which only the leader stays so
+			for _, n := range east.nodes {
+				n.ClockError -= 90 * ms
+			}
+			r.pass(100 * ms)
+		}
+		r.pass(5 * time.Second)
+		for _, n := range east.nodes {
+			n.ClockError = 0
+		}
+		leader.ClockError = -2700 * ms
+		r.pass(300 * ms)
+		r.expectNoEarlyDate(east, cell, func() { leader.ClockError = 0 })
+	})
+}
+
+func TestNoPriceIsDatedByTheSlowerOfTwoVotersIfTheTwinSidesWithTheOther(t *testing.T) {
+	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+		slow, dead := east.holderOf(cells[0]), east.find(east.replicasOf(cells[0])[1])
+		defer dead.hold()()
+		dead.Kill()
+		slow.ClockError -= 2700 * ms
+		r.pass(8 * time.Second)
+		r.expectNoEarlyDate(east, cells[0], func() { slow.ClockError = 0 })
+	})
+}
+
+// expectNoEarlyDate has a crowd come, and wants its price not to be dated before clients last had 1.0. That price is owed once the clocks are mended.
+func (r *run) expectNoEarlyDate(g *region, cell event.Cell, mend func()) {
+	atPar := r.Now()
+	r.crowdAt(g, cell, event.RideRequest, atPar-10_000)
+	for range 50 {
+		if got, given := g.priceNow(cell); given && got.Published == 0 {
+			atPar = r.Now()
+		}
+		r.pass(100 * ms)
+	}
+	mend()
+	r.pass(5 * time.Second)
+	if made := g.publications(cell, 1); len(made) == 0 || made[0].Published < atPar-2*lead {
+		r.fail(fmt.Errorf("clients had 1.0 at %d, and the history has %+v", atPar, made))
+	}
+}
+
+// priceByWrongClocks has a price move while some of its region's clocks are ahead, and asks the history for that moment.
+func (r *run) priceByWrongClocks(by time.Duration, pick func(*region) []*server) {
+	const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+	home := r.regions[r.shape.cluster.Home(quiet.Zone())]
+	_, release := home.holdStill()
+	defer release()
+	holder, wrong := home.find(home.holders(0)[0]), pick(home)
+	for _, n := range wrong {
+		n.ClockError += by
+	}
+	r.crowd(home, quiet, event.RideRequest)
+	r.pass(3 * time.Second)
+	given, at := home.awaitPrice(quiet), r.Now()
+	for _, n := range wrong {
+		n.ClockError -= by
+	}
+	r.pass(10 * time.Second)
+	view, _, _ := holder.Prices.PriceHistory(0)
+	if given.Published == 0 {
+		r.fail(fmt.Errorf("the price has not moved by %d", at))
+	} else if past, _ := view.At(quiet, home.id, at+skew); past == nil || past.Version < given.Version {
+		r.fail(fmt.Errorf("clients had %+v at %d, and the history has %+v", given.Quote, at, past))
+	}
+}
