@@ -626,6 +626,9 @@ components:
                     type: string
                     description: 'In place of events: the same, as a columnar block (docs/formats/block.md).'
                     format: bytes
+                reserved:
+                    type: boolean
+                    description: For `twinsurge send`. With no events, it reserves the page of first_seq. With some, they may be stored in a reserved page.
             description: The i-th event of a batch has the identity (source, first_seq + i).
         BudgetStatus:
             type: object

@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
+
+const pagesPerRequest = 1024
 
 // ListBatches returns what a region remembers of one page of a source's seqs.
 // It fails with Conflict until the cluster's version has risen to 3.
@@ -21,4 +24,22 @@ func (c *Client) ListBatches(ctx context.Context, source string, page uint64) (*
 		}
 		return res, err
 	})
+}
+
+// Reserve has the cluster refuse new events among a source's first seqs, unless their Batch is Reserved. That lasts
+// for as long as an event that is sent in the next 20 s could be sent again. It takes cluster version 3, as ListBatches does.
+func (c *Client) Reserve(ctx context.Context, source string, seqs uint64) error {
+	var pages []*apiv1.Batch
+	for seq := uint64(0); seq < seqs; seq += 1 << event.PageBits {
+		pages = append(pages, &apiv1.Batch{Source: source, FirstSeq: seq, Reserved: new(true)})
+	}
+	for some := range slices.Chunk(pages, pagesPerRequest) {
+		shard := event.ShardOf(source, some[0].FirstSeq, len(c.table.Load().own.shards))
+		if _, err := ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.SendResponse, error) {
+			return message(n.api().Send(ctx, connect.NewRequest(&apiv1.SendRequest{Batches: some})))
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

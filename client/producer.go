@@ -202,7 +202,7 @@ func (p *Producer) sendAndUnlock() {
 	}
 	p.linger.Stop()
 	settle := func(ack Ack, err error) { p.settle(s, ack, err) }
-	if err := p.c.SendEachAsync(context.Background(), Batch{p.cfg.Source, p.seq, p.events}, settle); err != nil {
+	if err := p.c.SendEachAsync(context.Background(), Batch{Source: p.cfg.Source, FirstSeq: p.seq, Events: p.events}, settle); err != nil {
 		settle(Ack{}, err)
 	}
 	p.seq, p.events, p.open = p.seq+uint64(len(p.events)), p.events[:0], nil

@@ -23,6 +23,8 @@ type Batch struct {
 	Source   string
 	FirstSeq uint64
 	Events   []Event
+	// Reserved lets the events into a page that Reserve has closed to others. A node of version 2 refuses it.
+	Reserved bool
 }
 
 // Ack says that a batch is on a majority of a region's disks.
@@ -82,7 +84,7 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 	if err := c.reserve(ctx, weight); err != nil {
 		return err
 	}
-	d := &delivery{ctx: ctx, each: each, done: func(ack Ack, err error) {
+	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: func(ack Ack, err error) {
 		c.room.Release(weight)
 		done(ack, err)
 	}}
@@ -139,9 +141,10 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 
 // delivery joins the outcomes of a batch's pieces.
 type delivery struct {
-	ctx  context.Context
-	each bool // a refused event is taken out, and the rest go on
-	done func(Ack, error)
+	ctx      context.Context
+	each     bool // a refused event is taken out, and the rest go on
+	reserved bool
+	done     func(Ack, error)
 
 	mu      sync.Mutex
 	left    int
@@ -176,6 +179,9 @@ func (d *delivery) split(b Batch, shards int) []piece {
 
 func (d *delivery) newPiece(source string, seq uint64, events []Event, first, shard int) piece {
 	packed := &apiv1.Batch{Source: source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
+	if d.reserved {
+		packed.Reserved = new(true)
+	}
 	return piece{delivery: d, packed: packed, first: first, events: len(events), shard: shard}
 }
 

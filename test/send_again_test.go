@@ -113,21 +113,48 @@ func TestAFileThatAnEarlierReleaseSentCountsOnce(t *testing.T) {
 	}
 }
 
-// Each could be any file's first sending, for all that the program or the region can know.
-func TestAFileCountsOnceIfAnEarlierReleaseSendsItLaterOrBeyondACut(t *testing.T) {
+// The earlier release asks nothing first, and would store on every seq that a dead letter or a skipped record left free.
+func TestAFileCountsOnceIfAnEarlierReleaseSendsItLater(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	c.waitUntilHealthy()
+	s := newEarlierSending(cells[0])
+	must(t, s.again(c, "--region="+east).err)
+	for _, region := range []string{east, west} {
+		c.totalsSoFar(cells[0])
+		if err := post(c.any(region)+"/v1/events", map[string]any{"batches": []batch{s.slice(0, 1)}}, new(ack)); err == nil || !strings.Contains(err.Error(), "reserved") {
+			t.Errorf("%s answers the earlier release with %v", region, err)
+		}
+	}
+	if again := s.again(c); again.err != nil || c.totalsSoFar(cells[0]).RideRequest != 10 {
+		t.Errorf("the file has 10 ride requests, and the cluster counts %d; the last run gave\n%s", c.totalsSoFar(cells[0]).RideRequest, again)
+	}
+	c.run("compare")
+}
+
+// It could be any file's first sending, for all that the program or the region can know.
+func TestAFileCountsOnceIfAnEarlierReleaseSentItBeyondACut(t *testing.T) {
 	bug := known.Bug(t, "EDGE-14")
 	long(t)
 	c := newCluster(t)
-	later, beyond := newEarlierSending(cells[0]), newEarlierSending(cells[1])
-	must(t, later.again(c).err)
-	post(c.any(east)+"/v1/events", map[string]any{"batches": []batch{later.batch}}, new(ack)) // even a refusal stores the seq that was free
+	c.waitUntilHealthy()
+	s := newEarlierSending(cells[0])
 	c.Cut()
-	c.send(new(ledger), east, beyond.batch)
-	must(t, beyond.again(c, "--region="+west).err)
+	c.send(new(ledger), east, s.batch)
+	must(t, s.again(c, "--region="+west).err)
 	c.Heal()
-	for _, cell := range cells[:2] {
-		if got := c.totalsSoFar(cell).RideRequest; got != 10 {
-			bug.Errorf("the file has 10 ride requests, and %s counts %d", cell, got)
-		}
+	if got := c.totalsSoFar(cells[0]).RideRequest; got != 10 {
+		bug.Errorf("the file has 10 ride requests, and the cluster counts %d", got)
+	}
+}
+
+func TestAFileWithDeadLettersCanBeSentBeforeVersion3(t *testing.T) {
+	bug := known.Bug(t, "EDGE-17")
+	long(t)
+	t.Parallel()
+	c := startCluster(t, "--hold-version", "2")
+	if o := newEarlierSending(cells[0]).again(c); o.err != nil {
+		must(t, unless(strings.Contains(o.stderr, "finish the upgrade"), "it failed for another reason: %s", o.stderr))
+		bug.Errorf("the file is refused: %s", o.stderr)
 	}
 }

@@ -189,7 +189,9 @@ type Batch struct {
 	FirstSeq uint64                 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	Events   []*Event               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
 	// In place of events: the same, as a columnar block (docs/formats/block.md).
-	Packed        []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	// For `twinsurge send`. With no events, it reserves the page of first_seq. With some, they may be stored in a reserved page.
+	Reserved      *bool `protobuf:"varint,5,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *Batch) GetPacked() []byte {
 		return x.Packed
 	}
 	return nil
+}
+
+func (x *Batch) GetReserved() bool {
+	if x != nil && x.Reserved != nil {
+		return *x.Reserved
+	}
+	return false
 }
 
 type SendRequest struct {
@@ -2780,12 +2789,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aproduct\x18\b \x01(\tR\aproductB\b\n" +
 	"\x06_actorB\x06\n" +
 	"\x04_latB\x06\n" +
-	"\x04_lng\"\x81\x01\n" +
+	"\x04_lng\"\xaf\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12+\n" +
 	"\x06events\x18\x03 \x03(\v2\x13.twinsurge.v1.EventR\x06events\x12\x16\n" +
-	"\x06packed\x18\x04 \x01(\fR\x06packed\"<\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x1f\n" +
+	"\breserved\x18\x05 \x01(\bH\x00R\breserved\x88\x01\x01B\v\n" +
+	"\t_reserved\"<\n" +
 	"\vSendRequest\x12-\n" +
 	"\abatches\x18\x01 \x03(\v2\x13.twinsurge.v1.BatchR\abatches\"\xab\x01\n" +
 	"\fSendResponse\x12\x1b\n" +
@@ -3143,6 +3154,7 @@ func file_twinsurge_v1_surge_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[14].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{}

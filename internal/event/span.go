@@ -43,11 +43,14 @@ type Span struct {
 	FirstSeq uint64
 	Summary
 	Block []byte // the events, packed by AppendBlock
+
+	// Reserved lets its events into a page that is reserved. With no events, it asks to reserve its page. It is not stored.
+	Reserved bool
 }
 
 // NewSpan packs events, which must lie within one page.
 func NewSpan(source string, firstSeq uint64, events []Event) Span {
-	return Span{source, firstSeq, Summarize(firstSeq, events), AppendBlock(nil, events)}
+	return Span{Source: source, FirstSeq: firstSeq, Summary: Summarize(firstSeq, events), Block: AppendBlock(nil, events)}
 }
 
 // Summary is what is remembered of a span's content once its events are gone.

@@ -18,7 +18,10 @@ import (
 
 const bytesPerStoredBatch = 128
 
-var errNoListYet = refusal.New(refusal.Conflict, "batches can't be listed until the cluster's version has risen to 3")
+var (
+	errNoListYet        = refusal.New(refusal.Conflict, "batches can't be listed until the cluster's version has risen to 3")
+	errNoReservationYet = refusal.New(refusal.Conflict, "pages can't be reserved until the cluster's version has risen to 3")
+)
 
 // listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {

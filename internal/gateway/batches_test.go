@@ -29,3 +29,10 @@ func TestTheLeaderListsBatchesFromVersion3(t *testing.T) {
 	expect("page=2", http.StatusBadRequest, "source")
 	expect("source=s&page=281474976710656", http.StatusBadRequest, "page")
 }
+
+func TestNoPageIsReservedBeforeVersion3(t *testing.T) {
+	res, body := newWorld(t).nodes[0][0].curl(t, "/v1/events", `{"batches": [{"source": "s", "reserved": true}]}`)
+	if res.StatusCode != http.StatusConflict {
+		t.Errorf("it answers %s %s", res.Status, body)
+	}
+}

@@ -35,7 +35,7 @@ func countEvents(req *apiv1.SendRequest) (int, error) {
 	switch {
 	case total > maxEvents || len(req.Batches) > maxEvents:
 		return 0, errTooManyEvents
-	case total == 0:
+	case total == 0 && !slices.ContainsFunc(req.Batches, (*apiv1.Batch).GetReserved):
 		return 0, invalid("batches", "there are no events: send at least one batch with at least one of them")
 	}
 	return total, nil
@@ -46,23 +46,32 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 	scratch := scratchEvents.Get().(*[]event.Event)
 	defer scratchEvents.Put(scratch)
 	now := g.Clock.Now()
+	add := func(b int, span event.Span) {
+		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
+		i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
+		if i < 0 {
+			i, parts = len(parts), append(parts, part{shard: s, client: client})
+		}
+		parts[i].spans, parts[i].batches = append(parts[i].spans, span), append(parts[i].batches, b)
+	}
 	for b, batch := range req.Batches {
 		events, err := g.eventsOf(batch, (*scratch)[:0], now)
 		if err != nil {
 			return nil, within(err, "batches[%d]", b)
 		}
 		*scratch = events
+		if batch.GetReserved() && len(events) == 0 {
+			if g.placement(g.Region).plan.ClusterVersion() < 3 {
+				return nil, errNoReservationYet
+			}
+			add(b, event.Span{Source: batch.Source, FirstSeq: batch.FirstSeq, Block: event.AppendBlock(nil, nil), Reserved: true})
+		}
 		for seq, page := range event.Pages(batch.FirstSeq, events) {
-			span := event.Span{Source: batch.Source, FirstSeq: seq, Summary: event.Summarize(seq, page), Block: batch.Packed}
+			span := event.Span{Source: batch.Source, FirstSeq: seq, Summary: event.Summarize(seq, page), Block: batch.Packed, Reserved: batch.GetReserved()}
 			if len(span.Block) == 0 || len(page) < len(events) {
 				span.Block = event.AppendBlock(nil, page)
 			}
-			s := event.ShardOf(span.Source, seq, g.Cluster.Shards)
-			i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
-			if i < 0 {
-				i, parts = len(parts), append(parts, part{shard: s, client: client})
-			}
-			parts[i].spans, parts[i].batches = append(parts[i].spans, span), append(parts[i].batches, b)
+			add(b, span)
 		}
 	}
 	return parts, nil

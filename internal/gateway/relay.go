@@ -79,12 +79,12 @@ func (r relay) parts(req *relaypb.AppendRequest) (parts []part, size int, ok boo
 			}
 			*scratch, total, size = events, total+len(events), size+len(span.Block)+bytesPerBatch
 			shard := event.ShardOf(span.Source, span.FirstSeq, r.g.Cluster.Shards)
-			last := span.FirstSeq + uint64(len(events)) - 1
-			if len(events) == 0 || total > maxEvents || last>>event.PageBits != span.FirstSeq>>event.PageBits || i > 0 && shard != p.shard {
+			last := span.FirstSeq + uint64(max(len(events), 1)) - 1
+			if len(events) == 0 && !span.Reserved || total > maxEvents || last>>event.PageBits != span.FirstSeq>>event.PageBits || i > 0 && shard != p.shard {
 				return nil, 0, false
 			}
 			p.shard, p.spans = shard, append(p.spans, event.Span{Source: span.Source, FirstSeq: span.FirstSeq,
-				Summary: event.Summarize(span.FirstSeq, events), Block: span.Block})
+				Summary: event.Summarize(span.FirstSeq, events), Block: span.Block, Reserved: span.Reserved})
 		}
 		if len(p.spans) == 0 {
 			return nil, 0, false

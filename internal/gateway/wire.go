@@ -26,7 +26,7 @@ func encodeParts(parts []part) *relaypb.AppendRequest {
 	for _, from := range parts {
 		to := &relaypb.AppendRequest_Part{}
 		for _, span := range from.spans {
-			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block})
+			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block, Reserved: span.Reserved})
 		}
 		req.Parts = append(req.Parts, to)
 	}

@@ -13,7 +13,7 @@ Under a mapping with `columns`, a file's row of headings is a dead letter, and g
 A first row takes none if no field of it is an H3 index or a latitude, since no mapping can then make an event of it. Any other is a record, and without `columns` such a file is refused.
 An earlier rule went by whether a field began with a digit, and a heading such as `2nd stop` shifted every seq by one.
 
-**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it: see [EDGE-14](EDGE-14-file-sent-by-two-releases.md). Other files keep theirs.
+**Cost.** A file with dead letters or skipped records has other identities than earlier releases gave it: see [EDGE-14](EDGE-14-file-sent-by-two-releases.md) and [EDGE-17](EDGE-17-send-refuses-gaps-before-version-3.md). Other files keep theirs.
 Each gap makes a batch. A file with a heading such as `5` must have it renamed, or the row taken out.
 
 **Shown by** `TestAFileThatIsSentAgainWithAMendedMappingCountsOnce`, `TestAGrowingFilesUnfinishedRowIsLeftForTheNextRun`, `TestAGrowingFilesOldStartDoesNotKeepItsNewRowsOut`,

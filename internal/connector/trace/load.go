@@ -98,7 +98,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, file io.ReaderAt, surv
 	defer fail(nil)
 	u := &upload{client: c, fail: fail, goesOn: l.Source != "",
 		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
-	numbering, err := l.chooseNumbering(ctx, c, u.result.Source, file, survey)
+	numbering, err := l.chooseNumbering(ctx, u, file, survey)
 	if err != nil {
 		return u.result, err
 	}
@@ -176,6 +176,10 @@ type upload struct {
 	goesOn  bool // past mistimed events
 	pending sync.WaitGroup
 
+	mayUseReserved bool   // the cluster has reservations, and one may be left by a run with another mapping
+	toReserve      uint64 // so many seqs from the first
+	reservedAt     time.Time
+
 	mu       sync.Mutex
 	result   Result
 	mistimed error // the first to be refused
@@ -185,7 +189,10 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	batch := client.Batch{Source: u.result.Source, FirstSeq: records[0].Place, Events: make([]event.Event, len(records))}
+	if err := u.reserve(ctx); err != nil {
+		return err
+	}
+	batch := client.Batch{Source: u.result.Source, FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: u.mayUseReserved}
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}

@@ -25,18 +25,41 @@ const (
 
 // chooseNumbering returns the one under which the file has the very batches that the cluster
 // remembers of the source. Under any other, an event that is stored could land on a free seq.
-func (l Load) chooseNumbering(ctx context.Context, c *client.Client, source string, file io.ReaderAt, survey Survey) (numbering, error) {
-	stored, err := storedBatches(ctx, c, source, survey.Places)
+// If the two differ, it first reserves the seqs, so that the earlier release adds nothing once the cluster has answered.
+func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, survey Survey) (numbering, error) {
+	source, hasGaps := u.result.Source, survey.Places > uint64(survey.Events)
+	_, err := u.client.ListBatches(ctx, source, 0)
 	switch cannotSay := client.ReasonOf(err) == client.Conflict; {
-	case cannotSay && survey.Places > uint64(survey.Events):
+	case cannotSay && hasGaps:
 		return 0, fmt.Errorf("the file has dead letters or skipped records, so it must be known whether an earlier release has sent it (%w); "+
 			"finish the upgrade, or send it with the earlier release's program", err)
-	case cannotSay || err == nil && len(stored) == 0:
+	case cannotSay:
 		return byRecord, nil
 	case err != nil:
 		return 0, err
 	}
+	if u.mayUseReserved = true; hasGaps {
+		u.toReserve = survey.Places
+	}
+	if err := u.reserve(ctx); err != nil {
+		return 0, err
+	}
+	stored, err := storedBatches(ctx, u.client, source, survey.Places)
+	if err != nil || len(stored) == 0 {
+		return byRecord, err
+	}
 	return stored.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(file, survey, n) })
+}
+
+// reserveEvery is half the time for which a reservation covers what is sent.
+const reserveEvery = 10 * time.Second
+
+func (u *upload) reserve(ctx context.Context) error {
+	if time.Since(u.reservedAt) < reserveEvery {
+		return nil
+	}
+	u.reservedAt = time.Now()
+	return u.client.Reserve(ctx, u.result.Source, u.toReserve)
 }
 
 // batches is what the cluster remembers of a source, in order of first seq.

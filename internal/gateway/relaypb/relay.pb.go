@@ -1031,10 +1031,12 @@ func (x *ListBatchesResponse) GetAnswer() *v1.ListBatchesResponse {
 }
 
 type AppendRequest_Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	FirstSeq      uint64                 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
-	Block         []byte                 `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Source   string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	FirstSeq uint64                 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	Block    []byte                 `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	// From cluster version 3. If so, the block may have no events.
+	Reserved      bool `protobuf:"varint,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1090,13 @@ func (x *AppendRequest_Span) GetBlock() []byte {
 		return x.Block
 	}
 	return nil
+}
+
+func (x *AppendRequest_Span) GetReserved() bool {
+	if x != nil {
+		return x.Reserved
+	}
+	return false
 }
 
 // Spans of one shard.
@@ -1367,14 +1376,15 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\aAppends\x12:\n" +
 	"\brequests\x18\x01 \x03(\v2\x1e.twinsurge.relay.AppendRequestR\brequests\"I\n" +
 	"\bReceipts\x12=\n" +
-	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xf8\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\x94\x02\n" +
 	"\rAppendRequest\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x12\x16\n" +
-	"\x06client\x18\x02 \x01(\tR\x06client\x1aQ\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\x1am\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
-	"\x05block\x18\x03 \x01(\fR\x05block\x1aA\n" +
+	"\x05block\x18\x03 \x01(\fR\x05block\x12\x1a\n" +
+	"\breserved\x18\x04 \x01(\bR\breserved\x1aA\n" +
 	"\x04Part\x129\n" +
 	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\"\xb2\x02\n" +
 	"\x0eAppendResponse\x12C\n" +

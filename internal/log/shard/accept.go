@@ -151,6 +151,9 @@ func (l *leader) accept(p *proposal) {
 // accepted whose first copy may have been forgotten.
 func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 	for i := range spans {
+		if spans[i].Count == 0 {
+			continue // a reservation
+		}
 		if spans[i].Earliest < commit-millis(l.Cluster.MaxAge)-ageSlack || spans[i].Latest > commit+millis(l.Cluster.MaxAhead)+ageSlack {
 			return false
 		}
@@ -206,8 +209,12 @@ func (l *leader) store(p *proposal, tab *tab, key dedupe.Key, s *event.Span) {
 
 func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAck) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
-	overlaps := l.ledger.dedupe.Overlaps(key, s)
-	if overlaps == nil {
+	if s.Count == 0 {
+		l.reserve(p, tab, key)
+		return
+	}
+	overlaps, barred := l.ledger.dedupe.Overlaps(key, s), !s.Reserved && l.reserved(key, event.Millis(p.Closed))
+	if overlaps == nil && !barred {
 		l.store(p, tab, key, s)
 		return
 	}
@@ -220,6 +227,10 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
+			if barred {
+				ack.err = cmp.Or(ack.err, errReserved(s.Source))
+				continue
+			}
 			l.store(p, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from

@@ -279,7 +279,9 @@ func (a *accountant) chargeOthers(p *proposal) {
 	var amounts budget.Amounts
 	for _, m := range p.Merged {
 		_ = eachSpan(m.Fresh, func(s *event.Span) error {
-			amounts.Add(a.estimate(budget.Others, s, event.Millis(p.Closed)))
+			if !isReservation(s) {
+				amounts.Add(a.estimate(budget.Others, s, event.Millis(p.Closed)))
+			}
 			return nil
 		})
 	}

@@ -221,7 +221,9 @@ func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.
 	}
 	collect := func(spans []byte, origin event.Origin, twinClosed int64) {
 		err = errors.Join(err, eachSpan(spans, func(s *event.Span) error {
-			batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), Block: s.Block})
+			if !isReservation(s) {
+				batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), Block: s.Block})
+			}
 			return nil
 		}))
 	}

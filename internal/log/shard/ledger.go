@@ -134,6 +134,9 @@ func (l *ledger) remember(spans []byte, accepted event.Region, stamp event.Milli
 
 func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp event.Millis) {
 	l.dedupe.Add(key, dedupe.RecordOf(s, accepted, stamp))
+	if isReservation(s) { // which counts nothing, and is dated by no sender
+		return
+	}
 	l.youngest = max(l.youngest, s.Latest)
 	if accepted != l.region {
 		l.merged += uint64(s.Count)
@@ -153,7 +156,9 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	l.pricing, l.released = e.Pricing, event.Millis(e.Released)
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
 	_ = eachSpan(e.Accepted, func(s *event.Span) error {
-		l.accepted += uint64(s.Count)
+		if !isReservation(s) {
+			l.accepted += uint64(s.Count)
+		}
 		return nil
 	})
 	if e.Seed != nil {

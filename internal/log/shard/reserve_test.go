@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+var reservation = event.Span{Source: "s", Reserved: true}
+
+func reservedSpan(from, to int) event.Span {
+	s := span("s", from, to)
+	s.Reserved = true
+	return s
+}
+
+func TestAReservedPageTakesNewEventsOnlyFromSpansThatSaySo(t *testing.T) {
+	w := newTwins(t, 1)
+	w.send(east, []event.Span{reservation}, []event.Span{reservedSpan(2, 6)})
+	w.settle()
+	w.restart(east)
+	for region := range event.Region(2) {
+		if _, err := w.try(region, "", span("s", 0, 10)); refusal.ReasonOf(err) != refusal.IdentityReused {
+			t.Errorf("%v answers new events with %v", region, err)
+		}
+		if ack, err := w.try(region, "", span("s", 2, 6)); err != nil || ack.Duplicates != 4 {
+			t.Errorf("%v answers a resend with %d duplicates, %v", region, ack.Duplicates, err)
+		}
+	}
+	w.settle()
+	if counts := w.recount(west, 0); len(counts) != 4 {
+		t.Errorf("four events are stored, and the ranges are fed %v", counts)
+	}
+	w.send(west, []event.Span{reservedSpan(0, 10)})
+	w.settle()
+	w.wantEachOnce(10)
+	w.wantTaken(east, "", span("s", 1<<event.PageBits, 1<<event.PageBits+1))
+}
+
+func TestBothRegionsMayReserveAPageInACut(t *testing.T) {
+	w := newTwins(t, 1)
+	w.settle()
+	w.cut = true
+	for range 3 {
+		w.send(east, []event.Span{reservation})
+		w.send(west, []event.Span{reservation})
+		w.Run(5 * time.Second)
+	}
+	w.cut = false
+	w.settle()
+	for region := range event.Region(2) {
+		if l := w.leader(region).ledger; l.clashes+l.accepted+l.merged != 0 || len(w.recount(region, 0)) != 0 {
+			t.Errorf("%v has %d clashes, %d events of its own and %d of its twin's", region, l.clashes, l.accepted, l.merged)
+		}
+	}
+}
+
+func TestAReservationOutlastsWhatIsSentUnderIt(t *testing.T) {
+	w := newTwins(t, 1)
+	w.send(east, []event.Span{reservation})
+	l := w.leader(east)
+	page, latest := dedupe.KeyOf("s", 0), l.tip.closed+millis(20*time.Second+l.Cluster.MaxAhead)
+	if last := latest + millis(l.Cluster.MaxAge) + ageSlack; !l.reserved(page, last) || l.reserved(page, last+millis(time.Minute)) {
+		t.Errorf("it does not end soon after the last event that it covers has become too old")
+	}
+}
