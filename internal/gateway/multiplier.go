@@ -262,7 +262,7 @@ func (g *Gateway) quotesHere(ctx context.Context, cells []event.Cell) []quote {
 		if quotes[i].refused == nil {
 			g.freshen(&quotes[i], waited, now)
 		}
-		if q := &quotes[i]; q.refused == nil && !confirmed[g.leaseShard(cell)].Covers(cell, q.Epoch) {
+		if q := &quotes[i]; q.refused == nil && !q.ConfirmedBy(confirmed[g.leaseShard(cell)]) {
 			q.Publication, q.refused = board.Publication{}, errUnconfirmed
 			q.Cell = cell
 		}

@@ -179,6 +179,55 @@ func TestAHolderThatWasSuspendedGivesNoPriceAboveACap(t *testing.T) {
 	})
 }
 
+// The pause is shorter than the lease, so the holder wakes with its epoch confirmed, and no clock to say that its word is old.
+// It was raising the price, so it has a step to propose as well.
+func TestAHolderThatWasPausedWithItsClocksGivesNoPriceAboveACap(t *testing.T) {
+	for _, rising := range []time.Duration{time.Second, 5 * time.Second} {
+		steered(t, func(s *shape) { calmWithPauses(false)(s); s.cluster.Lease = 8 * time.Second }, func(r *run, east *region, cells []event.Cell) {
+			cell := cells[0]
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(rising)
+			holder := east.holderOf(cell)
+			holder.pauseWithClocks(5 * time.Second)
+			east.acknowledge(capOrder(1))
+			due, before := r.Now()+timing.Partial, east.standbyVersion(cell, holder)
+			r.pass(2 * time.Second)
+			r.Network.Lose = func(msg any) bool { _, word := msg.(*shardpb.Outcome); return word }
+			holder.Stall(actor.State, 3*time.Second)
+			for end := r.Elapsed() + 3*time.Second; r.Elapsed() < end; r.pass(10 * ms) {
+				holder.do(func() {
+					if got, err := holder.Prices.Multiplier(cell); err == nil && got.Value > rule.Par {
+						holder.confirm(got, func(given bool) {
+							if given {
+								r.fail(fmt.Errorf("%s gave %v, %d ms after the cap was due", holder.Name, got.Value, r.Now()-due))
+							}
+						})
+					}
+				})
+			}
+			r.Network.Lose = nil
+			r.pass(6 * time.Second)
+			east.expectPrice(cell, rule.Par)
+			for _, p := range east.publications(cell, 0) {
+				if p.Version > before && p.Value > rule.Par {
+					r.fail(fmt.Errorf("%v was published after the pause", p.Value))
+				}
+			}
+		})
+	}
+}
+
+// standbyVersion returns a cell's latest version, as the other replica of its range has it a second from now.
+func (g *region) standbyVersion(cell event.Cell, holder *server) uint64 {
+	g.run.pass(time.Second)
+	replicas := g.plan.Ranges[g.rangeOf(cell)].Replicas
+	v, _, err := g.find(replicas[1-slices.Index(replicas, holder.Name)]).Prices.PriceHistory(g.rangeOf(cell))
+	g.run.fail(err)
+	records, err := v.Between(cell, 0, g.run.Now(), 1000)
+	g.run.fail(err)
+	return records[len(records)-1].Version
+}
+
 // Two of log shard 0's three nodes are slow. The cell's holder and the log that keeps its lease are right.
 func TestSlowClocksAtOneLogCostASurgeOnlyItsFreshness(t *testing.T) {
 	scenario(t, 2, func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.wildClocks = 2, true }, func(r *run, east, _ *region) {

@@ -59,7 +59,7 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 func (n *server) confirm(got board.Publication, done func(given bool)) {
 	cluster := &n.region.run.shape.cluster
 	n.Post(n.addr(actor.Lease, 0), &lease.Confirm{Shard: got.Cell.Range(cluster.Ranges).LeaseShard(cluster.Shards),
-		Done: func(c *lease.Confirmed) { done(c.Covers(got.Cell, got.Epoch)) }})
+		Done: func(c *lease.Confirmed) { done(got.ConfirmedBy(c)) }})
 }
 
 // priceRead is an answer that its node gives out only once the log has confirmed the lease.

@@ -19,7 +19,9 @@ import (
 const checkGap = 10 * time.Millisecond
 
 func (l *leader) confirm(from actor.Addr, q *leasepb.Question) {
-	answer := func(twinZones *leasepb.Zones) { l.env.Send(from, l.ledger.ownership.Confirmation(q, twinZones)) }
+	answer := func(twinZones *leasepb.Zones) {
+		l.env.Send(from, l.ledger.ownership.Confirmation(q, twinZones, l.tip.closed))
+	}
 	l.group.Confirm(func() {
 		if l.ledger.ownership.Exempt() {
 			answer(nil)

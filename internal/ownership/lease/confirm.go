@@ -30,6 +30,7 @@ type Confirmed struct {
 	cluster *settings.Cluster // nil if the log can't be asked, and the clocks must do
 	terms   map[event.Range]uint64
 	zones   zone.Table
+	closed  event.Millis
 }
 
 // Unasked covers every price.
@@ -43,6 +44,9 @@ func (c *Confirmed) Covers(cell event.Cell, epoch Epoch) bool {
 	term, held := c.terms[cell.Range(c.cluster.Ranges)]
 	return held && EpochOf(epoch.ZoneTerm(), term) == epoch && c.zones.Term(cell.Zone(), c.cluster.Home(cell.Zone())) <= epoch.ZoneTerm()
 }
+
+// Within reports whether the log had not passed a commit time. Zero stands for no limit.
+func (c *Confirmed) Within(limit event.Millis) bool { return limit == 0 || c.closed <= limit }
 
 func (h *Holder) newInquiry(s event.Shard) Inquiry[Confirmed] {
 	return Inquiry[Confirmed]{Env: h.env, Gap: questionGap, Retry: timing.Poll, Ask: func(seq uint64, late bool) {
@@ -71,7 +75,7 @@ func (h *Holder) confirmed(s event.Shard, msg *leasepb.Confirmation) {
 	if msg.Question.GetSession() != h.session {
 		return
 	}
-	c := &Confirmed{cluster: h.cluster, terms: make(map[event.Range]uint64, len(msg.Holdings)), zones: DecodeZones(msg.Zones)}
+	c := &Confirmed{cluster: h.cluster, terms: make(map[event.Range]uint64, len(msg.Holdings)), zones: DecodeZones(msg.Zones), closed: event.Millis(msg.ClosedMs)}
 	for _, held := range msg.Holdings {
 		c.terms[event.Range(held.Range)] = held.Term
 	}
@@ -79,8 +83,8 @@ func (h *Holder) confirmed(s event.Shard, msg *leasepb.Confirmation) {
 }
 
 // Confirmation answers a question. twinZones is nil unless the twin may have taken zones that the table has yet to learn of.
-func (t *Table) Confirmation(q *leasepb.Question, twinZones *leasepb.Zones) *leasepb.Confirmation {
-	c := &leasepb.Confirmation{Question: q, Zones: EncodeZones(t.zones.Merge(DecodeZones(twinZones)))}
+func (t *Table) Confirmation(q *leasepb.Question, twinZones *leasepb.Zones, closed event.Millis) *leasepb.Confirmation {
+	c := &leasepb.Confirmation{Question: q, Zones: EncodeZones(t.zones.Merge(DecodeZones(twinZones))), ClosedMs: int64(closed)}
 	if s := t.sessions[q.Session]; s != nil {
 		for _, bid := range s.Bids {
 			if h := t.holdings[event.Range(bid.Range)]; h != nil && h.Session == q.Session {

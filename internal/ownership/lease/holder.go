@@ -241,6 +241,9 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		next.until = until
 	}
 	next.Leader, next.Stamp, next.StampedAt, next.askedAt = from.Node, stamp, h.env.Uptime(), t.asked[g.Seq%checksPerLease].uptime
+	if g.Seq > t.answered {
+		next.lead = stamp - event.Millis(next.askedAt.Milliseconds())
+	}
 	next.FromVersionOne = g.FromVersionOne
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	news := next.Digest != last.Digest

@@ -216,9 +216,9 @@ func timelyWithin(lease time.Duration) event.Millis {
 }
 
 // Timely reports whether a proposal may go into the entry with that commit time. One that was long on its way may
-// not, even if its holder has kept the lease.
+// not, even if its holder has kept the lease. Nor may one that may be above a cap by now.
 func (t *Table) Timely(p *leasepb.Proposal, commit event.Millis) bool {
-	return commit-event.Millis(p.StampMs) <= timelyWithin(t.cluster.Lease)
+	return commit-event.Millis(p.StampMs) <= timelyWithin(t.cluster.Lease) && (p.CapsUntilMs == 0 || int64(commit) <= p.CapsUntilMs)
 }
 
 // Advance records a step that was accepted.

@@ -40,6 +40,7 @@ type granted struct {
 	FromVersionOne bool // the log goes back to that, which gave prices and stored none
 
 	askedAt  time.Duration // the Uptime when the renewal that it answers was sent
+	lead     event.Millis  // of the shard's commit time over Uptime, at most, by the first grant for that renewal
 	until    moment
 	holdings map[event.Range]holding
 }
@@ -82,6 +83,16 @@ func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
 		t.Term, t.Since = held.term, held.since
 	}
 	return t
+}
+
+// LogTimes returns about what each shard's commit time is now, unless this machine has been paused since the
+// shard's last grant: it is then that much earlier. It may be called from any goroutine.
+func (h *Holder) LogTimes() []event.Millis {
+	times, uptime := make([]event.Millis, len(h.shards)), event.Millis(h.env.Uptime().Milliseconds())
+	for s := range times {
+		times[s] = uptime + h.shards[s].granted.Load().lead
+	}
+	return times
 }
 
 // Zone returns the term of a zone with that home, and whether it is on its way to the twin.

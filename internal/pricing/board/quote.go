@@ -43,6 +43,14 @@ type Publication struct {
 	Epoch     lease.Epoch
 	Watermark event.Millis // of the latest inputs from which it was published or found still right
 	Receipt   rule.Receipt
+	// CapsUntil is the commit time, in the lease's log, by which a cap may bind that the owner has not heard of.
+	// It is set only in the owner's answer to a read, and only above par.
+	CapsUntil event.Millis
+}
+
+// ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.
+func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
+	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil)
 }
 
 // Toward returns the publication that follows q at about now, on the way to

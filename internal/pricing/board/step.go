@@ -55,7 +55,7 @@ func (s *Step) Publication(q *Dated) Publication {
 	if q.Policy == s.Policy {
 		watermark = max(watermark, s.PolicyWatermark)
 	}
-	return Publication{q.Quote, lease.EpochOf(q.ZoneTerm, s.Term), watermark, q.Receipt}
+	return Publication{Quote: q.Quote, Epoch: lease.EpochOf(q.ZoneTerm, s.Term), Watermark: watermark, Receipt: q.Receipt}
 }
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.

@@ -62,9 +62,13 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	if edition.Book != books.Book {
 		ceiling = min(ceiling, books.For(cell).Ceiling)
 	}
+	if out.Value > rule.Par {
+		var fresh bool
+		if out.CapsUntil, fresh = p.capsUntil(&books, id); !fresh {
+			return board.Publication{}, errCapUnheard
+		}
+	}
 	switch checkedAt, inTerm := r.lastChecked(cell, tenure.Term); {
-	case out.Value > rule.Par && p.mayLackACap(&books):
-		return board.Publication{}, errCapUnheard
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
 	case out.Value == min(terms.Goal(out.Value, target), ceiling):

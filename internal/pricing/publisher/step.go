@@ -23,7 +23,9 @@ import (
 func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, d *draft) {
 	if books.Book == nil || tenure.Term == 0 || locked.Abstains() || p.read(id, locked) < max(tenure.Since, tenure.ZonesSince) {
 		return
-	} else if p.mayLackACap(books) { // streams would give the step out
+	}
+	capsUntil, fresh := p.capsUntil(books, id)
+	if !fresh { // streams would give the step out
 		return
 	}
 	r.resuming = tenure.FromVersionOne && r.Commit(p.region) == 0
@@ -71,7 +73,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {
-		*d = draft{&leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp)}, tenure.Leader}
+		*d = draft{&leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp), CapsUntilMs: int64(capsUntil)}, tenure.Leader}
 	}
 	if r.inFlight() {
 		d.leader = ""

@@ -35,6 +35,7 @@ type word struct {
 	id     uint64
 	uptime time.Duration
 	wall   event.Millis
+	logs   []event.Millis // by shard, its commit time then
 	rule.Heard
 }
 
@@ -61,7 +62,7 @@ func (p *Publisher) askForCaps() {
 		nodes = p.view.Local.LogNodes(register.Shard)
 	}
 	q.id++
-	q.open = append(q.open, word{id: q.id, uptime: uptime, wall: wall})
+	q.open = append(q.open, word{id: q.id, uptime: uptime, wall: wall, logs: p.Leases.LogTimes()})
 	read := &registerpb.Request{Have: &registerpb.Have{Digest: heard.Digest, Closed: int64(heard.Closed)}}
 	for _, node := range nodes {
 		p.env.Send(p.env.Self().Sibling(actor.Log, register.Shard).At(node), &shardpb.Order{Id: q.id, What: &shardpb.Order_Register{Register: read}})
@@ -80,13 +81,16 @@ func (p *Publisher) hearOfCaps(from string, answer *shardpb.Outcome) {
 	q.words.Store(new(append(slices.DeleteFunc(slices.Clone(*q.words.Load()), func(w word) bool { return w.old(uptime, wall) }), latest)))
 }
 
-// mayLackACap reports whether the region may have acknowledged a cap timing.Fresh ago that the books don't have.
-// They come by the feed, and may be level only with an earlier word than the latest. It may be called from any goroutine.
-func (p *Publisher) mayLackACap(b *books) bool {
+// capsUntil reports whether the books have every cap that the region had acknowledged timing.Fresh ago. They come by the feed,
+// and may be level only with an earlier word than the latest. It may be called from any goroutine.
+//
+// A hypervisor can stop both of the machine's clocks. So it also returns the time at which that word
+// is old in a range's log, whose leader is asked about every read and every step.
+func (p *Publisher) capsUntil(b *books, id event.Range) (until event.Millis, fresh bool) {
 	for _, w := range slices.Backward(*p.inquiry.words.Load()) {
 		if b.heard.Digest == w.Digest || b.heard.Closed >= w.Closed {
-			return w.old(p.env.Uptime(), p.Wall())
+			return w.logs[id.LeaseShard(len(w.logs))] + event.Millis(wordLasts.Milliseconds()), !w.old(p.env.Uptime(), p.Wall())
 		}
 	}
-	return true
+	return 0, false
 }

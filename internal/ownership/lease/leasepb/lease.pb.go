@@ -1155,7 +1155,9 @@ type Proposal struct {
 	// Terms that a range's prices show to have been used, and that the shard seems to have lost.
 	Claimed *Zones `protobuf:"bytes,3,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	// The stamp of the proposer's last grant. No publication is dated before that, but for rounding.
-	StampMs       int64 `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`
+	StampMs int64 `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`
+	// The commit time by which a cap may bind that the proposer has not heard of. Releases of version 2 leave it out, and pass over it.
+	CapsUntilMs   int64 `protobuf:"varint,5,opt,name=caps_until_ms,json=capsUntilMs,proto3" json:"caps_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1216,13 @@ func (x *Proposal) GetClaimed() *Zones {
 func (x *Proposal) GetStampMs() int64 {
 	if x != nil {
 		return x.StampMs
+	}
+	return 0
+}
+
+func (x *Proposal) GetCapsUntilMs() int64 {
+	if x != nil {
+		return x.CapsUntilMs
 	}
 	return 0
 }
@@ -1385,7 +1394,9 @@ type Confirmation struct {
 	Question *Question              `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
 	Holdings []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// With any that the twin may have taken unheard.
-	Zones         *Zones `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	Zones *Zones `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	// The commit time that the log had reached.
+	ClosedMs      int64 `protobuf:"varint,4,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1450,13 @@ func (x *Confirmation) GetZones() *Zones {
 		return x.Zones
 	}
 	return nil
+}
+
+func (x *Confirmation) GetClosedMs() int64 {
+	if x != nil {
+		return x.ClosedMs
+	}
+	return 0
 }
 
 var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
@@ -1541,13 +1559,14 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06recall\x18\x01 \x01(\v2\x17.twinsurge.lease.RecallR\x06recall\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x17\n" +
 	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\x12\x16\n" +
-	"\x06bereft\x18\x04 \x01(\bR\x06bereft\"\xa3\x01\n" +
+	"\x06bereft\x18\x04 \x01(\bR\x06bereft\"\xc7\x01\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"zones_seen\x18\x01 \x01(\x04R\tzonesSeen\x12+\n" +
 	"\x05steps\x18\x02 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x120\n" +
 	"\aclaimed\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\aclaimed\x12\x19\n" +
-	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"8\n" +
+	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\x12\"\n" +
+	"\rcaps_until_ms\x18\x05 \x01(\x03R\vcapsUntilMs\"8\n" +
 	"\tCommitted\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"Q\n" +
 	"\x04Kept\x12\x1b\n" +
@@ -1556,11 +1575,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06missed\x18\x03 \x01(\bR\x06missed\"6\n" +
 	"\bQuestion\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa9\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xc6\x01\n" +
 	"\fConfirmation\x125\n" +
 	"\bquestion\x18\x01 \x01(\v2\x19.twinsurge.lease.QuestionR\bquestion\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12,\n" +
-	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones*8\n" +
+	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
+	"\tclosed_ms\x18\x04 \x01(\x03R\bclosedMs*8\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_EXEMPT\x10\x00\x12\x0e\n" +
 	"\n" +
