@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -18,6 +19,8 @@ const (
 	sampleCells    = 1000 // the cells whose windows are compared: one read's worth
 	// Ranges are compared in groups of about this many cells, which bounds the memory.
 	groupCells = 500_000
+	// While a region catches up, the end of the windows may leave a short history. A later one is then taken.
+	windowTries = 10
 	// Twice the 250 ms by which clocks may differ.
 	clockSlack = 500 * time.Millisecond
 )
@@ -108,22 +111,38 @@ func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, resolut
 	if len(cells) == 0 {
 		return nil
 	}
+	for i, age := range windowAges {
+		err := c.compareWindowsAt(ctx, age, cells, result)
+		if i > 0 && final(err) {
+			break // the cluster keeps less history than this
+		}
+		for try := 1; try < windowTries && expired(err); try++ {
+			err = c.compareWindowsAt(ctx, age, cells, result)
+		}
+		if expired(err) {
+			return fmt.Errorf("the totals agree, but the windows leave the history before both regions can be read; try again when neither lags: %w", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c Cluster) compareWindowsAt(ctx context.Context, age time.Duration, cells []event.Cell, result *Comparison) error {
 	now, err := c.now(ctx)
 	if err != nil {
 		return err
 	}
-	for i, age := range windowAges {
-		end := (now - age.Milliseconds()) / 1000 * 1000
-		reads, err := c.sandwich(ctx, readWindows(cells, result.products, end))
-		if i > 0 && final(err) {
-			break // the cluster keeps less history than this
-		} else if err != nil {
-			return err
-		}
+	end := (now - age.Milliseconds()) / 1000 * 1000
+	reads, err := c.sandwich(ctx, readWindows(cells, result.products, end))
+	if err == nil {
 		reads.judge(result, &result.Windows, func(i int) string { return windowCounter(i, end) })
 	}
-	return nil
+	return err
 }
+
+// expired reports whether a read was refused for the end of its windows.
+func expired(err error) bool { return final(err) && strings.Contains(err.Error(), "window_end_ms") }
 
 // sandwich is a snapshot of west between two of east.
 type sandwich struct{ before, west, after snapshot }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -27,6 +28,9 @@ type fakeRegion struct {
 	lag    time.Duration
 	errors map[event.Cell]int64 // added to the totals
 	riders uint64               // in every window
+	// expires is how many window ends leave its history before they can be read.
+	expires int
+	expired []int64
 }
 
 func (f *fakeRegion) watermark() int64 { return time.Now().Add(-f.lag).UnixMilli() }
@@ -57,6 +61,11 @@ func (f *fakeRegion) ScanRange(_ context.Context, request *connect.Request[apiv1
 }
 
 func (f *fakeRegion) ReadCells(_ context.Context, request *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	if end := request.Msg.WindowEndMs; len(f.expired) < f.expires || slices.Contains(f.expired, end) {
+		f.expired = append(f.expired, end)
+		time.Sleep(time.Second)
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("window_end_ms: it must be a whole second from then to now"))
+	}
 	response := new(apiv1.ReadCellsResponse)
 	for range request.Msg.Cells {
 		response.Cells = append(response.Cells, &apiv1.Cell{WatermarkMs: f.watermark(), Windows: []*apiv1.Window{{Riders: f.riders}}})
@@ -83,6 +92,8 @@ func TestCompare(t *testing.T) {
 		want string // the first difference
 	}{
 		"west lags, but agrees":        {west: fakeRegion{lag: 900 * time.Millisecond}},
+		"a window leaves the history":  {west: fakeRegion{expires: 1}},
+		"and the next one differs":     {fakeRegion{expires: 1, riders: 1}, idle.String() + " riders in the 60 s"},
 		"an idle cell is one over":     {fakeRegion{errors: map[event.Cell]int64{idle: 1}}, idle.String() + " shards.west.ride_request"},
 		"west lacks a cell":            {fakeRegion{errors: map[event.Cell]int64{idle: -7}}, idle.String()},
 		"east lacks a cell":            {fakeRegion{errors: map[event.Cell]int64{extra: 1}}, extra.String()},
