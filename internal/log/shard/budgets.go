@@ -160,8 +160,6 @@ type tab struct {
 	limit   [budget.Stores]int64
 	refused error // why some events were left out
 	cuts    int   // spans that were made for that
-
-	identitiesFree int64 // for all clients
 }
 
 func (a *accountant) openTab(client admission.Client) tab {
@@ -170,7 +168,6 @@ func (a *accountant) openTab(client admission.Client) tab {
 		held := a.holding(store, client)
 		return store.Allowance(rooms[store], held) - held
 	}
-	t.identitiesFree = rooms[budget.Identities].Free
 	lately := a.recent.usage[client]
 	lately.add(a.earlier.usage[client])
 	t.limit = [...]int64{budget.Identities: left(budget.Identities), budget.Disk: left(budget.Disk),
@@ -246,11 +243,6 @@ func (t *tab) allowsSpan() bool {
 		return true
 	}
 	return false
-}
-
-// allowsRepeat is allowsSpan for a batch that is logged again. That is owed whatever the client holds, while there is any room at all.
-func (t *tab) allowsRepeat() bool {
-	return t.used.charged[budget.Identities] < t.identitiesFree || t.allowsSpan()
 }
 
 func (a *accountant) closeTab(t *tab, at event.Millis) {

@@ -16,7 +16,7 @@ import (
 //
 // What is shipped is the whole of the stored batch, as this log counts it. A digest shows that the resend is that, or
 // else it is read from the log. Its new record keeps it from being sent a third time, so however a client cuts its
-// resends, they cost no more than its batches did, and need not be refused for its share.
+// resends, they cost no more than its batches did, and are never refused for room.
 
 var errUnreadable error = refusal.New(refusal.Unavailable, "the log can't read its copy of these events just now; resend them")
 
@@ -33,9 +33,12 @@ func (l *leader) twinMayLack(r dedupe.Record) bool {
 	return r.Region == l.ledger.region && (r.Stamp < since || after < r.Stamp && r.Stamp < until)
 }
 
+// owed allows a batch that is logged again whole.
+func owed() bool { return true }
+
 // shipAgain adds to an entry the stored events that a span resends, and that the twin may lack.
 func (l *leader) shipAgain(p *proposal, tab *tab, s *event.Span, events []event.Event, overlaps []dedupe.Record) {
-	key, allowed := dedupe.KeyOf(s.Source, s.FirstSeq), tab.allowsRepeat
+	key, allowed := dedupe.KeyOf(s.Source, s.FirstSeq), owed
 	for _, r := range overlaps {
 		if from, to := r.Within(s.FirstSeq, s.Count); to-from == r.Size() || !l.twinMayLack(r) {
 			continue
@@ -50,7 +53,7 @@ func (l *leader) shipAgain(p *proposal, tab *tab, s *event.Span, events []event.
 			tab.refused = cmp.Or(tab.refused, errUnreadable)
 			return
 		default:
-			l.shipUnvouched(p, tab, key, new(event.NewSpan(s.Source, id.firstSeq, stored)), stored, tab.allowsRepeat)
+			l.shipUnvouched(p, tab, key, new(event.NewSpan(s.Source, id.firstSeq, stored)), stored, owed)
 		}
 	}
 	if tab.refused == nil {

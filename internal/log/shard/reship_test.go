@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -124,6 +126,30 @@ func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T
 	}
 	if more := w.leader(east).ledger.accepted - accepted; more != 0 {
 		t.Errorf("status has %d more events accepted", more)
+	}
+}
+
+// Together the clients hold most of the memory for identities, so what is logged again doesn't fit in it.
+func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1, smallMachines, func(w *twins) { w.memory = budget.Memory{Limit: 16 << 20, Available: 16 << 20} })
+	w.cut = true
+	stored := map[admission.Client]int{}
+	clients := []admission.Client{"a", "b", "c", "d"}
+	for _, client := range clients {
+		w.fill(east, client, "identities", func(i int) []event.Span { stored[client] = i; return tinySources(string(client))(i) })
+	}
+	before := w.leader(east).ledger.dedupe.Bytes()
+	for range 2 {
+		w.restartEast(nil)
+		for _, client := range clients {
+			for i := range stored[client] {
+				w.wantTaken(east, client, tinySources(string(client))(i)...)
+			}
+		}
+	}
+	if after := w.leader(east).ledger.dedupe.Bytes(); after > 2*before {
+		t.Errorf("the identities took %d bytes, and now take %d", before, after)
 	}
 }
 
