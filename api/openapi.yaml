@@ -1027,6 +1027,9 @@ components:
                 strayed_ms:
                     type: string
                     description: Unless zero, this copy had read entries that a log has lost. It refuses its counts until the regions are found equal after this time.
+                on_standby:
+                    type: boolean
+                    description: It serves, and has not held the lease in the last 5 s, which is longer than a handover takes to show in the reports.
                 history_bytes:
                     type: string
                     description: 'If it serves: the size of its history of prices, and the time before which that has expired, or zero.'

@@ -1288,6 +1288,8 @@ type RangeCopy struct {
 	CheckpointLost bool `protobuf:"varint,11,opt,name=checkpoint_lost,json=checkpointLost,proto3" json:"checkpoint_lost,omitempty"`
 	// Unless zero, this copy had read entries that a log has lost. It refuses its counts until the regions are found equal after this time.
 	StrayedMs int64 `protobuf:"varint,12,opt,name=strayed_ms,json=strayedMs,proto3" json:"strayed_ms,omitempty"`
+	// It serves, and has not held the lease in the last 5 s, which is longer than a handover takes to show in the reports.
+	OnStandby bool `protobuf:"varint,20,opt,name=on_standby,json=onStandby,proto3" json:"on_standby,omitempty"`
 	// If it serves: the size of its history of prices, and the time before which that has expired, or zero.
 	HistoryBytes     uint64 `protobuf:"varint,50,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	HistoryExpiredMs int64  `protobuf:"varint,51,opt,name=history_expired_ms,json=historyExpiredMs,proto3" json:"history_expired_ms,omitempty"`
@@ -1407,6 +1409,13 @@ func (x *RangeCopy) GetStrayedMs() int64 {
 		return x.StrayedMs
 	}
 	return 0
+}
+
+func (x *RangeCopy) GetOnStandby() bool {
+	if x != nil {
+		return x.OnStandby
+	}
+	return false
 }
 
 func (x *RangeCopy) GetHistoryBytes() uint64 {
@@ -2325,7 +2334,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\aallowed\x18\x06 \x01(\x03R\aallowed\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
-	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\x96\x04\n" +
+	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xb5\x04\n" +
 	"\tRangeCopy\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2343,7 +2352,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x16checkpointWrittenBytes\x12'\n" +
 	"\x0fcheckpoint_lost\x18\v \x01(\bR\x0echeckpointLost\x12\x1d\n" +
 	"\n" +
-	"strayed_ms\x18\f \x01(\x03R\tstrayedMs\x12#\n" +
+	"strayed_ms\x18\f \x01(\x03R\tstrayedMs\x12\x1d\n" +
+	"\n" +
+	"on_standby\x18\x14 \x01(\bR\tonStandby\x12#\n" +
 	"\rhistory_bytes\x182 \x01(\x04R\fhistoryBytes\x12,\n" +
 	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +

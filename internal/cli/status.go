@@ -58,7 +58,7 @@ It fails if no node answers, or if --wait runs out of time.`,
 }
 
 // firstProblem returns "" if all are healthy, and every range has a publisher.
-// The verdict leaves that out, as a lease that changes hands has no holder for a moment.
+// The verdict passes over a lease that is changing hands, and has no holder for a moment.
 func firstProblem(statuses []*apiv1.Status) string {
 	for _, s := range statuses {
 		switch {

@@ -129,6 +129,7 @@ func (a *Actors) RangeStatus() []*apiv1.RangeCopy {
 	copies := a.State.Status()
 	for _, c := range copies {
 		c.PublisherTerm = a.Prices.Term(event.Range(c.Range))
+		c.OnStandby = c.PublisherTerm == 0 && a.Prices.OnStandby(event.Range(c.Range))
 		if v, _, err := a.Prices.PriceHistory(event.Range(c.Range)); err == nil {
 			c.HistoryBytes, c.HistoryExpiredMs = uint64(v.Bytes()), int64(v.Start())
 		}

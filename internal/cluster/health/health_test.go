@@ -118,6 +118,9 @@ func TestProblems(t *testing.T) {
 		{"degraded", "commits have stalled", "clock of a", func(f *Facts) { leader(f).ClosedMs -= 5000 }},
 		{"degraded", "the clock of b is behind the logs", "Wrong clocks", func(f *Facts) { f.Reports["b"].Node.SampledMs -= 8000 }},
 		{"degraded", "the clock of b is ahead of the logs", "Wrong clocks", func(f *Facts) { f.Reports["b"].Node.SampledMs += 8000 }},
+		{"degraded", "range 0: no node holds the lease", "wait", func(f *Facts) {
+			f.Reports["a"].Ranges[0].OnStandby, f.Reports["b"].Ranges[0].OnStandby = true, true
+		}},
 		{"degraded", "range 0: no standby", "", func(f *Facts) { f.Reports["b"].Ranges[0].State = "loading" }},
 		{"degraded", "a checkpoint is over a minute old", "disk", func(f *Facts) { f.Reports["c"].Ranges[0].CheckpointMs -= 60_000 }},
 		{"degraded", "low on disk: b", "free", func(f *Facts) { f.Reports["b"].Node.DiskFreeBytes = 1 << 20 }},

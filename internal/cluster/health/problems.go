@@ -72,6 +72,7 @@ func (a *assessment) findProblems() {
 		a.checkVersion()
 		a.checkClients()
 		a.checkDomains()
+		a.checkPublishers()
 	}
 	if a.Planner == "" {
 		a.add(degraded, "the region has no planner, so nothing can be moved or replaced: "+cmp.Or(a.NoPlannerBecause, "it did not answer"),
@@ -225,6 +226,19 @@ func (a *assessment) checkRanges() {
 	}
 	if stale != nil {
 		a.add(degraded, counted("range", stale)+": a checkpoint is over a minute old, so logs can't be trimmed unless two others are recent", "look for a slow or full disk on its nodes")
+	}
+}
+
+// checkPublishers comes last, and speaks only if nothing else is wrong: most faults leave ranges without one, and are the cause.
+func (a *assessment) checkPublishers() {
+	var unpublished []uint32
+	for _, r := range a.status.Ranges {
+		if !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" && !c.OnStandby }) {
+			unpublished = append(unpublished, r.Range)
+		}
+	}
+	if unpublished != nil && a.severity == notice {
+		a.add(degraded, counted("range", unpublished)+": no node holds the lease, so no multiplier is given", "wait: after a restart, the old leases must run out first")
 	}
 }
 

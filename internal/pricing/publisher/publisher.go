@@ -199,6 +199,9 @@ func (p *Publisher) follow(id event.Range, r *priced, locked replica.Locked) lea
 	if tenure.Term == 0 && r.term != 0 || r.load == 0 {
 		r.load = p.env.Rand().Uint64() | 1
 	}
+	if tenure.Term != 0 {
+		r.heldAt = p.env.Uptime()
+	}
 	if tenure.Term != r.term {
 		r.holding = holding{term: tenure.Term}
 		locked.Windows().Unwatch()

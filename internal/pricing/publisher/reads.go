@@ -98,6 +98,12 @@ func (p *Publisher) Term(id event.Range) (term uint64) {
 	return term
 }
 
+// OnStandby reports whether this node serves a range, and has not held its lease lately.
+func (p *Publisher) OnStandby(id event.Range) (idle bool) {
+	p.with(id, func(r *priced, _ replica.Locked) { idle = r.heldAt == 0 || p.env.Uptime()-r.heldAt > timing.Stuck })
+	return idle
+}
+
 // PriceHistory implements gateway.Prices.
 func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.Watermarks, err error) {
 	err = errNotServed
