@@ -19,13 +19,18 @@
 **What is left.** Two overrides that know nothing of each other, with no `--after`, if the twin missed the first or the region publishes before it hears the twin. In a cut that takes `region resume` or the witness as well.
 With wrong clocks that has no fix, by the argument of [ROW-6](ROW-6-takeovers-with-wrong-clocks.md), which also covers takeovers whose regions were parted before both had right clocks again.
 
-With right clocks the obstacle is the size of an epoch. The second override must clear whatever was given out since the disks were parted, which it can know only as a time, and a range's term has 32 bits.
-Those must also hold the count, which clears lost terms whatever the clock reads. Two ways were weighed:
+**Why no fix fits an epoch.** With right clocks the obstacle is that a range's term has 32 bits. An override picks its first term from its disk and its clock alone, and can't tell whether that clock is right.
 
-- To let the time carry into the count gives an override each 23 hours away, or at one term a second each 97 days. That is slower than a log uses terms after a restart, so two overrides minutes apart would share epochs, which is worse than their order. It would still miss a second override that knows of fewer than the first.
-- To raise the zone's term by the clock, where there is room, would take zones back from a twin that had taken them over unheard.
+1. Whatever the clock reads, it must clear every term that the lost entries may have given out (P23). They may span any time, so it steps over all that a log can use between two overrides. Call that N; it is about 2^24.
+2. Let one side of a parted log be overridden at a time T, and once more a minute later. By 1, its terms are then N beyond what an override at T gives.
+3. The other side is overridden a minute after that, and knows of neither. Its term must be higher still, and it has only its clock to show that the others may have happened.
 
-A wider epoch would do, and would change the API.
+So on one and the same disk, the term that an override picks must rise by N every two minutes. That uses up 32 bits in under nine hours, and in three months if N were only 65,536.
+
+The other 32 bits are the zone's term. To raise that by the clock would take zones back from a twin that had taken them over unheard. A wider epoch would do, and would change the API.
+
+**Considered.** To let the time carry into the count would order just two overrides that know of equally many. It gives an override each 23 hours away, or at one term a second each 97 days.
+That is slower than a log uses terms after a restart, so two overrides minutes apart would share epochs, which is worse than their order.
 
 **Tests.** `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` and `TestTakeoversAreInOrderOnceTheClocksAreRightAgain` in internal/harness/sim, `TestATakeoverGoesBeyondTheTermThatItIsGiven` and `TestOperatorCanAbandonThatReplica` in test,
 `TestTheTwinPutsTwoOverridesInOrder`, `TestATermThatTheOperatorCarriesOrdersTwoOverrides` and `TestThe256thOverrideIsRefused` in internal/log/shard, and `TestTheRangeTermStaysOutOfTheZoneTerm` in internal/ownership/lease.
