@@ -132,7 +132,7 @@ func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T
 // Together the clients hold most of the memory for identities, so what is logged again doesn't fit in it.
 func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 	t.Parallel()
-	w := newTwins(t, 1, smallMachines, func(w *twins) { w.memory = budget.Memory{Limit: 16 << 20, Available: 16 << 20} })
+	w := newTwins(t, 1, smallMachines, func(w *twins) { w.memory = budget.Memory{Limit: 6 << 20, Available: 6 << 20} })
 	w.cut = true
 	stored := map[admission.Client]int{}
 	clients := []admission.Client{"a", "b", "c", "d"}
