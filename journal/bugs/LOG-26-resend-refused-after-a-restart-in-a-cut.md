@@ -1,4 +1,4 @@
-# LOG-23: After a restart in a cut, a resend was refused for want of room
+# LOG-26: After a restart in a cut, a resend was refused for want of room
 
 It was what the fix of [ROW-9](ROW-9-resend-refused-after-an-override.md) left.
 
