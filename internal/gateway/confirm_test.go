@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -165,4 +169,65 @@ func TestALogWithNoLeaderHoldsUpTheCellsOfOthersForOneHedge(t *testing.T) {
 			}
 		}
 	})
+}
+
+// pricedByThree has two nodes of the east price a cell each, and the west a third, all by windows of one age. It returns those cells.
+func pricedByThree(t *testing.T, confirmTime time.Duration, age event.Millis) (*world, []event.Cell) {
+	var cells []event.Cell
+	w := newWorld(t, confirmingAfter(confirmTime), func(c *Config) {
+		node, region := c.Node, c.Region
+		pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
+			switch i := slices.Index(cells, cell); {
+			case (i == 2) != (region == event.West):
+				return board.Publication{}, refusal.New(refusal.NotOwner, "not ours")
+			case i < 0 || node != []string{"east-1", "east-2", "west-1"}[i]:
+				return board.Publication{}, errElsewhere
+			}
+			p := publication(cell, 1, 7, 34)
+			p.Watermark = now - age
+			return p, nil
+		})(c)
+	})
+	for _, cell := range cellsAround(100) {
+		if len(cells) < 3 && !slices.ContainsFunc(cells, func(c event.Cell) bool { return c.Range(w.cluster.Ranges) == cell.Range(w.cluster.Ranges) }) {
+			cells = append(cells, cell)
+		}
+	}
+	return w, cells
+}
+
+func (n *node) multipliers(t *testing.T, cells []event.Cell, patienceMs uint32) *apiv1.ReadMultipliersResponse {
+	res, err := n.client.ReadMultipliers(t.Context(), connect.NewRequest(&apiv1.ReadMultipliersRequest{Cells: hexes(cells), PatienceMs: patienceMs}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return res.Msg
+}
+
+func TestARequestWaitsForOneConfirmationInEachRegion(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const confirmTime = 100 * time.Millisecond
+		w, cells := pricedByThree(t, confirmTime, 0)
+		n := w.nodes[0][1]
+		n.multipliers(t, cells, 0) // which shows it who prices what
+		start := time.Now()
+		if got := n.multipliers(t, cells, 0); len(got.Refused) > 0 || time.Since(start) >= 5*confirmTime/2 {
+			t.Errorf("got %v after %v", got, time.Since(start))
+		}
+	})
+}
+
+// Nobody prices the last cell, so the request waits for all its patience.
+func TestACellThatUsesUpTheRequestsPatienceMakesNoOtherPartial(t *testing.T) {
+	for _, patienceMs := range []uint32{1000, 0} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w, cells := pricedByThree(t, 140*time.Millisecond, 1300)
+			n := w.nodes[0][1]
+			n.multipliers(t, cells, 0)
+			got := n.multipliers(t, append(cells[:3:3], cellsAround(101)[100]), patienceMs)
+			if len(got.Multipliers) < 2 || slices.ContainsFunc(got.Multipliers, (*apiv1.Multiplier).GetPartial) {
+				t.Errorf("a patience of %d ms gave %v", patienceMs, got)
+			}
+		})
+	}
 }

@@ -71,24 +71,18 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	if err := visitOf(ctx).hold(len(cells) * bytesPerQuote); err != nil {
 		return nil, err
 	}
+	start, confirmTime, waiting := time.Now(), g.confirmTime(g.leaseShards(cells)), ctx
 	if patience := time.Duration(req.PatienceMs) * time.Millisecond; patience > 0 {
-		if g.Witnessed { // even an owner's answer waits for one from another site: first this node's, then a neighbour's
-			patience = max(patience, wanHedge, 3*g.confirmTime(g.leaseShards(cells)))
+		if g.Witnessed { // even an owner's answer waits for one from another site: first in this region, then in the twin
+			patience = max(patience, wanHedge, 3*confirmTime)
 		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, patience)
+		waiting, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
-	start := time.Now()
-	quotes, open := g.quotesHere(ctx, cells), []int(nil)
-	for i := range quotes {
-		if quotes[i].refused != nil {
-			quotes[i].refused, open = errNoPublisher, append(open, i)
-		}
-	}
-	if len(open) > 0 && !req.Unforwarded {
-		g.askOwners(ctx, quotes, open)
-		g.renew(ctx, quotes, time.Since(start))
+	quotes := g.quoteMany(waiting, cells, !req.Unforwarded)
+	if !req.Unforwarded {
+		g.renew(ctx, quotes, time.Since(start), min(wanHedge+2*confirmTime, timing.Silence))
 	}
 	visitOf(ctx).resume(len(cells))
 	res, now := &apiv1.ReadMultipliersResponse{}, g.Clock.Now()
@@ -103,25 +97,47 @@ func (g *Gateway) readMultipliers(ctx context.Context, req *apiv1.ReadMultiplier
 	return res, nil
 }
 
-// renew asks again for the quotes that a wait for other cells has made partial, or is about to.
-// It has one hedge for that, so a quote whose own lease is moving by now stays as it is.
-func (g *Gateway) renew(ctx context.Context, quotes []quote, waited time.Duration) {
+// quoteMany takes this node's own answers first, which spares most requests a search. But where a confirmation
+// takes a trip to another site, its neighbours must wait for theirs at the same time, or the first answers would age by both.
+func (g *Gateway) quoteMany(ctx context.Context, cells []event.Cell, forward bool) []quote {
+	if forward && g.Witnessed {
+		return g.quote(ctx, cells)
+	}
+	quotes, open := g.quotesHere(ctx, cells), []int(nil)
+	for i := range quotes {
+		if quotes[i].refused != nil {
+			quotes[i].refused, open = errNoPublisher, append(open, i)
+		}
+	}
+	if len(open) > 0 && forward {
+		g.askOwners(ctx, quotes, open)
+	}
+	return quotes
+}
+
+// renew asks again for the quotes that a wait for other cells has made partial, or is about to, and for those that its own
+// round would. That round is on top of the request's patience, which a slow cell has used up just when it is needed.
+// A quote whose own lease is moving by now stays as it is.
+func (g *Gateway) renew(ctx context.Context, quotes []quote, waited, round time.Duration) {
 	if waited < wanHedge {
 		return
 	}
-	now, aged := g.Clock.Now(), []int(nil)
-	for i := range quotes {
-		if q := &quotes[i]; q.refused == nil && partial(q.Watermark, now+millis(wanHedge)) && !partial(q.Watermark, now-millis(waited)) {
-			aged = append(aged, i)
+	now := g.Clock.Now()
+	spoiledIn := func(d time.Duration) (aged []int) {
+		for i := range quotes {
+			if q := &quotes[i]; q.refused == nil && partial(q.Watermark, now+millis(d)) && !partial(q.Watermark, now-millis(waited)) {
+				aged = append(aged, i)
+			}
 		}
+		return aged
 	}
-	if aged == nil {
+	if spoiledIn(wanHedge) == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, wanHedge)
+	ctx, cancel := context.WithTimeout(ctx, round)
 	defer cancel()
 	before := slices.Clone(quotes)
-	g.askOwners(ctx, quotes, aged)
+	g.askOwners(ctx, quotes, spoiledIn(round))
 	for i := range quotes {
 		if quotes[i].refused != nil {
 			quotes[i] = before[i]
@@ -180,7 +196,7 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 	seen := make([]progress, len(open))
 	var s search[event.Cell, quote]
 	s = search[event.Cell, quote]{Questions: cells, Hedge: readHedge, Patience: timing.Failover, Ask: g.askQuotes,
-		Nodes: func(cell event.Cell) []*peer { return g.selfFirst(g.placement(region).rangeOf(cell).leaderFirst()) },
+		Nodes: func(cell event.Cell) []*peer { return g.publishers(region, cell) },
 		Settle: func(at int, from *peer, q *quote) bool {
 			there := g.placement(region)
 			there.learn(there.rangeOf(cells[at]), from, q.refused)
@@ -214,6 +230,18 @@ func (g *Gateway) askRegion(ctx context.Context, region event.Region, quotes []q
 		}
 	}
 	return disowned
+}
+
+// publishers returns whom to ask for a cell's price, best first. This node is first only if it has a price or disowns the cell:
+// a wave ends with its slowest call, so even a refusal that takes no time would cost the cell one confirmation's wait.
+func (g *Gateway) publishers(region event.Region, cell event.Cell) []*peer {
+	nodes := g.placement(region).rangeOf(cell).leaderFirst()
+	if slices.Index(nodes, g.self) <= 0 {
+		return nodes
+	} else if refused := g.quoteHere(cell).refused; refused != nil && refused.Reason == refusal.Elsewhere {
+		return nodes
+	}
+	return g.selfFirst(nodes)
 }
 
 // knownCut reports whether asking the twin about these cells would only waste
