@@ -103,6 +103,14 @@ func (f *Fair[B]) CountBeside(c Client) int {
 	return len(f.shares)
 }
 
+// BacklogOf returns what a client waits for.
+func (f *Fair[B]) BacklogOf(c Client) (backlog B) {
+	if s := f.shares[c]; s != nil {
+		backlog = s.Backlog
+	}
+	return backlog
+}
+
 // Part returns the fraction of the work done lately that was for c.
 func (f *Fair[B]) Part(c Client) float64 {
 	if s := f.shares[c]; s != nil && s.used > 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -112,7 +113,7 @@ func (l *leader) regulate() {
 	usual, twinBehind := l.history.volumeAfter(l.ledger.closed-millis(usualSpan)).weight, time.Duration(l.ledger.closed-l.acked+l.twinLag)*time.Millisecond
 	l.throttle.ceiling = l.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), l.throttle.strict > 0, l.twinMerges(), twinBehind)
 	p := pressure{lag: time.Duration(l.lag) * time.Millisecond, commitWait: l.commitWait(), usualBytes: usual, average: l.twinLimit.average,
-		queued: l.heldBack, shared: l.waiting.shared()}
+		queued: l.heldBack, shared: l.waiting.shared(), busy: l.Busy.Share() >= actor.BusyEnough}
 	if next := l.next(); next != nil && !l.throttle.earned() && !l.modest(next.Client) {
 		twinBehindHere := l.tip.closed - l.tip.twinClosed
 		// A flood gives way to a short backlog from the twin, which it is likely to have caused. That of a cut takes too long.
@@ -141,8 +142,7 @@ func (l *leader) accept(p *proposal) {
 		judged := l.acceptSpans(p, request, until)
 		stored := weighAll(p.Accepted[accepted:]) + weighAll(p.Reshipped[reshipped:])
 		cost := stored + max(judged-stored, 0)/duplicateDiscount
-		l.throttle.spend(cost)
-		l.waiting.clients.Charge(request.Client, int64(max(cost, (l.workDone()-work)/workPerByte)), l.throttle.memory())
+		l.charge(request.Client, cost, max(cost, (l.workDone()-work)/workPerByte))
 	}
 	l.heldBack = !l.waiting.empty()
 }

@@ -26,7 +26,10 @@ const (
 	leastUsualRate = 1 << 20
 	// A small region takes seconds to digest a step to that. So beside other clients
 	// the least is firstStep more than twice the usual rate, and gets there in about two seconds.
+	// A flood that has filled the cores has left less than there was, and gets no such step.
 	firstStep = leastUsualRate / 16
+	// An equal part of trickle, in bytes a second, is too little to be the cause of a lag.
+	trickle   = leastUsualRate / 4
 	burstSpan = 100 * time.Millisecond // how much of the rate may be saved up
 	// Modest clients may overdraw the bucket by overdraftSpan at the usual rate. Who is modest goes by about shareSpan of intake.
 	overdraftSpan, shareSpan = time.Second, 2 * time.Second
@@ -63,7 +66,9 @@ const (
 // they are rationed, and the rest stays in the twin's log as a backlog.
 type throttle struct {
 	rate, usual float64       // bytes a second, as weigh counts them
+	taken       float64       // the usual rate, however small
 	credit      float64       // bytes; the last request taken may overdraw it
+	overdrawn   float64       // the part of that debt which modest clients have made
 	peak        float64       // the greatest load, fading over peakMemory
 	standing    time.Duration // for how long there has been both a queue and a delay
 	wary        time.Duration // what is left of warySpan
@@ -85,6 +90,7 @@ type pressure struct {
 	strained        bool    // the ranges are about to stop for their checkpoints
 	twinWaits       bool    // its recent events have come, and aren't merged
 	shared          bool    // there are other clients
+	busy            bool    // the node has no cores to spare, which it knows sooner than of a lag
 }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
@@ -114,15 +120,17 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 		}
 	}
 	least := float64(leastUsualRate)
-	if p.shared {
+	if p.shared && p.busy && t.strict > 0 {
+		least = firstStep
+	} else if p.shared {
 		least = min(least, firstStep+2*usual)
 	}
-	t.usual = max(usual, leastUsualRate)
-	t.rate, t.peak = gain*max(usual, least), max(t.load(), t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
+	t.taken, t.usual = usual, max(usual, leastUsualRate)
+	t.rate, t.peak = gain*max(usual, least), max(t.usual+t.twinUsual, t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}
-	t.credit = earn(t.credit, t.rate, period)
+	t.credit, t.overdrawn = earn(t.credit, t.rate, period), max(0, t.overdrawn-t.rate*period.Seconds())
 
 	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
 	t.twinCredit = earn(t.twinCredit, max(twinShare*twinGain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
@@ -161,15 +169,18 @@ func (t *throttle) merge(bytes int) bool {
 
 func (t *throttle) earned() bool { return t.credit > 0 }
 
-func (t *throttle) mayOverdraw() bool { return t.credit > -t.usual*overdraftSpan.Seconds() }
+// mayOverdraw leaves out what a flooder owes, or one large request would use up the overdraft of all the others.
+func (t *throttle) mayOverdraw() bool { return t.overdrawn < t.usual*overdraftSpan.Seconds() }
 
 // load returns the bytes a second that have lately gone to the ranges, from both regions.
-func (t *throttle) load() float64 { return max(t.usual, leastUsualRate) + t.twinUsual }
+func (t *throttle) load() float64 { return t.taken + t.twinUsual }
 
 // memory returns how many bytes of intake count as lately, when it is shared among clients.
-func (t *throttle) memory() int64 { return int64(t.load() * shareSpan.Seconds()) }
+func (t *throttle) memory() int64 { return int64(max(t.load(), firstStep) * shareSpan.Seconds()) }
 
-func (t *throttle) spend(bytes int) { t.credit -= float64(bytes) }
+func (t *throttle) spend(bytes int) {
+	t.credit, t.taken = t.credit-float64(bytes), t.taken+float64(bytes)/usualSpan.Seconds()
+}
 
 // room returns how many bytes may be waiting when another request joins them.
 func (t *throttle) room() int {

@@ -20,7 +20,7 @@ type plant struct {
 	applied, refused int
 	average          int // bytes a second
 	twinWaits        bool
-	shared           bool
+	shared, busy     bool
 }
 
 const (
@@ -44,7 +44,7 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 			hogging = 0
 		}
 		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
-			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits, shared: p.shared})
+			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits, shared: p.shared, busy: p.busy})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
@@ -61,7 +61,7 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		}
 		p.lags, worst = append(p.lags, lag), max(worst, lag)
 	}
-	return (p.applied - before) / int(d/time.Second), worst
+	return int(float64(p.applied-before) / d.Seconds()), worst
 }
 
 func TestAnOverloadIsTakenAtCapacityAndEnds(t *testing.T) {
@@ -84,6 +84,20 @@ func TestAnOverloadIsTakenAtCapacityAndEnds(t *testing.T) {
 				t.Errorf("capacity %d, after times %d: lagged by %v, refused %d, held %d", capacity, factor, lag, p.refused, p.waiting)
 			}
 		}
+	}
+}
+
+// The flood's handshakes and refusals take three quarters of the cores, and the node notices that in two of its samples.
+func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
+	const capacity, noticed = 512 << 10, 3 * timing.Poll
+	p := newPlant(capacity)
+	p.shared = true
+	p.run(10*time.Second, capacity/10)
+	p.capacity = capacity / 4
+	p.run(noticed, 10*capacity)
+	p.busy = true
+	if rate, lag := p.run(15*time.Second, 10*capacity); lag >= timing.Fresh || rate < p.capacity/2 {
+		t.Errorf("the ranges fell %v behind, and took %d bytes a second", lag, rate)
 	}
 }
 

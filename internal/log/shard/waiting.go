@@ -79,12 +79,24 @@ func (w *waiting) removed(from *share, request *Append) {
 // Usually another has had more. But a flooder gets nothing while its damage is being
 // made up, and soon has had less than a steady sender. So once there are flooders,
 // a share is also an equal part of what the shard took before it slowed down.
+// And a flood may starve the ranges from outside, with requests that never get here, so a trickle is modest too.
 func (i *intake) modest(c admission.Client) bool {
 	w := &i.waiting
 	if _, floods := w.flooders[c]; floods {
 		return false
 	}
-	return w.clients.Modest(c) || w.outbid(c) || len(w.flooders) > 0 && w.clients.Part(c)*i.throttle.load() < i.throttle.peak/float64(len(w.flooders)+1)
+	rate := w.clients.Part(c) * i.throttle.load()
+	return w.clients.Modest(c) || w.outbid(c) || len(w.flooders) > 0 && rate < i.throttle.peak/float64(len(w.flooders)+1) ||
+		rate+float64(w.clients.BacklogOf(c).bytes) < trickle/float64(max(w.clients.CountBeside(theTwin), 1))
+}
+
+// charge counts the bytes that a client has stored, and what that took of its turn.
+func (i *intake) charge(c admission.Client, bytes, turn int) {
+	if !i.throttle.earned() && i.modest(c) {
+		i.throttle.overdrawn += float64(bytes)
+	}
+	i.throttle.spend(bytes)
+	i.waiting.clients.Charge(c, int64(turn), i.throttle.memory())
 }
 
 // outbid is for the start of a flood, when the flooder has had about as much as a steady sender, and only its queue tells them apart.

@@ -126,3 +126,38 @@ func TestALargeSteadySenderDoesNotPayForAFloodersStall(t *testing.T) {
 		t.Errorf("with a lag of %d ms, it waited up to %v, and was refused %d times", counting.worstLag, steady.slowest, len(steady.refused))
 	}
 }
+
+// From the tenth second the range gets no CPU for three, as a flood that the nodes refuse can bring about.
+func TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused(t *testing.T) {
+	const step, stall = 50 * time.Millisecond, 10 * time.Second
+	for name, floods := range map[string]func(now time.Duration) bool{
+		"by requests that never reach the log": func(time.Duration) bool { return false },
+		"by one large request":                 func(now time.Duration) bool { return now == stall },
+		"by large requests throughout":         func(now time.Duration) bool { return now >= stall },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTwins(t, 1)
+			w.Run(10 * time.Second)
+			l := w.leader(east)
+			small, flooder := newSender("small", 300), newSender("flooder", 50_000)
+			for i := range flooder.events {
+				flooder.events[i].Actor = uint64(i) * 0x9e3779b97f4a7c15 // which doesn't pack
+			}
+			counting := &slowRange{at: l.ledger.closed}
+			for now := time.Duration(0); now < stall+5*time.Second; now += step {
+				if counting.perSecond = 500_000; now >= stall && now < stall+3*time.Second {
+					counting.perSecond = 0
+				}
+				if floods(now) {
+					flooder.offer(w, l)
+				}
+				small.offer(w, l)
+				w.Run(step)
+				counting.follow(w, l, step)
+			}
+			if len(small.refused) > 0 || small.slowest > 300*time.Millisecond || counting.worstLag < 2000 {
+				t.Errorf("with a lag of %d ms, it waited up to %v, and was refused %d times", counting.worstLag, small.slowest, len(small.refused))
+			}
+		})
+	}
+}
