@@ -214,7 +214,7 @@ A review found six places where the judge asked less than the promises. No rule 
 
 `doctor.py` has a forgery for each, and each was caught. Two runs were made, on four cores of a machine that was overloaded several times over, so their timing proves little.
 One with a witness and seven faults broke no rule. One with every fault (seed 2) broke none of safety, and had 262 partial answers beside the greedy client, up to 2.01 s old, which the old rules excused.
-That is probably [ROW-29](bugs/ROW-29-start-of-a-flood.md). It has not been run on quiet ones.
+That is probably [FLOOD-1](bugs/FLOOD-1-prices-age-in-one-request.md).
 
 ## Not covered
 

@@ -1,15 +1,21 @@
 # Row 29: The start of a flood makes other clients' reads partial
 
-**Open.** First recorded in [admission](../admission.md).
+**Open.** First recorded in [admission](../admission.md). The refused write is [FLOOD-2](FLOOD-2-small-sender-refused.md), and late multipliers beside a greedy client were [FLOOD-1](FLOOD-1-prices-age-in-one-request.md). Both are fixed.
 
-**How it shows.** `scripts/flood -both -rate 15e6`, with six nodes on three cores of a machine whose load average was 90. From the flood's sixth second to its ninth, 50 reads were partial, with watermarks up to 2.9 s old.
-Acks took up to 1.2 s. No write was refused in that run, as one was in the first.
+**How it shows.** `scripts/flood -both -rate 15e6`, with six nodes on two cores. In the flood's second and third seconds, 8 and 10 reads were partial in two runs, with watermarks up to 2.3 s old.
+On three quiet cores none was, in two runs, with 1.3 and 1.8 s. Acks take up to 1.6 s meanwhile.
 
-**Cause.** As far as is known: a shard takes a multiple of what it has been taking until it hears of a lag, half a second late. Meanwhile the flood's handshakes and refusals take the cores
-from the ranges, so what was let in takes several times as long to count. A model of the throttle shows the same, if a small region's capacity falls to a quarter as the flood begins.
+**Cause.** A shard takes a multiple of what it has been taking until it hears of a lag, half a second late, while the flood's handshakes and refusals take the cores.
+In a profile of the first two seconds, handshakes have 18% of the nodes' time, requests' handlers 23%, and counting the events 6%.
+So what is left is mostly work that comes before any permit, or under one that ends by a timer. The logs and the feed wait for the cores behind it.
 
-**Tried.** In that model, growing by 1.5 instead of 3 while a client has a queue beside others. The worst lag stayed at 2.1 s. The journal page lists three earlier attempts on real processes.
+**Fixed so far.** Beside other clients, a shard whose node has no cores to spare gives a flood no step beyond its usual rate. It knows that sooner than it hears of a lag.
+On two cores the lag used to come back all through a flood of 15 s (32 of 899 reads partial, and watermarks 1 to 2.3 s old). Now it was 0.4 to 1.2 s from the fifth second on.
+That cost the flooder 18% of its events. A large honest sender that starts from nothing beside others, on full cores, gains its share more slowly too. One that is alone is not affected.
+`TestAFloodThatFillsTheCoresIsHeldBeforeItsLagIsHeardOf` shows it.
 
-**To try.** A smaller `firstStep` and `leastUsualRate` while the node's own admission control finds it starved, which it knows sooner than the ranges report a lag.
+**Tried.** In the throttle's model, growing by 1.5 instead of 3 while a client has a queue beside others. The worst lag stayed at 2.1 s. The journal page lists three earlier attempts on real processes.
 
-**Shown by** `TestTheStartOfAFloodMakesNoReadPartial` in internal/log/shard.
+**To try.** Have an address that opens many connections owe for their handshakes, as a flow does for its refusals, and give a flow's requests in progress a window before the node is starved.
+
+**Shown by** `TestTheStartOfAFloodMakesNoReadPartial` in internal/log/shard, whose node doesn't notice in time that it is starved.

@@ -88,7 +88,7 @@ func TestAnOverloadIsTakenAtCapacityAndEnds(t *testing.T) {
 }
 
 // The flood's handshakes and refusals take three quarters of the cores, and the node notices that in two of its samples.
-func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
+func TestAFloodThatFillsTheCoresIsHeldBeforeItsLagIsHeardOf(t *testing.T) {
 	const capacity, noticed = 512 << 10, 3 * timing.Poll
 	p := newPlant(capacity)
 	p.shared = true
@@ -96,7 +96,7 @@ func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
 	p.capacity = capacity / 4
 	p.run(noticed, 10*capacity)
 	p.busy = true
-	if rate, lag := p.run(15*time.Second, 10*capacity); lag >= timing.Fresh || rate < p.capacity/2 {
+	if rate, lag := p.run(15*time.Second, 10*capacity); lag > timing.Fresh*3/4 || rate < p.capacity/2 {
 		t.Errorf("the ranges fell %v behind, and took %d bytes a second", lag, rate)
 	}
 }
