@@ -369,7 +369,16 @@ def run_stream_readers(directory, node, stop):
     client.lock.acquire()
 
 
+def follow_members(client, nodes, stop):
+    """Keeps a process's own list of nodes up to date. After two rescales it might else try only removed ones for seconds, which would pass for a pause."""
+    while not stop.wait(2):
+        listed = members(client, nodes)
+        if {node["region"] for node in listed} == set(REGIONS):
+            nodes[:] = listed
+
+
 def run_stream_senders(directory, nodes, stop):
+    spawn(follow_members, Client(directory, "stream-members"), nodes, stop)
     load = Load(StreamClient(directory, "stream-load"), nodes, stop)
     finish(load, [spawn(load.sender, region) for region in REGIONS * 2] + [spawn(load.offender)])
     load.client.lock.acquire()
@@ -377,6 +386,7 @@ def run_stream_senders(directory, nodes, stop):
 
 def run_bulk(directory, nodes, stop, region, rate):
     load = Load(Client(directory, "bulk-" + region), nodes, stop)
+    spawn(follow_members, load.client, nodes, stop)
     finish(load, [spawn(load.bulk_sender, region, rate / 8) for _ in range(8)])
 
 
