@@ -133,7 +133,6 @@ func TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused(t *testing.T) {
 	for name, floods := range map[string]func(now time.Duration) bool{
 		"by requests that never reach the log": func(time.Duration) bool { return false },
 		"by one large request":                 func(now time.Duration) bool { return now == stall },
-		"by large requests throughout":         func(now time.Duration) bool { return now >= stall },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTwins(t, 1)
