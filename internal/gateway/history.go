@@ -70,6 +70,7 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 }
 
 // recallIn asks one region's replicas. They may have kept different amounts of the history, so only the last one's "too old" is final.
+// Nor is a partial answer, which may be that of a replica that has just been frozen.
 func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Range, req *relaypb.RecallRequest) (*relaypb.RecallResponse, error) {
 	client := admission.Client(req.Client)
 	type answer = *relaypb.RecallResponse
@@ -95,14 +96,18 @@ func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Ra
 		Settle: func(_ int, _ *peer, a *answer) bool {
 			switch r := decodeRefusal((*a).Refusal); {
 			case r == nil:
-				found = *a
+				whole := !(*a).At.GetPartial() && !(*a).List.GetPartial()
+				if whole || found == nil {
+					found = *a
+				}
+				return whole
 			case r.Reason != refusal.Elsewhere:
 				refused = r
 				return r.Reason != refusal.TooOld && r.Reason != refusal.Unsound
 			}
-			return found != nil
+			return false
 		},
-		Enough: func(int) bool { return refused != nil }}
+		Enough: func(int) bool { return found != nil || refused != nil }}
 	if run(ctx, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", id))
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,6 +24,30 @@ func TestAHistoryThatMayStillChangeIsPartial(t *testing.T) {
 			t.Errorf("the price at this very moment is called final: %s", body)
 		}
 	})
+}
+
+// thawed is a replica that has yet to read the last seconds of the logs.
+type thawed struct{ Prices }
+
+func (thawed) PriceHistory(event.Range) (history.View, replica.Watermarks, error) {
+	return history.View{}, replica.Watermarks{testNow - 60_000, testNow - 60_000}, nil
+}
+
+func TestAHistoryIsPartialOnlyIfBothReplicasAreBehind(t *testing.T) {
+	for _, behind := range [][]string{{"east-1"}, {"east-2"}, {"east-1", "east-2"}} {
+		w := newWorld(t, func(c *Config) {
+			if slices.Contains(behind, c.Node) {
+				c.Prices = thawed{c.Prices}
+			}
+		})
+		for _, n := range w.nodes[0] {
+			for _, path := range []string{"/v1/cells/%v/multiplier?at_ms=%d", "/v1/cells/%v/multipliers?to_ms=%d"} {
+				if _, body := n.curl(t, fmt.Sprintf(path, testCell, testNow-10_000), ""); !strings.Contains(body, fmt.Sprintf(`"partial":%v`, len(behind) == 2)) {
+					t.Errorf("with %v behind, %s gives %s", behind, n.Node, body)
+				}
+			}
+		}
+	}
 }
 
 // Logs that had run ahead gave it, and a restore has taken them back. It would pass over every publication until its time.
