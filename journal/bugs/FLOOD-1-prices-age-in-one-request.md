@@ -17,3 +17,13 @@ A calm request for 42 cells of both regions now takes 290 ms. Beside the greedy 
 **What is left.** An answer whose own holder can't be had in that second round stays as it was, and says that it is partial.
 
 **Tests.** `TestARequestWaitsForOneConfirmationInEachRegion` and `TestACellThatUsesUpTheRequestsPatienceMakesNoOtherPartial` in internal/gateway.
+
+**Runs with the fix,** two clusters at a time on six cores. The oldest multipliers beside the greedy client were 1.5 and 1.7 s old, and in calm they are 0.8 to 1.1 s.
+
+| `drive.py --witness` | |
+|---|---|
+| 1166049258 | Nothing late. |
+| 1778683116 | No late multiplier, and one gap of 5.07 s in a bulk sender's acks. That was the recorder's: it knew only the first nodes, of which two had been removed, and drew those 28 times in a row. Its senders now follow the members, and a second run had nothing late. |
+| 899407984 | No rule of safety broken, and [two partial histories](FLOOD-3-history-from-a-thawed-replica.md). |
+
+`rescale_with_caps_witness`, which reads in the same way and had once had a multiplier 2.03 s old, held. `bench --scenario paused-owner` met every target on four quiet cores.
