@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
@@ -226,6 +227,37 @@ func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
 		}
 		stray.restore(diskCopy{}) // as status says, since no rebuild has chosen the restored log
 		stray.start()
+	})
+}
+
+// A holder has its own step before the feed brings it. So its checkpoint can have a price from after the backup, at a position from before.
+func TestAPriceFromAfterTheBackupDoesNotReturnInACheckpoint(t *testing.T) {
+	scenario(t, 1, func(s *shape) {
+		calmRegions(7, 32)(s)
+		s.tuning.TrimSlack, s.checkpointEvery, s.sendEvery = time.Minute, 250*ms, 24*time.Hour
+	}, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, _, _ := east.apartFromTheLog(cells)
+		release()
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(time.Second) // the price is still climbing
+		stray := east.holderOf(cell)
+		r.Network.Lose = func(msg any) bool { _, pull := msg.(*feedpb.Pull); return pull }
+		r.pass(200 * ms)
+		backedUp := r.Now()
+		later := east.restoreAfter(700 * ms)
+		r.Network.Lose = nil
+		r.await(r.unhealthy)
+		east.bad = stray
+		stray.restore(later[stray])
+		stray.start()
+		r.pass(15 * time.Second)
+		v, _, err := stray.Prices.PriceHistory(east.rangeOf(cell))
+		if r.fail(err); err == nil {
+			if given, _ := v.Between(cell, backedUp+200, backedUp+700, 10); len(given) > 0 {
+				r.fail(fmt.Errorf("no log holds that price, and %s lists %+v", stray.Name, given[0]))
+			}
+		}
 	})
 }
 

@@ -224,7 +224,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		} else {
 			frame.Parts = append(frame.Parts, part)
 		}
-		r.at[s], r.pull[s], r.fed[s] = through, 0, true
+		r.at[s], r.pull[s], r.fed[s] = r.at[s].Then(through), 0, true
 	}
 	stranded := slices.DeleteFunc(slices.Clone(answer.stranded), func(id uint32) bool {
 		// A replica on an old disk may be of an earlier incarnation. It can't speak of what came after it.

@@ -30,6 +30,17 @@ type Position struct {
 	// Missed says that the range has strayed from such an entry. The history that is now
 	// in force may have steps in that hole, which the range will never get.
 	Missed bool
+	// Foreseen, unless zero, is the commit time of a later entry than Closed whose step the range's checkpoint has,
+	// as a holder takes its own from the leader. A log without that entry is of another history, though it has Closed.
+	Foreseen event.Millis
+}
+
+// Then returns the position that a range moves to. It keeps Foreseen until the log has come to it.
+func (p Position) Then(next Position) Position {
+	if p.Incarnation == next.Incarnation && p.Foreseen > next.Closed {
+		next.Foreseen = p.Foreseen
+	}
+	return next
 }
 
 func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }

@@ -240,10 +240,12 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
 		astray := s.astray(at)
+		elsewhere := astray || at.Foreseen != 0 && s.astray(Position{Incarnation: at.Incarnation, Closed: at.Foreseen})
+		at.Foreseen = 0
 		for _, r := range cursor.Ranges {
 			switch {
 			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
-			case !extent.continues(at) || astray && extent.Whole:
+			case !extent.continues(at) || elsewhere && extent.Whole:
 				if !extent.Dated || at == (Position{}) { // or it may be this disk that is wrong, and a sound checkpoint would be given up
 					answer.stranded = append(answer.stranded, r)
 				}

@@ -31,6 +31,7 @@ type priced struct {
 	heldAt time.Duration // when it last had the lease, or zero
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
 	checkedAt event.Millis
+	foreseen  event.Millis // see confirm
 	holding
 }
 
@@ -130,8 +131,12 @@ func (r *priced) Apply(step *leasepb.Step) {
 func (r *priced) confirm(step *leasepb.Step) {
 	if step.Term == r.term && step.Seq == r.applied+1 {
 		r.Apply(step)
+		r.foreseen = event.Millis(step.CommitMs)
 	}
 }
+
+// Foreseen implements replica.Prices.
+func (r *priced) Foreseen() event.Millis { return r.foreseen }
 
 func priceHistory(cluster *settings.Cluster) event.Millis {
 	return event.Millis(cluster.PriceHistory.Milliseconds())

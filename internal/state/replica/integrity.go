@@ -28,7 +28,7 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	}
 	first := r.unheard != nil && r.unheard[frame.Shard]
 	r.tentative[frame.Shard] = frame.Dated && (r.tentative[frame.Shard] || first || frame.Through.Closed != was.Closed)
-	*at, r.integrity[frame.Shard] = frame.Through, frame.Integrity
+	*at, r.integrity[frame.Shard] = was.Then(frame.Through), frame.Integrity
 	at.PastHole = frame.Integrity.MayLackPrices()
 	// A region that is rebuilt from this copy can't mend it, and would ask for rebuilds without end.
 	at.Missed = was.Missed && was.Incarnation == at.Incarnation || astray && was.PastHole && frame.Shard == r.leaseShard()

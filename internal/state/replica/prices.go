@@ -15,6 +15,8 @@ import (
 type Prices interface {
 	Apply(*leasepb.Step)
 	Hear(feed.Notices)
+	// Foreseen returns the commit time of the last step that came from the log's leader and not from the feed, or zero.
+	Foreseen() event.Millis
 	// Cut is called under the range's lock, and must be quick.
 	Cut(watermark event.Millis) PricesCut
 	MemoryBytes() int64

@@ -181,6 +181,7 @@ type noPrices struct{}
 
 func loadNoPrices([]window.Piece, window.Disk) (Prices, error) { return noPrices{}, nil }
 
+func (noPrices) Foreseen() event.Millis     { return 0 }
 func (noPrices) Hear(feed.Notices)          {}
 func (noPrices) Apply(*leasepb.Step)        {}
 func (noPrices) Cut(event.Millis) PricesCut { return noPrices{} }

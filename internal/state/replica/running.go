@@ -171,7 +171,11 @@ func (r *running) Cut() checkpoint.Cut {
 	if r.stopped || r.isTentative() {
 		return nil
 	}
-	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(r.leastMark()), of: r, at: slices.Clone(r.at)}
+	at := slices.Clone(r.at)
+	if leased, foreseen := &at[r.leaseShard()], r.prices.Foreseen(); foreseen > leased.Closed {
+		leased.Foreseen = foreseen
+	}
+	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(r.leastMark()), of: r, at: at}
 }
 
 type cut struct {

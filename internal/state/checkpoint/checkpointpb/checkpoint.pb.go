@@ -415,7 +415,9 @@ type Manifest_Position struct {
 	// See feed.Position.PastHole.
 	PastHole bool `protobuf:"varint,5,opt,name=past_hole,json=pastHole,proto3" json:"past_hole,omitempty"`
 	// See feed.Position.Missed.
-	Missed        bool `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed bool `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	// See feed.Position.Foreseen.
+	ForeseenMs    int64 `protobuf:"varint,7,opt,name=foreseen_ms,json=foreseenMs,proto3" json:"foreseen_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *Manifest_Position) GetMissed() bool {
 		return x.Missed
 	}
 	return false
+}
+
+func (x *Manifest_Position) GetForeseenMs() int64 {
+	if x != nil {
+		return x.ForeseenMs
+	}
+	return 0
 }
 
 type Manifest_Piece struct {
@@ -687,11 +696,11 @@ var File_twinsurge_checkpoint_checkpoint_proto protoreflect.FileDescriptor
 
 const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xc4\x03\n" +
+	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xe5\x03\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12E\n" +
 	"\tpositions\x18\x02 \x03(\v2'.twinsurge.checkpoint.Manifest.PositionR\tpositions\x12<\n" +
-	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x1a\xc3\x01\n" +
+	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x1a\xe4\x01\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12$\n" +
@@ -699,7 +708,9 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"strayed_ms\x18\x04 \x01(\x03R\tstrayedMs\x12\x1b\n" +
 	"\tpast_hole\x18\x05 \x01(\bR\bpastHole\x12\x16\n" +
-	"\x06missed\x18\x06 \x01(\bR\x06missed\x1aW\n" +
+	"\x06missed\x18\x06 \x01(\bR\x06missed\x12\x1f\n" +
+	"\vforeseen_ms\x18\a \x01(\x03R\n" +
+	"foreseenMs\x1aW\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
