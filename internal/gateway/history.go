@@ -210,15 +210,26 @@ var errScanOverHole = refusal.New(refusal.Unsound,
 
 // checkCursor refuses a cursor from the future, which would pass over everything until that time. Logs that had
 // run ahead gave it, and have since been rebuilt or restored. It takes the word of both regions' logs to say so for good.
-func checkCursor(cursor history.Cursor, marks replica.Watermarks, now event.Millis) *refusal.Error {
+func (g *Gateway) checkCursor(ctx context.Context, cursor history.Cursor, marks replica.Watermarks) *refusal.Error {
+	now := g.Clock.Now()
 	switch lead := max(cursor[0], cursor[1]) - max(now, marks[0], marks[1]); {
 	case lead <= millis(timing.Stuck):
 		return nil
-	case partial(marks.Least(), now):
+	case partial(marks.Least(), now) || g.mayBeBehind(ctx, now):
 		return refusal.New(refusal.Unavailable, "cursor: it is %d ms in the future, by a clock that may be behind: try again, or ask the other region", lead)
 	default:
 		return invalid("cursor", "it is %d ms in the future, so it was given while the clocks were wrong: start again without one; see Wrong clocks in docs/guides/runbook.md", lead)
 	}
+}
+
+// mayBeBehind asks the region's logs, since one whose clocks are behind merges the twin's entries as their time
+// comes, and so seems fresh to itself. In a large region few nodes hear the twin's clocks.
+func (g *Gateway) mayBeBehind(ctx context.Context, now event.Millis) bool {
+	if g.Rivals != nil && slices.ContainsFunc(g.Rivals(), func(t event.Millis) bool { return t > now }) {
+		return true
+	}
+	status, err := g.Admin.GetStatus(ctx, connect.NewRequest(new(apiv1.GetStatusRequest)))
+	return err != nil || slices.ContainsFunc(status.Msg.Shards, func(s *apiv1.ShardStatus) bool { return s.TwinAheadMs > 0 })
 }
 
 // readHistory waits for a permit behind live reads.
@@ -244,9 +255,6 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	if view.Lacking && req.GetScan() != nil && q.To > watermark-lease.CommitWithin(g.Cluster.Lease) { // else its span ends before the hole
 		return nil, errScanOverHole
 	}
-	if refused := checkCursor(q.After, marks, g.Clock.Now()); refused != nil {
-		return nil, refused
-	}
 	if q.start = max(q.start, view.Start()); req.GetScan() == nil && cmp.Or(q.From, q.To) < view.Start() {
 		return nil, tooOld(q.field, q.start)
 	}
@@ -255,6 +263,9 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 		return nil, refused
 	}
 	defer permit.End()
+	if refused := g.checkCursor(ctx, q.After, marks); refused != nil {
+		return nil, refused
+	}
 	res := &relaypb.RecallResponse{Lacking: view.Lacking}
 	switch req.Question.(type) {
 	case *relaypb.RecallRequest_At:

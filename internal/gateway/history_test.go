@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -52,7 +57,7 @@ func TestAHistoryIsPartialOnlyIfBothReplicasAreBehind(t *testing.T) {
 
 // Logs that had run ahead gave it, and a restore has taken them back. It would pass over every publication until its time.
 func TestACursorFromTheFutureIsRefused(t *testing.T) {
-	n := newWorld(t).nodes[0][1]
+	n := newWorld(t, func(c *Config) { c.Admin = twinAhead{} }).nodes[0][1]
 	for lead, want := range map[event.Millis]int{1000: http.StatusOK, 600_000: http.StatusBadRequest} {
 		res, body := n.curl(t, fmt.Sprintf("/v1/ranges/0/multipliers?cursor=%d-%d", testNow, testNow+lead), "")
 		if res.StatusCode != want {
@@ -60,7 +65,32 @@ func TestACursorFromTheFutureIsRefused(t *testing.T) {
 		}
 	}
 	inACut := replica.Watermarks{testNow, testNow - 60_000}
-	if refused := checkCursor(history.Cursor{testNow, testNow + 600_000}, inACut, testNow); refused.Reason != refusal.Unavailable {
+	if refused := n.checkCursor(t.Context(), history.Cursor{testNow, testNow + 600_000}, inACut); refused.Reason != refusal.Unavailable {
 		t.Errorf("a region that may itself be behind answers %v", refused)
+	}
+}
+
+// twinAhead gives the status of a region whose log is that far behind the twin's.
+type twinAhead struct {
+	apiv1connect.UnimplementedAdminHandler
+	ms int64
+}
+
+func (a twinAhead) GetStatus(context.Context, *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.Status], error) {
+	return connect.NewResponse(&apiv1.Status{Shards: []*apiv1.ShardStatus{{TwinAheadMs: a.ms}}}), nil
+}
+
+// The twin gave it by the right time. A final refusal would stop a Kafka sink, or have a reader start again.
+func TestARegionWhoseClocksAreBehindRefusesNoCursorForGood(t *testing.T) {
+	for name, doubt := range map[string]func(*Config){
+		"its logs know": func(c *Config) { c.Admin = twinAhead{ms: 600_000} },
+		"the node knows": func(c *Config) {
+			c.Admin, c.Rivals = twinAhead{}, func() []event.Millis { return []event.Millis{testNow + 600_000} }
+		},
+	} {
+		res, body := newWorld(t, doubt).nodes[0][1].curl(t, fmt.Sprintf("/v1/ranges/0/multipliers?cursor=%d-0", testNow+600_000), "")
+		if res.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("if %s, the cursor gets %s %s", name, res.Status, body)
+		}
 	}
 }

@@ -31,13 +31,21 @@ The first version of this had three faults, found in review:
 **A correction is followed at once** (`platform/clock/evidence.go`). Nodes that had each other's word for the wrong time used to keep it for 10 minutes after their machines were right, and gave 1.0 for a busy cell, not partial, as healthy and ready.
 To follow every step back would break P23, as the logs would then be ahead. So the logs and the gateway give evidence: a step back is followed if the latest events have the new time, or if none has the old one and it undoes a leap. The rules for logs that are ahead then apply.
 
-**A cursor from the future is refused.** After a restore it passed over all that was published until its time. The refusal is final only if both regions' logs are fresh.
+The evidence can mislead, as any outage counts as a leap for as long as the node runs. At first that cost too much:
+
+- Clocks that went back 5 minutes for 4 s, in an idle region that was cut off, stopped it for those 5 minutes, since a step forward waits. Now a node returns at once to the time that it has left.
+- Meanwhile an event of the right time was refused for good as `too_new`. Now the time that was left is a rival.
+- Every 5 s the next event stood for all senders, so a late one had the step followed though live ones kept the old time. Now the youngest of two periods counts.
+
+**A cursor from the future is refused.** After a restore it passed over all that was published until its time. The refusal is final only if both regions' logs are fresh, and nothing says that this region's clocks are behind.
+A region that had returned with its clocks 25 s behind seemed fresh to itself, and at first refused its twin's sound cursors for good.
 
 **Still open.**
 
 - A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Prices then go by the wrong time until the clocks are right. No node can tell that from an outage.
 - If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
+- One sender that keeps the wrong time holds a correction up for 10 minutes, in which prices go by that time.
 - A cursor from the wrong time that is first used after that time looks like any other.
 - Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
@@ -56,9 +64,10 @@ A region whose clocks are over 3 s behind its logs serves no reads, where it use
 A sound region that was restarted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
 `TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight`.
 After an outage of both regions of over 6 minutes, or a restore, machines that don't vouch for their clocks wait for the first event, or 2.5 minutes. The hold adds a field to `Knock` and one to the status, and nothing on disk.
-A wrong step back of all clocks is followed, and stops service for its length, if the senders make it too, or if none is sending and it is shorter than an outage that the nodes came back from. Those runs look just like a correction.
+A wrong step back of all clocks, or in a cut of one region's, is followed if the senders make it too or are all that late, or if none is sending live and it is shorter than an outage that the nodes came back from. Those runs look just like a correction.
+It stops service until it is undone, and at most for its length. One that stood for 10 minutes always did. A node without a log notes only the events that it can't take, so there a single old one is enough.
 
-**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRunAheadGiveNoWrongPrice`, `TestBothRegionsThatStartedAheadServeAgain` and three of a long outage. `TestBothRegionsThatRanAheadServeAgain` shows what is open.
-`TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection` in platform/clock, and `TestACursorFromTheFutureIsRefused` in the gateway.
+**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRunAheadGiveNoWrongPrice`, `TestBothRegionsThatStartedAheadServeAgain` and three of a long outage. `TestBothRegionsThatRanAheadServeAgain` and `TestBothRegionsUnderAWrongTimeServiceGiveNoWrongPrice` show what is open.
+`TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection` and its neighbours in platform/clock, which the simulator doesn't run; `TestACursorFromTheFutureIsRefused` and `TestARegionWhoseClocksAreBehindRefusesNoCursorForGood` in the gateway.
 On real processes, `both_are_held`, `both_restart_ahead`, `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight`, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
 The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start` and `wrong_clock_cut`, and holds prices' dates to the clock after them.

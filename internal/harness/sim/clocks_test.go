@@ -301,23 +301,29 @@ func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 	})
 }
 
-// By the wrong time the surge's riders are an hour old.
-func TestBothRegionsThatRunAheadGiveNoWrongPrice(t *testing.T) {
+// runAhead starts both regions an hour ahead, by when the surge's riders have left every window.
+func runAhead(t *testing.T, adrift bool, wrong func(format string, args ...any)) {
 	withASurge(t, 1, func(r *run, home *region) {
-		r.shape.adrift = true
+		r.shape.adrift = adrift
 		for _, g := range r.regions {
 			g.restartWithClocksMoved(time.Hour)
 		}
 		r.pass(30 * time.Second)
 		for _, n := range home.nodes {
 			if got, err := n.Prices.Multiplier(crowded); err == nil && got.Value == rule.Par {
-				t.Errorf("%s prices a crowded cell at %v", n.Name, got.Value)
+				wrong("%s prices a crowded cell at %v", n.Name, got.Value)
 			}
 		}
 		for _, g := range r.regions {
 			g.moveClocks(-time.Hour)
 		}
 	})
+}
+
+func TestBothRegionsThatRunAheadGiveNoWrongPrice(t *testing.T) { runAhead(t, true, t.Errorf) }
+
+func TestBothRegionsUnderAWrongTimeServiceGiveNoWrongPrice(t *testing.T) {
+	runAhead(t, false, known.Bug(t, "LOG-5").Errorf)
 }
 
 // Nothing has to be undone, since the logs have not followed. The simulator's judges see that no event is lost.

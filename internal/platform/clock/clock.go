@@ -108,7 +108,12 @@ func (c *Steady) Adjust() {
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
 	case step < 0 && c.unopposed(median, wall) && c.corrects(steady, median, now):
+		if !c.mayReturn(now) {
+			c.left = reading{offset: steady, at: now}
+		}
 		c.inStep, steady, c.leapt = now, median, c.leapt+step
+	case step > 0 && c.unopposed(median, wall) && c.mayReturn(now) && agree(median, c.left.offset):
+		c.inStep, steady, c.leapt, c.left = now, median, c.leapt+step, reading{}
 	// A time that was never seconded may be one that the region's machines started with, and have since put right.
 	case (!c.seconded || step > 0 && stood > max(remembered, step/confirmedShare)) && c.confirmed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
@@ -142,13 +147,17 @@ func (c *Steady) offsets(remote bool, more ...time.Duration) []time.Duration {
 	return more
 }
 
-// Rivals returns the times that it may be instead of Now: the machine's own, and the
-// middle one of each region's, if they disagree with it. Of a node in step, it is nil.
+// Rivals returns the times that it may be instead of Now: the machine's own, the middle one of each
+// region's, and the one before a recent correction, if they disagree with it. Of a node in step, it is nil.
 func (c *Steady) Rivals() (times []event.Millis) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, steady := c.offsetOf(c.wall()), time.Duration(c.offset.Load())
-	for _, offsets := range [][]time.Duration{{wall}, c.offsets(false, wall), c.offsets(true)} {
+	views := [][]time.Duration{{wall}, c.offsets(false, wall), c.offsets(true)}
+	if c.mayReturn(c.uptime()) {
+		views = append(views, []time.Duration{c.left.offset})
+	}
+	for _, offsets := range views {
 		if len(offsets) > 0 && !agree(offsets[len(offsets)/2], steady) {
 			times = append(times, event.Millis((offsets[len(offsets)/2] + c.uptime()).Milliseconds()))
 		}

@@ -11,8 +11,11 @@ import (
 
 // evidence is what the node's logs and gateway have seen of the time.
 type evidence struct {
-	leapt   time.Duration // the longest leap that a log has taken, or been asked to
-	senders reading       // the time of the youngest event that came lately; zero if there was none
+	leapt time.Duration // the longest leap that a log has taken, or been asked to
+	// The time of the youngest event in this period and the last, so that no late one stands alone at the turn.
+	senders [2]reading
+	period  time.Duration // when this one began
+	left    reading       // the time before the last correction, which may have been none; zero if we are back at it
 }
 
 // Leapt notes that a log's time has leapt forward, as after an outage or on clocks that are ahead.
@@ -27,21 +30,36 @@ func (c *Steady) Stamped(t event.Millis) {
 	now := reading{offset: c.offsetOf(time.UnixMilli(int64(t))), at: c.uptime()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now.offset > c.senders.offset || now.at-c.senders.at > remembered {
-		c.senders = now
+	if now.at-c.period > remembered {
+		c.senders, c.period = [2]reading{now, c.senders[0]}, now.at
+	} else if now.offset > c.senders[0].offset {
+		c.senders[0] = now
 	}
+}
+
+// youngest returns the time of the youngest event that came lately, or zero.
+func (e *evidence) youngest(now time.Duration) (offset time.Duration) {
+	for _, r := range e.senders {
+		if now-r.at <= 2*remembered {
+			offset = max(offset, r.offset)
+		}
+	}
+	return offset
 }
 
 // corrects reports whether a step back looks like the end of an error. Senders that side with either time
 // decide. Without any, it does if it only undoes a leap.
 func (e *evidence) corrects(from, to, now time.Duration) bool {
-	if now-e.senders.at <= 2*remembered {
-		switch {
-		case e.senders.offset > to+(from-to)/2:
-			return false
-		case e.senders.offset > to-max(agreement, (from-to)/confirmedShare):
-			return true
-		}
+	switch senders := e.youngest(now); {
+	case senders > to+(from-to)/2:
+		return false
+	case senders > to-max(agreement, (from-to)/confirmedShare):
+		return true
 	}
 	return e.leapt > 0 && from-to < e.leapt+agreement
+}
+
+// mayReturn reports whether we would still keep the time that we have left, but for the evidence, which can mislead.
+func (e *evidence) mayReturn(now time.Duration) bool {
+	return e.left != reading{} && now-e.left.at <= patience
 }

@@ -1,10 +1,12 @@
 package clock
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Every machine steps back an hour. The benches' clocks start that far ahead, so the error that is left tells whether it was followed.
@@ -49,4 +51,57 @@ func TestAStepBackThatTheOtherRegionOpposesIsNoCorrection(t *testing.T) {
 	b.expect(t, time.Minute, 0)
 	b.wrong = [6]time.Duration{-time.Minute, -time.Minute, -time.Minute, -time.Minute}
 	b.expect(t, time.Minute, 0)
+}
+
+// stepsBack returns a bench whose logs have seen an outage of an hour, once its machines have gone back ten minutes.
+func stepsBack(t *testing.T, remotes int) *bench {
+	b := newBench([6]time.Duration{})
+	b.remotes = remotes
+	b.Leapt(event.Millis(time.Hour.Milliseconds()))
+	b.expect(t, time.Minute, 0)
+	for i := range b.wrong {
+		b.wrong[i] = -10 * time.Minute
+	}
+	return b
+}
+
+// A step forward waits, in a cut for ten minutes, and nothing is served meanwhile.
+func TestAStepBackThatWasWrongEndsWhenItIsUndone(t *testing.T) {
+	for _, remotes := range []int{0, 2} {
+		b := stepsBack(t, remotes)
+		wrong := b.wrong
+		for range 10 {
+			b.wrong = wrong
+			b.expect(t, remembered, wrong[0])
+			b.wrong = [6]time.Duration{}
+			b.expect(t, timing.Heartbeat, 0)
+		}
+	}
+}
+
+// Otherwise a sender whose clock is right would be told for good that its events are too new.
+func TestTheTimeBeforeACorrectionIsARivalForAWhile(t *testing.T) {
+	b := stepsBack(t, 2)
+	b.expect(t, remembered, b.wrong[0])
+	if got, want := b.Rivals(), b.Now()-event.Millis(b.wrong[0].Milliseconds()); !slices.Contains(got, want) {
+		t.Errorf("the rivals are %v, without %d", got, want)
+	}
+	if b.expect(t, patience, b.wrong[0]); b.Rivals() != nil {
+		t.Errorf("the rivals are still %v", b.Rivals())
+	}
+}
+
+// A phone that is late, or a source that replays a topic, sends between the live events.
+func TestLateEventsDoNotHideSendersThatKeepTheOldTime(t *testing.T) {
+	for _, late := range []time.Duration{10 * time.Minute, 30 * time.Minute} {
+		b := stepsBack(t, 2)
+		for i := range 300 {
+			age := late
+			if i%7 == 0 {
+				age = 0
+			}
+			b.Stamped(b.Now() - event.Millis(age.Milliseconds()))
+			b.expect(t, timing.Heartbeat, 0)
+		}
+	}
 }
