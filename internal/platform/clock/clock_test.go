@@ -26,15 +26,23 @@ func (b *bench) machine(i int) time.Time {
 	return time.Unix(1_800_000_000, 0).Add(b.uptime + b.wrong[i])
 }
 
-func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
-	t.Helper()
-	for end := b.uptime + after; b.uptime < end; b.Adjust() {
+func (b *bench) run(d time.Duration) {
+	for end := b.uptime + d; b.uptime < end; b.Adjust() {
 		b.uptime += timing.Heartbeat
 		for i := 1; i < len(b.wrong); i++ {
 			b.Observe(fmt.Sprint(i), b.machine(i), i >= len(b.wrong)-b.remotes)
 		}
 	}
-	if got := time.UnixMilli(int64(b.Now())).Sub(b.machine(0)) + b.wrong[0]; got != wantError {
+}
+
+func (b *bench) offBy() time.Duration {
+	return time.UnixMilli(int64(b.Now())).Sub(b.machine(0)) + b.wrong[0]
+}
+
+func (b *bench) expect(t *testing.T, after, wantError time.Duration) {
+	t.Helper()
+	b.run(after)
+	if got := b.offBy(); got != wantError {
 		t.Fatalf("the clock is off by %v, not %v", got, wantError)
 	}
 }

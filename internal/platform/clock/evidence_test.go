@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -63,6 +64,15 @@ func stepsBack(t *testing.T, remotes int) *bench {
 		b.wrong[i] = -10 * time.Minute
 	}
 	return b
+}
+
+// A node that follows it is behind its logs, and serves nothing.
+func TestAWrongStepBackIsNotFollowedThoughTheClusterOnceWasDown(t *testing.T) {
+	bug, b := known.Bug(t, "LOG-30"), stepsBack(t, 2)
+	b.run(remembered)
+	if off := b.offBy(); off != 0 {
+		bug.Errorf("the clock is off by %v", off)
+	}
 }
 
 // A step forward waits, in a cut for ten minutes, and nothing is served meanwhile.
