@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,6 +131,21 @@ func TestAFileCountsOnceIfAnEarlierReleaseSendsItLater(t *testing.T) {
 		t.Errorf("the file has 10 ride requests, and the cluster counts %d; the last run gave\n%s", c.totalsSoFar(cells[0]).RideRequest, again)
 	}
 	c.run("compare")
+}
+
+// A file is given a live sender's source by mistake. That sender has used some of the file's seqs, or all.
+func TestAFileThatAddsNothingLeavesItsSourceToItsSender(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	for i, used := range []int{4, 15} {
+		s := newEarlierSending(cells[i])
+		live := batch{Source: s.Source, Events: slices.Repeat([]event{{TimeMs: s.Events[0].TimeMs - 5000, Cell: cells[i], Kind: "DRIVER_BUSY"}}, 20)}
+		c.send(new(ledger), east, live.slice(0, used))
+		again := s.again(c, "--region="+east)
+		if err := post(c.any(east)+"/v1/events", map[string]any{"batches": []batch{live.slice(used, 20)}}, new(ack)); err != nil || again.err == nil {
+			t.Errorf("after %d events the sender gets %v; the file gave\n%s", used, err, again)
+		}
+	}
 }
 
 // It could be any file's first sending, for all that the program or the region can know.

@@ -1,6 +1,6 @@
 # EDGE-14: A file that both 03d6772 and a later `twinsurge send` send counts some records twice
 
-**Open.** It came with the fix of [EDGE-4](EDGE-4-send-counts-twice.md). It is fixed in either order, and left only where the two programs send to regions that can't hear each other. That has no fix.
+**Open.** It came with the fix of [EDGE-4](EDGE-4-send-counts-twice.md). It is fixed in either order, and left only where the two programs send to regions that can't hear each other in time. That has no fix.
 
 **How it showed.** A file with dead letters or skipped records was sent by the old program and by the new one, in either order, within `--max-age`. As many of its last events as it had such records counted twice.
 
@@ -10,27 +10,28 @@
 So it finishes the old program's file, also a growing one, in the old numbering. If neither gives them all, as when the old program had another mapping, it refuses, unless it has no event for a free seq.
 Below version 3 the cluster can't be asked, and a file whose two numberings differ is refused: [EDGE-17](EDGE-17-send-refuses-gaps-before-version-3.md).
 
-**Fix, where it comes second.** The old program asks nothing, so the cluster must refuse it. Before `send` asks, it reserves every page of a file that has such records, and again every 10 s.
+**Fix, where it comes second.** The old program asks nothing, so the cluster must refuse it. If a file has such records, and an event for a free seq, `send` reserves its every page and then asks once more. It reserves them again every 10 s.
+At first it reserved before it asked. So a file that was given a live sender's source by mistake was refused, and yet shut that sender out for `--max-age`: `TestAFileThatAddsNothingLeavesItsSourceToItsSender`.
 A reserved page takes new events only from batches that say `reserved`, which the old program's don't. A reservation is a span in the page's log, and so crosses the link and expires as events do (`internal/log/shard/reserve.go`).
 A mark on the stored batches would not do, since a mapping may skip a whole page. Nor would filling the gaps, since a mended record needs its seq in both regions.
 
 **Cost.** A call in the API and one between nodes. About half a second for each `send`, a call for each 65,536 records, and up to three more readings of a file that was sent before.
 A growing file is refused, until its stored events pass `--max-age`, under a mapping that changes or skips any of them; and if the old program began it, also under one that adds to them.
-A field in a batch, and a kind of span from version 3. A leader hashes and looks up one more key for each span. A file with gaps takes one more commit, and a little of its client's budget even if it is all stored.
+A field in a batch, and a kind of span from version 3. A leader hashes and looks up one more key for each span. A file with gaps that is not all stored takes one more commit, a little of its client's budget, and the asking twice.
 No other sender can add to the reserved pages of its `--source`.
 
-**What is left.** In a cut, one region gets such a file from the old program and the other from the new one, before either's events or reservation have crossed. The regions then report an identity clash, unless the events are alike.
+**What is left.** In a cut, or while a region is behind on its twin's log, one region gets such a file from the old program and the other from the new one, before either's events or reservation have crossed. Every event after the first such record can then count twice, and the regions report an identity clash, unless the events are alike.
 
-**Why nothing ends it.** Take a file whose mapping M is mended to N. `send` runs with N at west, which has heard nothing of the source. It can't tell these apart, and east can't hear what it does:
+**Why no numbering ends it.** Take a file whose mapping M is mended to N. `send` runs with N at west, which has heard nothing of the source. It can't tell these apart, and east can't hear what it does:
 
 1. The old program sends the file to east with N. To count once, `send` must use the old seqs under N.
 2. `send` itself has sent it to east with M. To count once, it must use the seqs that it used there.
 
 That run at east could not tell either whether the old program was sending the file to west with M, so by 1 it used the old seqs under M. Those differ from the old seqs under N. So whatever the numbering, one of the runs counts twice.
 
-- To refuse the file while the twin is out of reach breaks P9.
+- To refuse the file while the twin is out of reach would end it, but breaks P9.
 - To number as the old program did, unless the region remembers otherwise, gives up 2 for 1. That is the worse bug, since it stays when the old program is gone.
-- The merge can't mend it. Both copies were acknowledged and counted, and nothing says that the old program's came from a file. Even if a batch carried both its seqs, they may lie in different pages, and so in logs that have no order between them.
+- The merge can't mend it, as identities are kept. Both copies were acknowledged and counted. Even if a batch carried both its seqs, they may lie in different pages, and so in logs that have no order between them.
 
 **Shown by** `TestAFileThatAnEarlierReleaseSentCountsOnce`, `TestAFileCountsOnceIfAnEarlierReleaseSendsItLater`, `TestAGrowingFileCountsOnceWhoeverBeganItAndHoweverItsMappingIsMended` and `reserve_test.go` in internal/log/shard.
 `TestAFileCountsOnceIfAnEarlierReleaseSentItBeyondACut` shows what is left.

@@ -10,6 +10,7 @@
 Numbering by records counts some events twice in the first case, and numbering by events in the second ([EDGE-4](EDGE-4-send-counts-twice.md)).
 The only question that version 2 answers is a send, and that stores on every seq which is free, also if the rest of its batch is refused.
 
-**Considered.** To let nodes of this release answer while `--hold-version` is set. But they could store no reservation, and the old program is most likely to come back just then.
+**Considered.** To let nodes of this release answer while `--hold-version` is set. They could store no reservation, so `send` would have to number by events, and refuse a file whose stored batches don't match, or whose twin is out of reach.
+That would be sound, but would only narrow the bug: it stays wherever a node of 03d6772 leads the page's log. It was not built.
 
 **Shown by** `TestAFileWithDeadLettersCanBeSentBeforeVersion3` in test.

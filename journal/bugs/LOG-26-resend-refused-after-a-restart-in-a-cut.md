@@ -8,6 +8,7 @@ It was what the fix of [ROW-9](ROW-9-resend-refused-after-an-override.md) left.
 
 **Fix.** It is never refused. A batch is logged again at most once until the twin is heard, however it is resent and however often the region restarts, so that needs no limit of its own.
 
-**Cost.** If every client resends everything, the identities can take twice their limit, which is a quarter of the memory. New events are refused meanwhile, as they were.
+**Cost.** If every client resends everything, the identities can take twice their limit, and so a quarter of the memory, before the twin's own are merged. New events are refused meanwhile, as they were.
+If the twin is heard, and the region restarts in another cut before those batches have crossed, a resend may log them once more.
 
 **Test.** `TestEveryResendIsAcknowledgedAfterARestartInACut` in internal/log/shard.

@@ -108,7 +108,7 @@ def members(client, nodes):
 
 
 def pick(nodes, region=None):
-    return random.choice([node for node in nodes if region in (None, node["region"])])
+    return random.choice([node for node in nodes[:] if region in (None, node["region"])])  # a copy, as follow_members reorders them
 
 
 class Load:

@@ -25,7 +25,8 @@ const (
 
 // chooseNumbering returns the one under which the file has the very batches that the cluster
 // remembers of the source. Under any other, an event that is stored could land on a free seq.
-// If the two differ, it first reserves the seqs, so that the earlier release adds nothing once the cluster has answered.
+// If the two differ, it reserves the seqs and asks again, so that the earlier release adds nothing after that answer.
+// A file that can add nothing reserves nothing: its source may be another sender's, which would be shut out.
 func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, survey Survey) (numbering, error) {
 	source, hasGaps := u.result.Source, survey.Places > uint64(survey.Events)
 	_, err := u.client.ListBatches(ctx, source, 0)
@@ -38,15 +39,23 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, 
 	case err != nil:
 		return 0, err
 	}
-	if u.mayUseReserved = true; hasGaps {
-		u.toReserve = survey.Places
+	u.mayUseReserved = true
+	n, adds, err := l.askNumbering(ctx, u.client, source, file, survey)
+	if err != nil || !adds || !hasGaps {
+		return n, err
 	}
+	u.toReserve = survey.Places
 	if err := u.reserve(ctx); err != nil {
 		return 0, err
 	}
-	stored, err := storedBatches(ctx, u.client, source, survey.Places)
+	n, _, err = l.askNumbering(ctx, u.client, source, file, survey)
+	return n, err
+}
+
+func (l Load) askNumbering(ctx context.Context, c *client.Client, source string, file io.ReaderAt, survey Survey) (_ numbering, adds bool, _ error) {
+	stored, err := storedBatches(ctx, c, source, survey.Places)
 	if err != nil || len(stored) == 0 {
-		return byRecord, err
+		return byRecord, true, err
 	}
 	return stored.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(file, survey, n) })
 }
@@ -85,16 +94,17 @@ func storedBatches(ctx context.Context, c *client.Client, source string, seqs ui
 	return stored, nil
 }
 
-func (stored batches) numbering(source string, records func(numbering) iter.Seq2[Record, error]) (numbering, error) {
+// numbering also reports whether the file then has an event for a free seq.
+func (stored batches) numbering(source string, records func(numbering) iter.Seq2[Record, error]) (_ numbering, adds bool, _ error) {
 	for _, n := range []numbering{byRecord, byEvent} {
-		if matching, _, err := stored.compare(records(n)); err != nil || matching == len(stored) {
-			return n, err
+		if matching, free, err := stored.compare(records(n)); err != nil || matching == len(stored) {
+			return n, free > 0, err
 		}
 	}
 	if _, free, err := stored.compare(records(byRecord)); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
-		return byRecord, err
+		return byRecord, false, err
 	}
-	return 0, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
+	return 0, false, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
 		"and sending it could count some twice; send it with the mapping that it had, or give other content a --source of its own", source)}
 }
 

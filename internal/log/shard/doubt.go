@@ -136,7 +136,7 @@ func (l *leader) logSpanAgain(p *proposal, s *event.Span, twin *memory) {
 	passedOver := func(r dedupe.Record) bool { return r.Region != l.ledger.region || r.Stamp <= l.twinPosition() }
 	events, _ := event.DecodeBlock(nil, s.Block)
 	verdicts := dedupe.Sift(s.FirstSeq, events, slices.DeleteFunc(l.ledger.dedupe.Overlaps(key, s), passedOver))
-	for from, to := range dedupe.Runs(twin.sift(events, verdicts)) {
+	for from, to := range dedupe.Runs(twin.sift(s, events, verdicts)) {
 		if verdicts[from] != dedupe.Duplicate {
 			part := new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to]))
 			p.Reshipped = appendSpan(p.Reshipped, part)

@@ -67,3 +67,20 @@ func TestAReservationOutlastsWhatIsSentUnderIt(t *testing.T) {
 		t.Errorf("it does not end soon after the last event that it covers has become too old")
 	}
 }
+
+// Status would tell of a lost event, and every replica would set its files aside.
+func TestAReservationThatIsTooOldToShipIsNoEventLeftOut(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1, briefMemory)
+	w.cut = true
+	backup := w.restartEast(nil)
+	w.send(east, []event.Span{reservation})
+	w.Run(time.Second)
+	own := w.restartEast(backup)
+	w.cut = false
+	w.Run(90*time.Second + w.leader(east).Cluster.MaxAhead + time.Duration(ageSlack)*time.Millisecond)
+	w.putBack(east, own)
+	if w.Run(5 * time.Second); w.leader(east).Status().EventsLeftOut != 0 {
+		t.Errorf("no event was sent, and status has %d that can't be shipped", w.leader(east).Status().EventsLeftOut)
+	}
+}

@@ -132,7 +132,7 @@ func pagesOf(steps []*leasepb.Step) []*leasepb.Step {
 func (m *memory) known(spans []byte) (kept []byte) {
 	_ = eachSpan(spans, func(s *event.Span) error {
 		events, _ := event.DecodeBlock(nil, s.Block)
-		kept = appendRuns(kept, s, events, m.sift(events, make([]dedupe.Verdict, len(events))))
+		kept = appendRuns(kept, s, events, m.sift(s, events, make([]dedupe.Verdict, len(events))))
 		return nil
 	})
 	return kept

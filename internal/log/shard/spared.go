@@ -52,11 +52,13 @@ type memory struct {
 	leftOut uint64 // by sift, so far
 }
 
-// sift calls the events of other times duplicates.
-func (m *memory) sift(events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
+// sift calls a span's events of other times duplicates.
+func (m *memory) sift(span *event.Span, events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
 	for i, e := range events {
 		if verdicts[i] != dedupe.Duplicate && e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through }) {
-			verdicts[i], m.leftOut = dedupe.Duplicate, m.leftOut+1
+			if verdicts[i] = dedupe.Duplicate; !isReservation(span) {
+				m.leftOut++
+			}
 		}
 	}
 	return verdicts
