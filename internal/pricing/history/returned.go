@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A region that is about to be rebuilt returns the publications that its twin has lost, in pages. Those are stored beside the segments,
@@ -108,23 +109,32 @@ func (v View) withPage(p part, page *segment, region event.Region, after, throug
 	}}
 }
 
-// eachUnlessHeld passes over the publications that are here under another commit time, as when the twin was shipped copies of their steps.
+// eachUnlessHeld passes over the records that are here under another commit time, as when the twin was shipped copies of their steps.
 func (v View) eachUnlessHeld(returned []Record, of extent, only event.Cell, fn func(*Record)) error {
-	type publication struct {
-		cell    event.Cell
-		epoch   lease.Epoch
-		version uint64
-		date    event.Millis
+	type identity struct {
+		cell                 event.Cell
+		epoch                lease.Epoch
+		version              uint64
+		date, watermark      event.Millis
+		restated, reaffirmed bool
 	}
-	held := map[publication]bool{}
-	name := func(r *Record) publication { return publication{r.Cell, r.Epoch, r.Version, r.Published} }
+	name := func(r *Record) identity {
+		return identity{r.Cell, r.Epoch, r.Version, r.Published, r.Watermark, r.Restated, r.Reaffirmed}
+	}
+	held := map[identity]bool{}
+	for i := range returned {
+		r := &returned[i]
+		if held[name(r)] = false; r.Restated { // it goes by its commit time, and the first was no earlier than this
+			of.from = min(of.from, max(r.Watermark, r.Published-timing.Ahead))
+		}
+	}
 	v.returned = nil
 	for _, p := range v.parts(Cursor{}) {
 		if p.to < of.from || p.from > of.to {
 			continue
 		}
 		if err := p.each(only, func(r *Record) {
-			if !r.Restated && of.from <= r.Published && r.Published <= of.to {
+			if _, wanted := held[name(r)]; wanted {
 				held[name(r)] = true
 			}
 		}); err != nil {
@@ -132,7 +142,7 @@ func (v View) eachUnlessHeld(returned []Record, of extent, only event.Cell, fn f
 		}
 	}
 	for i := range returned {
-		if r := &returned[i]; r.Restated || !held[name(r)] {
+		if r := &returned[i]; !held[name(r)] {
 			fn(r)
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // One history loses a stretch of the east's steps, and is given more than that, twice. It must then read as the whole one does, from any Cursor.
@@ -60,6 +63,23 @@ func TestReturnedRecordsAreReadOnceAndInTheirPlace(t *testing.T) {
 		if expired := keep < whole.now-epoch; expired != (len(holed.view.returned) == 0) {
 			t.Fatalf("seed %d: %d pages are kept", seed, len(holed.view.returned))
 		}
+	}
+}
+
+// The twin was shipped a copy of a step, at a later commit time, and returns that.
+func TestARestatedRecordIsReadOnceThoughItsCopyIsReturned(t *testing.T) {
+	own, twin := newRig(t, 0, 3_600_000, 0), newRig(t, 0, 3_600_000, 0)
+	var quote board.Dated
+	quote.Cell, quote.Version, quote.Value, quote.Previous, quote.Published = cellNumbered(0), 1, rule.Par+1, rule.Par, epoch
+	body := (&board.Step{Watermark: epoch + 500, Restated: []board.Dated{quote}}).Body()
+	own.add(&leasepb.Step{Term: 1, CommitMs: int64(epoch + 1000), Body: body})
+	own.checkpoint(true, func() {})
+	twin.add(&leasepb.Step{Term: 1, CommitMs: int64(epoch + 9000), Body: body})
+	page, _, err := twin.View().Recall(event.East, epoch, epoch+10_000, 10)
+	own.must(err)
+	own.must(own.Return(page))
+	if got := own.scan(Cursor{}); len(got) != 1 {
+		t.Fatalf("a scan gives %+v", got)
 	}
 }
 
