@@ -14,15 +14,24 @@ After the heal and the rebuild that status asked for, those publications were in
   So its boards, streams and scans take them as they take any step. The two regions' cursors then differ, so the survivor leaves scans to the twin, and status asks for a rebuild.
 
 An earlier patch shipped only the steps that were passed over, for the history alone. They came behind later ones, so a sink would have had to drop them or go back.
-It also took every step of a doubt to be unshipped, though another history may have settled that doubt and shipped them. The twin now remembers the last doubt that it saw settled.
+It also took every step of a doubt to be unshipped, though another history may have settled that doubt and shipped them. The twin now remembers the eras of the last doubts that it saw settled.
 The pages of [ROW-10](ROW-10-rebuild-drops-the-twins-lost-prices.md) don't serve here: they keep their commit times, which a scan at the twin may have passed.
-If the twin is rebuilt first, those pages bring the copies back. The history gives no returned publication that it has under another commit time.
+If the twin is rebuilt first, those pages bring the copies back. The history gives no returned record that it has under another commit time.
+
+**What the first fix missed.**
+
+- It knew only that another history had settled the doubt, and so copied the steps of its latest era alone. A survivor that restarted in the cut lost those that it had made before.
+- Late shipments of the history that was given up could move the twin past the copies' commit times, and its ranges then dropped them. The twin now ignores them once it has answered the probe of a log in doubt.
+- A restated record that was handed back came twice in a scan.
+- A witness whose clock was ahead kept the survivor muted after that clock was put right.
 
 **Cost.** A field in the witness's answer, and from cluster version 3 one in an entry and three in `Pairing`. With a witness, a survivor gives no prices for as long as its clock is slow by, again under each new leader in the cut, unless the operator resumes.
 If any step was passed over, the steps of that cut are in the log twice, and no new one is taken while they are copied.
 
 **What it leaves.** After a resume, the twin's history gains publications at times that it had called whole in the cut. That is LOG-3, and has no fix for the same reason.
+By reasoning, two cases can still lose such prices, and no run has shown either. One is an era that the lists have no room for: they hold eight.
+The other is a late shipment that comes from a history that settled the same doubt, after the twin has changed leader, or after the link has failed again between the copying and the shipping.
 
 **The simulator** excused a publication that was dated before its region gave up data. It now goes by the true time at which that was first proposed, too.
 
-**Tests.** internal/harness/sim/slow_override_test.go.
+**Tests.** internal/harness/sim/slow_override_test.go and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.

@@ -7,7 +7,7 @@ The first disks return. Their log holds the events, but the twin leaves them out
 What such disks acknowledge after their return is kept.
 
 **What is done.** It is no longer silent, and deletes nothing: see `internal/log/shard/leftout.go`. Status says before the rebuild how many events can't be shipped, and every replica keeps its log's files as `*.astray`.
-The number is an upper bound, as the twin may have had some. Those files take the disk that the log took, until an operator deletes them. No command reads them.
+The number is an upper bound, as the twin may have had some. Those files take the disk that the log took, until an operator deletes them, so a rebuild on a full disk may have to wait for that. A replica that restarts before it has trimmed that entry sets its files aside again. No command reads them.
 
 **Why no fix can exist.** Take two runs. In one, a sender resends those events while the disks are away, as the runbook tells it to. In the other it sends as many others, with the same cells and times.
 Once the twin has forgotten that time's identities, its state is the same in both. It must count the returning events in the second run, and must not in the first.

@@ -11,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
@@ -93,28 +96,114 @@ func TestCopiesOfPricesThatAreHandedBackCountOnce(t *testing.T) {
 func TestPricesThatAnotherHistoryHasShippedAreNotShippedAgain(t *testing.T) {
 	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
-		heal, survivor := cutRegions(w.home, 0), w.survivor
-		for _, n := range w.home.nodes {
-			n.Kill()
-		}
-		for _, n := range w.home.nodes {
-			n.start()
-		}
-		r.pass(4 * time.Second)
-		w.resume()
-		if w.surge(8); len(w.given) == 0 {
-			r.fail(errors.New("there is no price in the first cut"))
-		}
-		r.pass(time.Second)
-		survivor.Kill()
-		heal()
+		w.dieInAnEarlierCut()
 		r.pass(5 * time.Second)
-		end := survivor.goOnInCut(0)
-		survivor.start()
+		end := w.survivor.goOnInCut(0)
+		w.survivor.start()
 		r.pass(8 * time.Second)
 		end()
 		w.wantEachOnce()
 	})
+}
+
+// As above, but it then prices by a slow clock, and restarts. Only the earlier cut's prices have been shipped.
+func TestPricesThatAnotherHistoryHasNotShippedOutlastARestart(t *testing.T) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		w.dieInAnEarlierCut()
+		end := w.overrideSlowly(100)
+		w.resume()
+		w.surge(12)
+		w.survivor.Kill()
+		w.survivor.start()
+		r.pass(4 * time.Second)
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// dieInAnEarlierCut has the region restart and price in a cut, which heals without the survivor.
+func (w *historyWatch) dieInAnEarlierCut() {
+	defer cutRegions(w.home, 0)()
+	for _, n := range w.home.nodes {
+		n.Kill()
+	}
+	for _, n := range w.home.nodes {
+		n.start()
+	}
+	w.pass(4 * time.Second)
+	w.resume()
+	if w.surge(8); len(w.given) == 0 {
+		w.fail(errors.New("there is no price in the first cut"))
+	}
+	w.pass(time.Second)
+	w.survivor.Kill()
+}
+
+func TestAnOverriddenRegionPricesOnceTheWitnessesClockIsPutRight(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
+		r.awaitWitness()
+		w := r.watchTwinsHistory()
+		defer cutRegions(w.home, 0)()
+		r.pass(15 * time.Second)
+		r.thirdSite.ClockError += time.Hour
+		defer w.survivor.goOnInCut(0)()
+		r.pass(10 * time.Second)
+		r.thirdSite.ClockError -= time.Hour
+		if w.surge(8); len(w.given) == 0 {
+			r.fail(errors.New("the survivor still waits for the witness's wrong time"))
+		}
+	})
+}
+
+// The last shipments of the history that was given up arrive just after the twin has said where it stands, and have prices.
+func TestLateShipmentsOfADeadHistoryHideNoPrices(t *testing.T) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		w.survivor.Kill()
+		r.pass(19 * time.Second)
+		r.crowd(w.home, w.cell, event.RideRequest)
+		deliver := w.holdShipmentsFor(time.Second)
+		w.home.givenOut = r.Now()
+		end := w.survivor.goOnInCut(15 * time.Second)
+		w.survivor.start()
+		r.pass(4 * time.Second)
+		w.resume()
+		w.surge(14)
+		r.Network.Lose = func(msg any) bool {
+			if receipt, ok := msg.(*shardpb.Receipt); ok && receipt.Greeting.Pairing.OverriddenAt == 0 {
+				r.Network.Lose = nil
+				r.After(100*ms, deliver)
+			}
+			return false
+		}
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// holdShipmentsFor keeps those of the cell's region from the twin, until deliver is called.
+func (w *historyWatch) holdShipmentsFor(d time.Duration) (deliver func()) {
+	var held []*shardpb.Shipment
+	from := actor.Addr{Region: w.home.id, Node: w.home.leader().Name, Service: actor.Log}
+	incarnation := w.home.leader().Shards[0].History().Extent().Head.Incarnation
+	w.Network.Lose = func(msg any) bool {
+		s, ships := msg.(*shardpb.Shipment)
+		if ships = ships && !s.Probe && s.Greeting.Pairing.Incarnation == incarnation; ships {
+			held = append(held, proto.CloneOf(s))
+		}
+		return ships
+	}
+	w.pass(d)
+	w.Network.Lose = nil
+	return func() {
+		n := w.home.twin().leader()
+		n.do(func() {
+			for _, s := range held {
+				n.Shards[0].Receive(from, s)
+			}
+		})
+	}
 }
 
 // historyWatch scans the twin's history of one cell's range, as a sink does, and notes what the cell's own region gives out.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -69,8 +71,8 @@ func (l *leader) recordFindings(p *proposal) {
 	if theirs.RepeatsUntil > ours.TwinRepeatsUntil {
 		change().TwinRepeatsUntil = theirs.RepeatsUntil
 	}
-	if theirs.DoubtAfter == 0 && theirs.DoubtSince > ours.TwinSettled {
-		change().TwinSettled = theirs.DoubtSince
+	if eras := newlySettled(ours, theirs); len(eras) > 0 {
+		change().TwinSettled = lastEras(slices.Concat(ours.TwinSettled, eras))
 	}
 	// A further override may have lost our own record of it.
 	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot > ours.TwinForgot || theirs.TwinForgot > ours.Forgot) {

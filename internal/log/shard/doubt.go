@@ -64,9 +64,7 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 		return nil
 	}
 	next := proto.CloneOf(cmp.Or(p.Pairing, ours))
-	if ours.Era != l.group.Era() {
-		next.EraSince = int64(l.tip.closed) + 1
-	}
+	l.noteEra(next)
 	after, since := l.doubt()
 	switch at := l.twinPosition(); {
 	case next.TwinIncarnation != ours.TwinIncarnation: // a twin that is rebuilt gets all that the ranges have counted

@@ -25,6 +25,7 @@ type inbox struct {
 	queuedBytes int
 	received    event.Millis
 	receivedEra uint64 // the twin's, when it shipped that
+	toldDoubt   int64  // see outdated
 	last        latest // of what is received
 	salvaging   *salvaging
 	owed        *shardpb.Stretch // see Pairing.twin_owes; not yet in an entry

@@ -36,9 +36,7 @@ func (l *leader) steppedIn(from, through event.Millis) bool {
 // copySteps adds to p some of the steps made since a doubt began, if the twin has passed over any, and reports whether none is left.
 func (l *leader) copySteps(p *proposal, pairing *shardpb.Pairing, since event.Millis) (done bool, _ error) {
 	if pairing.Copied.GetFrom() < int64(since) {
-		if l.theirs.GetTwinSettled() >= int64(since) { // another history has settled this doubt, and shipped the entries that it shares with ours
-			since = max(since, event.Millis(pairing.EraSince))
-		}
+		since = max(since, unshippedSince(pairing, l.theirs))
 		if at := l.twinPosition(); at < since || !l.steppedIn(since, at) {
 			return true, nil
 		}
@@ -79,4 +77,46 @@ func (p *proposal) copyStepsOf(e *shardpb.Entry, c *shardpb.Copied) bool {
 		p.Copies = append(p.Copies, s)
 	}
 	return true
+}
+
+// Another history may have settled a doubt that ours is still in, and shipped the entries that the two share.
+// They part only where an era begins, so the twin remembers the eras of the doubts that it has seen settled.
+
+// maxEras bounds those lists, which every greeting carries.
+const maxEras = 8
+
+func lastEras(eras []*shardpb.Era) []*shardpb.Era { return eras[max(0, len(eras)-maxEras):] }
+
+func hasEra(eras []*shardpb.Era, era *shardpb.Era) bool {
+	return slices.ContainsFunc(eras, func(e *shardpb.Era) bool { return e.Number == era.Number && e.Since == era.Since })
+}
+
+// noteEra keeps the list of a doubt's eras. Once that is full, the latest takes the last place.
+func (l *leader) noteEra(next *shardpb.Pairing) {
+	era := &shardpb.Era{Number: l.group.Era(), Since: int64(l.tip.closed) + 1}
+	if next.DoubtAfter == 0 {
+		next.DoubtEras = []*shardpb.Era{era}
+	} else if next.Era != era.Number {
+		next.DoubtEras = append(next.DoubtEras[:min(len(next.DoubtEras), maxEras-1)], era)
+	}
+}
+
+func newlySettled(ours, theirs *shardpb.Pairing) []*shardpb.Era {
+	n := len(theirs.DoubtEras)
+	if theirs.DoubtAfter != 0 || n == 0 || hasEra(ours.TwinSettled, theirs.DoubtEras[n-1]) {
+		return nil
+	}
+	return theirs.DoubtEras
+}
+
+// unshippedSince returns the commit time from which no other history has shipped this one's entries, or zero if that is all of the doubt.
+// An era that the twin may have forgotten counts as shipped, as a step that came twice would take a price back.
+func unshippedSince(ours, theirs *shardpb.Pairing) (since event.Millis) {
+	settled := theirs.GetTwinSettled()
+	for i := 1; i < len(ours.DoubtEras); i++ {
+		if before := ours.DoubtEras[i-1]; hasEra(settled, before) || len(settled) == maxEras && before.Since < settled[0].Since {
+			since = event.Millis(ours.DoubtEras[i].Since)
+		}
+	}
+	return since
 }

@@ -48,6 +48,8 @@ func (l *leader) hearWitness(answer *witnesspb.Answer) {
 	}
 	if l.lostUntil == 0 {
 		l.lostUntil = event.Millis(max(answer.ReachedMs, answer.ClockMs))
+	} else if answer.ClockMs != 0 { // its clock may have been ahead, and have been put right
+		l.lostUntil = min(l.lostUntil, event.Millis(max(answer.ReachedMs, answer.ClockMs)))
 	}
 	if !l.fellBehind(event.Millis(answer.ReachedMs)) {
 		l.answered = true

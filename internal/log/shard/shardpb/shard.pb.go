@@ -866,10 +866,9 @@ type Pairing struct {
 	TwinOwes *Stretch `protobuf:"bytes,81,opt,name=twin_owes,json=twinOwes,proto3" json:"twin_owes,omitempty"`
 	// Set once the twin has passed over steps: see shard/stepsagain.go.
 	Copied *Copied `protobuf:"bytes,82,opt,name=copied,proto3" json:"copied,omitempty"`
-	// The first commit time of `era`.
-	EraSince int64 `protobuf:"varint,83,opt,name=era_since,json=eraSince,proto3" json:"era_since,omitempty"`
-	// The latest doubt_since of a doubt that the twin was heard to have settled.
-	TwinSettled int64 `protobuf:"varint,84,opt,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
+	// The eras of the latest doubt, and the last few of those that the twin was heard to have settled.
+	DoubtEras   []*Era `protobuf:"bytes,83,rep,name=doubt_eras,json=doubtEras,proto3" json:"doubt_eras,omitempty"`
+	TwinSettled []*Era `protobuf:"bytes,84,rep,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
 	// How many of this log's events the twin may lack, and can't take for their age: see shard/leftout.go.
 	LeftOut uint64 `protobuf:"varint,85,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// How often the twin has shown that this log went back with no override that it remembers, and the era of the last time.
@@ -1105,18 +1104,18 @@ func (x *Pairing) GetCopied() *Copied {
 	return nil
 }
 
-func (x *Pairing) GetEraSince() int64 {
+func (x *Pairing) GetDoubtEras() []*Era {
 	if x != nil {
-		return x.EraSince
+		return x.DoubtEras
 	}
-	return 0
+	return nil
 }
 
-func (x *Pairing) GetTwinSettled() int64 {
+func (x *Pairing) GetTwinSettled() []*Era {
 	if x != nil {
 		return x.TwinSettled
 	}
-	return 0
+	return nil
 }
 
 func (x *Pairing) GetLeftOut() uint64 {
@@ -1196,6 +1195,60 @@ func (x *Pairing) GetMendedAt() int64 {
 	return 0
 }
 
+// An era of a doubt. Two histories that both have it share the entries before it.
+type Era struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Its first commit time in that doubt.
+	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Era) Reset() {
+	*x = Era{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Era) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Era) ProtoMessage() {}
+
+func (x *Era) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Era.ProtoReflect.Descriptor instead.
+func (*Era) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Era) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Era) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // The entries whose steps are shipped as Entry.copies.
 type Copied struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1211,7 +1264,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1276,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1289,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Copied) GetFrom() int64 {
@@ -1278,7 +1331,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1343,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1356,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stretch) GetFrom() int64 {
@@ -1354,7 +1407,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1419,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1432,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -1521,7 +1574,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1586,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1599,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1642,7 +1695,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1707,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1720,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1727,7 +1780,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1792,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1805,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1819,7 +1872,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1884,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1897,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -1942,7 +1995,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2007,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2020,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -2013,7 +2066,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2078,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2091,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Detour) GetFrom() string {
@@ -2154,7 +2207,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2219,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2232,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Knock) GetBack() bool {
@@ -2250,7 +2303,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2315,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2328,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -2422,7 +2475,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2487,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2500,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2613,7 +2666,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2678,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2691,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2670,7 +2723,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2735,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2748,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2796,7 +2849,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xac\v\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xda\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2830,9 +2883,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12#\n" +
 	"\rrepeats_after\x18P \x01(\x03R\frepeatsAfter\x125\n" +
 	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x12/\n" +
-	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x12\x1b\n" +
-	"\tera_since\x18S \x01(\x03R\beraSince\x12!\n" +
-	"\ftwin_settled\x18T \x01(\x03R\vtwinSettled\x12\x19\n" +
+	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x123\n" +
+	"\n" +
+	"doubt_eras\x18S \x03(\v2\x14.twinsurge.shard.EraR\tdoubtEras\x127\n" +
+	"\ftwin_settled\x18T \x03(\v2\x14.twinsurge.shard.EraR\vtwinSettled\x12\x19\n" +
 	"\bleft_out\x18U \x01(\x04R\aleftOut\x12\x1a\n" +
 	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
 	"\vrelapse_era\x18% \x01(\x04R\n" +
@@ -2847,7 +2901,10 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\x12\x1f\n" +
 	"\vhanded_back\x18G \x01(\x03R\n" +
 	"handedBack\x12\x1b\n" +
-	"\tmended_at\x18H \x01(\x03R\bmendedAt\"g\n" +
+	"\tmended_at\x18H \x01(\x03R\bmendedAt\"3\n" +
+	"\x03Era\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"g\n" +
 	"\x06Copied\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x1b\n" +
@@ -3015,7 +3072,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(Loss)(0),                  // 1: twinsurge.shard.Loss
@@ -3028,83 +3085,86 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Holdings)(nil),           // 8: twinsurge.shard.Holdings
 	(*Merged)(nil),             // 9: twinsurge.shard.Merged
 	(*Pairing)(nil),            // 10: twinsurge.shard.Pairing
-	(*Copied)(nil),             // 11: twinsurge.shard.Copied
-	(*Stretch)(nil),            // 12: twinsurge.shard.Stretch
-	(*Greeting)(nil),           // 13: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 14: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 15: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 16: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 17: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 18: twinsurge.shard.Comparison
-	(*Detour)(nil),             // 19: twinsurge.shard.Detour
-	(*Knock)(nil),              // 20: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 21: twinsurge.shard.Ledger
-	(*Order)(nil),              // 22: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 23: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 24: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 25: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 26: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 27: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 28: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 29: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 30: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 31: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 32: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 33: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 34: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 35: twinsurge.register.Reply
+	(*Era)(nil),                // 11: twinsurge.shard.Era
+	(*Copied)(nil),             // 12: twinsurge.shard.Copied
+	(*Stretch)(nil),            // 13: twinsurge.shard.Stretch
+	(*Greeting)(nil),           // 14: twinsurge.shard.Greeting
+	(*Shipment)(nil),           // 15: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 16: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 17: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 18: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 19: twinsurge.shard.Comparison
+	(*Detour)(nil),             // 20: twinsurge.shard.Detour
+	(*Knock)(nil),              // 21: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 22: twinsurge.shard.Ledger
+	(*Order)(nil),              // 23: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 24: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 25: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 26: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 27: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 28: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 29: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 30: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 31: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 32: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 33: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 34: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 35: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 36: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	10, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	25, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	16, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	26, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	27, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	28, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	26, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	17, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	27, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	28, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	29, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	27, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
+	28, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
 	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
 	6,  // 10: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	27, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	28, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 12: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 13: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	12, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
-	11, // 16: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
-	12, // 17: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	10, // 18: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	29, // 19: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	30, // 20: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	31, // 21: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 22: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	13, // 23: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	15, // 24: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	16, // 25: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	28, // 26: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	27, // 27: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	13, // 28: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	13, // 29: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	32, // 30: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	14, // 31: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	17, // 32: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	18, // 33: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	30, // 34: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	31, // 35: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 36: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	33, // 37: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	26, // 38: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	28, // 39: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 40: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 41: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	23, // 42: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	34, // 43: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	35, // 44: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	13, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
+	12, // 16: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
+	11, // 17: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
+	11, // 18: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
+	13, // 19: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	10, // 20: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	30, // 21: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	31, // 22: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	32, // 23: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 24: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	14, // 25: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	16, // 26: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	17, // 27: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	29, // 28: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	28, // 29: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	14, // 30: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 31: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	33, // 32: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	15, // 33: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	18, // 34: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	19, // 35: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	31, // 36: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	32, // 37: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 38: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	34, // 39: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	27, // 40: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	29, // 41: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 42: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 43: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	24, // 44: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	35, // 45: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	36, // 46: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -3112,7 +3172,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[20].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[21].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -3128,7 +3188,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
