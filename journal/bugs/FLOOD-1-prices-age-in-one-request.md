@@ -27,3 +27,6 @@ A calm request for 42 cells of both regions now takes 290 ms. Beside the greedy 
 | 899407984 | No rule of safety broken, and [two partial histories](FLOOD-3-history-from-a-thawed-replica.md). |
 
 `rescale_with_caps_witness`, which reads in the same way and had once had a multiplier 2.03 s old, held. `bench --scenario paused-owner` met every target on four quiet cores.
+
+On three cores that other work shared, with a load average of about 200, ten faults with a witness (seed 7) broke no rule of safety, and had 29 late answers, all beside the greedy client.
+One request with a patience of 500 ms took 2.8 s, and two of its multipliers were 2.24 s old. So a node that is starved still gives some as partial: see [ROW-29](ROW-29-start-of-a-flood.md).
