@@ -17,9 +17,10 @@ If the later disk had been trimmed past them, they gave their checkpoints up for
 To second a replica only if most have applied as much was tried first. Two nodes that returned from a power cut then served no reads in one run of three.
 
 **Cost.** A field in the feed's answer, which an older program passes over. While one log waits, the ranges that it has fed since make no checkpoint, so a larger region's other logs are not trimmed,
-and a range that reaches the limit of unsaved events is loaded again. A copy that every returning replica has trimmed past isn't served until the log has a leader.
+and a range that reaches the limit of unsaved events reads those logs no further. It is still served, and its watermarks are held by the waiting log in any case.
+At first it was loaded again, and so without end. That is now only for one that has yet to catch up. A copy that every returning replica has trimmed past isn't served until the log has a leader.
 While the later disk is in place, reads may hold its events, which were acknowledged.
 
 This is for a log that waits. If all its replicas are up, the later disk wins its election: see [STATE-18](STATE-18-later-disk-wins-a-restored-log.md).
 
-**Tests.** `TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun` in internal/harness/sim, and `TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack` in internal/state/replica.
+**Tests.** `TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun` in internal/harness/sim, and `TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack` and `TestARangeThatALogKeepsFromBeingSavedIsStillServedAtTheLimit` in internal/state/replica.

@@ -142,6 +142,16 @@ func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestARangeReadsOnlyTheShardsThatItIsLeft(t *testing.T) {
+	s := newStage(1)
+	s.Run(time.Second)
+	s.follower.FollowOnly(0, []bool{true})
+	s.follower.FollowOnly(1, []bool{false})
+	if s.Run(3 * time.Second); s.Now()-s.at[0].Closed > timing.Lagging || s.Now()-s.at[1].Closed < 2000 {
+		t.Errorf("the ranges are at %v", s.at)
+	}
+}
+
 func TestAReplayRestsOnlyIfItCanWaitAndEitherEndIsBusy(t *testing.T) {
 	takes := func(canWait bool, here, there float64) time.Duration {
 		s := newStage(1)

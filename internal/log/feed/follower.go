@@ -44,7 +44,10 @@ type followed struct {
 	at   []Position
 	pull []uint64 // for each shard, the pull that the range is part of, or zero
 	fed  []bool   // and whether it has had a frame
+	only []bool   // unless nil, the shards that it still reads
 }
+
+func (r *followed) reads(s event.Shard) bool { return r.only == nil || r.only[s] }
 
 // source is the dealings with one shard's replicas.
 type source struct {
@@ -82,7 +85,14 @@ func (f *Follower) find(r event.Range) (int, bool) {
 func (f *Follower) Follow(r event.Range, from []Position) {
 	f.Unfollow(r)
 	i, _ := f.find(r)
-	f.ranges = slices.Insert(f.ranges, i, &followed{r, slices.Clone(from), make([]uint64, len(from)), make([]bool, len(from))})
+	f.ranges = slices.Insert(f.ranges, i, &followed{id: r, at: slices.Clone(from), pull: make([]uint64, len(from)), fed: make([]bool, len(from))})
+}
+
+// FollowOnly stops asking any but the marked shards for r, until the next Follow.
+func (f *Follower) FollowOnly(r event.Range, shards []bool) {
+	if i, ok := f.find(r); ok {
+		f.ranges[i].only = shards
+	}
 }
 
 // Unfollow stops feeding r at once.
@@ -168,7 +178,7 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 	var list cursors
 	for _, r := range f.ranges {
 		// A range far behind the foremost reads apart, so as not to hold it back.
-		if behind := r.at[s].Closed < foremost-timing.Overloaded; r.pull[s] == 0 && behind == (laneIndex == 1) {
+		if behind := r.at[s].Closed < foremost-timing.Overloaded; r.reads(s) && r.pull[s] == 0 && behind == (laneIndex == 1) {
 			list.add(r.id, r.at[s])
 			r.pull[s] = f.pulls + 1
 		}

@@ -95,9 +95,11 @@ func (f *Follower) report(s event.Shard, urgent bool) {
 	var applied cursors
 	loading := f.loading.cursors(s)
 	for _, r := range f.ranges {
-		if f.sink.Serving(r.id) {
+		switch {
+		case !r.reads(s):
+		case f.sink.Serving(r.id):
 			applied.add(r.id, r.at[s])
-		} else { // its replay is no sign of an overload, and senders shouldn't wait for it
+		default: // its replay is no sign of an overload, and senders shouldn't wait for it
 			loading.add(r.id, r.at[s])
 		}
 	}

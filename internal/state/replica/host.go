@@ -56,6 +56,7 @@ type Config struct {
 type follower interface {
 	actor.Actor
 	Follow(event.Range, []feed.Position)
+	FollowOnly(event.Range, []bool)
 	Unfollow(event.Range)
 	Strained(bool)
 	Saved(event.Range, []feed.Position)

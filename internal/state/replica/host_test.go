@@ -203,6 +203,26 @@ func TestUnsavedEventsAreBounded(t *testing.T) {
 	g.checkLevel()
 }
 
+// One log waits for a node, so the range can't be saved, and the other goes on giving it events.
+func TestARangeThatALogKeepsFromBeingSavedIsStillServedAtTheLimit(t *testing.T) {
+	g, id := newRig(t), stadium.Range(cluster.Ranges)
+	g.maxUnsaved, g.perEntry = 1<<20, 200
+	g.start().ready(2 * time.Second)
+	g.stalled[0] = true
+	g.at[id][0].Closed++
+	(*sink)(g.host).Apply(feed.Frame{Through: g.at[id][0], Dated: true, Parts: []feed.Part{{Range: id}}})
+	r := g.host.slots[id].Load()
+	if g.RunUntil(time.Minute, func() bool { _, err := g.read(); return err != nil || r.unsavedBytes() > 2*g.maxUnsaved }) {
+		t.Fatalf("the range is not served, or has grown past the limit: %v", g.host.Status())
+	}
+	if !r.paused {
+		t.Fatal("the limit was not reached")
+	}
+	g.stalled[0] = false
+	g.Run(4 * interval)
+	g.checkLevel()
+}
+
 func TestTheLogsAreWarnedBeforeRangesStopForTheirCheckpoints(t *testing.T) {
 	g := newRig(t)
 	g.maxUnsaved, g.perEntry = 4<<20, 200

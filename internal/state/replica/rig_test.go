@@ -49,6 +49,7 @@ type rig struct {
 	twinAt   event.Millis // the twin's log is merged no further than this, if it is not zero
 	speed    int          // entries a range may read from a shard at a time
 	at       map[event.Range][]feed.Position
+	only     map[event.Range][]bool
 	loading  map[event.Range][]feed.Position
 	replayed int
 }
@@ -79,7 +80,7 @@ func (g *rig) start() *rig {
 		g.host.Close()
 	}
 	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
-	g.loading = map[event.Range][]feed.Position{}
+	g.loading, g.only = map[event.Range][]feed.Position{}, map[event.Range][]bool{}
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
 		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
 	})
@@ -127,7 +128,7 @@ func (g *rig) commit() {
 func (g *rig) feed(s event.Shard, r event.Range) {
 	at, part := &g.at[r][s], feed.Part{Range: r}
 	next := slices.IndexFunc(g.log[s], func(e entry) bool { return e.closed > at.Closed })
-	if next < 0 || g.speed == 0 {
+	if next < 0 || g.speed == 0 || g.only[r] != nil && !g.only[r][s] {
 		return
 	}
 	for _, e := range g.log[s][next:min(next+g.speed, len(g.log[s]))] {
@@ -142,7 +143,8 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 	(*sink)(g.host).Apply(feed.Frame{Shard: s, Through: *at, Head: cmp.Or(g.hidden, g.TrueTime()), Parts: []feed.Part{part}})
 }
 
-func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r] = from }
+func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r], g.only[r] = from, nil }
+func (g *rig) FollowOnly(r event.Range, shards []bool)    { g.only[r] = shards }
 func (g *rig) Strained(strained bool)                     { g.strained = strained }
 func (g *rig) Unfollow(r event.Range)                     { delete(g.at, r) }
 func (g *rig) Saved(event.Range, []feed.Position)         {}

@@ -47,12 +47,15 @@ func (h *Host) boundUnsaved() {
 	var reload []*running
 	for _, r := range h.running {
 		switch pause := over && r.unsavedBytes() > limit/int64(2*len(h.running)); {
-		case pause && (r.unheard != nil || r.isTentative()):
+		case pause && (r.unheard != nil || h.replaysTentatively(r)):
 			reload = append(reload, r)
-		case pause && !r.paused:
+		case pause && r.isTentative(): // those logs have no more to give until they have a leader, which it must hear
+			r.paused = true
+			h.follower.FollowOnly(r.id, slices.Clone(r.tentative))
+		case pause:
 			r.paused = true
 			h.follower.Unfollow(r.id)
-		case !pause && r.paused:
+		case r.paused:
 			r.paused = false
 			h.follower.Follow(r.id, slices.Clone(r.at))
 		}
@@ -68,6 +71,16 @@ func (h *Host) boundUnsaved() {
 			h.load(r.origin)
 		}
 	}
+}
+
+// replaysTentatively reports whether r has much still to read of a log that has no leader.
+func (h *Host) replaysTentatively(r *running) bool {
+	for s, tentative := range r.tentative {
+		if tentative && h.heads[s]-r.at[s].Closed > timing.Overloaded {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Host) memoryBytes() (total int64) {
