@@ -599,7 +599,7 @@ components:
                         type: string
                 lost_entries:
                     type: boolean
-                    description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries.
+                    description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
                 after_term:
                     type: integer
                     description: The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
@@ -1426,6 +1426,9 @@ components:
                 lost_entries:
                     type: boolean
                     description: Every replica has answered, and none holds some entries that are known to have been committed.
+                ahead_alone:
+                    type: string
+                    description: A node whose log is ahead of most replicas', and trimmed past every known checkpoint of some range. The log waits.
                 damaged_on:
                     type: array
                     items:

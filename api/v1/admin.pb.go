@@ -690,6 +690,8 @@ type ShardStatus struct {
 	NoRoomToMerge bool `protobuf:"varint,21,opt,name=no_room_to_merge,json=noRoomToMerge,proto3" json:"no_room_to_merge,omitempty"`
 	// Every replica has answered, and none holds some entries that are known to have been committed.
 	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// A node whose log is ahead of most replicas', and trimmed past every known checkpoint of some range. The log waits.
+	AheadAlone string `protobuf:"bytes,218,opt,name=ahead_alone,json=aheadAlone,proto3" json:"ahead_alone,omitempty"`
 	// Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
 	// Nodes that hold two histories of this log, of which neither gives way: the one that was founded
@@ -957,6 +959,13 @@ func (x *ShardStatus) GetLostEntries() bool {
 		return x.LostEntries
 	}
 	return false
+}
+
+func (x *ShardStatus) GetAheadAlone() string {
+	if x != nil {
+		return x.AheadAlone
+	}
+	return ""
 }
 
 func (x *ShardStatus) GetDamagedOn() []string {
@@ -1911,7 +1920,7 @@ func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
 type AbandonReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries.
+	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
 	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
 	AfterTerm     uint32 `protobuf:"varint,3,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
@@ -2264,7 +2273,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x86\x0e\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa8\x0e\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2298,7 +2307,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +
 	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\x12'\n" +
 	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12!\n" +
-	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\x12\x1d\n" +
+	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\x12 \n" +
+	"\vahead_alone\x18\xda\x01 \x01(\tR\n" +
+	"aheadAlone\x12\x1d\n" +
 	"\n" +
 	"damaged_on\x18( \x03(\tR\tdamagedOn\x12,\n" +
 	"\x12earlier_history_on\x18. \x03(\tR\x10earlierHistoryOn\x12(\n" +

@@ -21,6 +21,6 @@ and a range that reaches the limit of unsaved events reads those logs no further
 At first it was loaded again, and so without end. That is now only for one that has yet to catch up. A copy that every returning replica has trimmed past isn't served until the log has a leader.
 While the later disk is in place, reads may hold its events, which were acknowledged.
 
-This is for a log that waits. If all its replicas are up, the later disk wins its election: see [STATE-18](STATE-18-later-disk-wins-a-restored-log.md).
+This is for a log that waits. For one whose replicas are all up, see [STATE-18](STATE-18-later-disk-wins-a-restored-log.md).
 
 **Tests.** `TestALaterDiskSpoilsNoCheckpointBeforeTheRestoredLogHasRun` in internal/harness/sim, and `TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack` and `TestARangeThatALogKeepsFromBeingSavedIsStillServedAtTheLimit` in internal/state/replica.

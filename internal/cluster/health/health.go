@@ -146,6 +146,7 @@ func (a *assessment) listShards() {
 				best.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.WaitingFor, s.WaitingFor))))
 				best.DamagedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.DamagedOn, s.DamagedOn))))
 				best.LostEntries = best.LostEntries || s.LostEntries
+				best.AheadAlone = cmp.Or(best.AheadAlone, s.AheadAlone)
 			}
 		}
 		a.status.Shards = append(a.status.Shards, best)

@@ -99,6 +99,9 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "no replica holds", "abandon --lost-entries", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].LostEntries = "follower", true
 		}},
+		{"unavailable", "the disk of c is far ahead", "give c its backup", func(f *Facts) {
+			leader(f).Role, f.Reports["c"].Shards[0].AheadAlone = "follower", "c"
+		}},
 		{"unavailable", "shard 0: no leader", "election", func(f *Facts) { leader(f).Role = "follower" }},
 		{"unavailable", "west remembers", "twinsurge region rebuild", func(f *Facts) { leader(f).Pairing = "refused" }},
 		{"unavailable", "neither region has its data", "its own disks back", func(f *Facts) { leader(f).Pairing = "both_empty" }},

@@ -138,7 +138,14 @@ func (a *assessment) checkLogs() {
 		a.add(unavailable, named+": entries were committed that no replica holds any more",
 			fmt.Sprintf("start any node that is down, or bring back a later copy of a disk; failing that, `twinsurge region abandon --lost-entries --region %s` goes on without them, and loses their events", a.Region))
 	}
-	unexplained := func(s *apiv1.ShardStatus) bool { return len(s.WaitingFor) == 0 && !s.LostEntries && !a.handingOver(s) }
+	if alone, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && s.AheadAlone != "" }); alone != nil {
+		a.add(unavailable, fmt.Sprintf("%s: the disk of %s is far ahead of the other replicas', and of every checkpoint of some ranges", named, alone[0].AheadAlone),
+			fmt.Sprintf("if the region was restored, give %s its backup too; otherwise start any node that is down, and wait a minute; "+
+				"failing that, `twinsurge region abandon --lost-entries --region %s` goes on from that disk, and the region then needs a rebuild", alone[0].AheadAlone, a.Region))
+	}
+	unexplained := func(s *apiv1.ShardStatus) bool {
+		return len(s.WaitingFor) == 0 && !s.LostEntries && s.AheadAlone == "" && !a.handingOver(s)
+	}
 	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && unexplained(s) }); leaderless != nil {
 		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down; if every copy of a log is gone, empty all disks and run `twinsurge region rebuild`")
 	}

@@ -31,7 +31,11 @@ func (r *run) attend() {
 		var lost bool
 		var missing []string
 		for _, s := range g.shards() {
-			lost = lost || s.LostEntries
+			if s.AheadAlone != "" {
+				r.Reached["a log waits for checkpoints"] = 1
+			}
+			// Only then may a range have lost every checkpoint.
+			lost = lost || s.LostEntries || s.AheadAlone != "" && (g.forfeited || r.shape.wildClocks)
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
 			}

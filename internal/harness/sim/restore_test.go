@@ -406,3 +406,57 @@ func (g *region) restoreAllButOne(backupAge time.Duration) {
 	stray.start()
 	late.start()
 }
+
+// The later disk has the best log, which has been trimmed past the checkpoints of the ranges that it doesn't hold.
+func TestALaterDiskThatStartsWithARestoredRegionCostsNoRange(t *testing.T) {
+	for _, shards := range []int{1, 4} {
+		scenario(t, 2, fiveThatTrim(shards), func(r *run, east, _ *region) {
+			stray, backup := east.restoreBesideALaterDisk()
+			if advice := fmt.Sprint(east.status().Problems); !strings.Contains(advice, "give "+stray.Name+" its backup") {
+				r.fail(fmt.Errorf("status says %s", advice))
+			}
+			stray.restore(backup)
+			stray.start()
+		})
+	}
+}
+
+// The log's replicas see what they do above, but the other nodes have checkpoints for the one that is ahead.
+func TestALogThatIsAheadAloneGoesOnIfItsRangesCan(t *testing.T) {
+	scenario(t, 2, fiveThatTrim(1), func(r *run, east, _ *region) {
+		_, release := east.holdStill()
+		defer release()
+		down, old := east.find(east.plan.Shards[0].Nodes[1]), east.find(east.plan.Shards[0].Nodes[2])
+		before := old.copyDisk()
+		down.Kill()
+		r.pass(10 * time.Second)
+		east.bad = old
+		old.restore(before)
+		for _, n := range east.nodes {
+			n.Kill()
+			n.start()
+		}
+		if r.pass(10 * time.Second); !east.led() {
+			r.fail(fmt.Errorf("status says %s", east.status().Problems))
+		}
+	})
+}
+
+func fiveThatTrim(shards int) func(*shape) {
+	return func(s *shape) {
+		calmRegions(5, 8)(s)
+		s.cluster.Shards, s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = shards, time.Second, 0, 512
+	}
+}
+
+// restoreBesideALaterDisk starts a restored region with a replica of its first log on its later disk. It returns that node, and its backup.
+func (g *region) restoreBesideALaterDisk() (*server, diskCopy) {
+	g.run.pass(15 * time.Second)
+	stray := g.find(g.plan.Shards[0].Nodes[0])
+	later := g.restoreAfter(10 * time.Second)
+	backup := stray.copyDisk()
+	g.bad = stray
+	stray.restore(later[stray])
+	g.run.pass(15 * time.Second)
+	return stray, backup
+}

@@ -197,6 +197,24 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 	return lag, checkpointed
 }
 
+// Strands reports whether some range has no copy, of those lately reported, that a log can go on from.
+func (t *Tracker) Strands(log Extent, now time.Duration) bool {
+	if log.Rebuilding || log.continues(Position{}) { // its ranges start from the twin's checkpoints, or need none
+		return false
+	}
+	follows := make([]bool, t.ranges)
+	for _, h := range t.nodes {
+		for _, cursor := range slices.Concat(h.Saved, h.Loading, h.Applied) {
+			for _, r := range cursor.Ranges {
+				if int(r) < t.ranges && now <= h.until && log.continues(positionOf(cursor.At)) {
+					follows[r] = true
+				}
+			}
+		}
+	}
+	return slices.Contains(follows, false)
+}
+
 // saved returns how far a range can do without the log, given its best checkpoints in rising order.
 func (t *Tracker) saved(best [plan.Copies]event.Millis) event.Millis {
 	if t.ThirdCopyLag == 0 {

@@ -42,6 +42,7 @@ type election struct {
 	waitingFor []string
 	seconded   bool                     // see Seconded
 	lost       bool                     // see campaign.misses
+	alone      bool                     // see awaitsReaders
 	word                                // an operator's
 	callers    map[string]time.Duration // when each node last wrote to this one about the log, under any ID
 
@@ -87,7 +88,9 @@ func (c *campaign) mostHaveLogs() bool {
 func (g *Group) Seconded() bool { return g.seconded }
 
 // stopWaiting is for when the log has a leader. Entries that it may lose later take a new word.
-func (g *Group) stopWaiting() { g.waitingFor, g.seconded, g.lost, g.giveUpEnd = nil, false, false, 0 }
+func (g *Group) stopWaiting() {
+	g.waitingFor, g.seconded, g.lost, g.alone, g.giveUpEnd = nil, false, false, false, 0
+}
 
 func (g *Group) leaderless() bool { return g.env.Uptime()-g.heard >= leaderlessAfter }
 
@@ -148,6 +151,7 @@ func (g *Group) seekElection() {
 			g.waitingFor = g.others(g.waitingFor, c.excused)
 		}
 		g.lost, g.seconded = c.misses && c.unopposed(), len(g.waitingFor) > 0 && c.mostHaveLogs()
+		g.alone = c.unopposed() && g.awaitsReaders(c)
 	}
 	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
 	if !g.leaderless() {
@@ -179,7 +183,7 @@ func (g *Group) canvass(c *campaign) {
 
 func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	state, theirs := g.log.State(), wal.ID{Term: c.GetLastTerm(), Index: c.GetLastIndex()}
-	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Unbroken: g.machine.Unbroken()}
+	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Unbroken: g.machine.Unbroken(), LastIndex: g.log.Last().Index}
 	answer.Empty = g.log.Last() == wal.ID{} && state.Floor == wal.ID{}
 	level, misses := !theirs.Before(g.log.Last()), theirs.Before(state.Floor) && !c.GetGivesUp()
 	answer.Granted = level && !misses
@@ -227,7 +231,7 @@ func (g *Group) tally() {
 	c := g.campaign
 	c.misses = c.misses || c.term == 0 && g.quorumIsEmpty(c)
 	g.breakTie(c)
-	if !c.unopposed() || c.misses && !c.mayGiveUp {
+	if !c.unopposed() || c.misses && !c.mayGiveUp || g.awaitsReaders(c) {
 		return
 	}
 	term := max(g.log.State().Term, g.log.State().Lineage.Term)

@@ -73,6 +73,8 @@ type Machine interface {
 	Standing() quorumpb.Standing
 	// RebuiltAt returns the commit time at which an operator last had this log or its twin refilled, or zero.
 	RebuiltAt() int64
+	// StrandsReaders reports whether some reader is not known to be where this replica's log can go on from.
+	StrandsReaders() bool
 	// Failed says that the Group has stopped and closed its log.
 	Failed(error)
 }
@@ -341,6 +343,7 @@ type Status struct {
 	Voters, Learners []string
 	WaitingFor       []string // nodes without which no election can be held
 	LostEntries      bool     // nor without entries that no replica holds any more
+	AheadAlone       bool     // nor until its readers are known to be able to follow this one: see lone.go
 	LaterHistories   []string // nodes with another history of the log, to which this replica doesn't give way
 	Retired          bool     // it holds nothing, and isn't wanted
 }
@@ -349,7 +352,7 @@ type Status struct {
 func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
-		WaitingFor: g.waitingFor, LostEntries: g.lost, LaterHistories: g.laterHistories(),
+		WaitingFor: g.waitingFor, LostEntries: g.lost, AheadAlone: g.alone, LaterHistories: g.laterHistories(),
 		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 

@@ -36,9 +36,9 @@ func (w *word) rejoined(node string, recent []roster) bool {
 }
 
 // AbandonLostEntries lets the next election do without entries that no elector
-// holds. A log that misses none takes no notice.
+// holds, or the checkpoints that a candidate awaits. A log that misses none takes no notice.
 func (g *Group) AbandonLostEntries(planned []string) {
-	if g.lost {
+	if g.lost || g.alone {
 		g.planned, g.giveUpEnd = planned, g.env.Uptime()+timing.Restart
 	}
 }

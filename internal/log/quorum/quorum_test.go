@@ -25,6 +25,7 @@ type diary struct {
 	name    string
 	disk    *vfs.MemFS
 	entries []string
+	strands bool // its readers
 }
 
 func (d *diary) Receive(from actor.Addr, msg any) {
@@ -35,6 +36,7 @@ func (d *diary) Follow()        {}
 func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
+func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) RebuiltAt() int64            { return 0 }
 func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
 
@@ -314,6 +316,41 @@ func TestEntriesThatEveryDiskHasLostAreGivenUpOnlyOnAnOperatorsWord(t *testing.T
 			w.t.Fatal("entries are still said to be lost")
 		}
 	})
+}
+
+func TestOnlyAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator(t *testing.T) {
+	for name, release := range map[string]func(*diary){
+		"readers":  func(d *diary) { d.strands = false },
+		"operator": func(d *diary) { d.AbandonLostEntries(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTrio(t, 1)
+			w.a.strands, w.b.strands, w.c.strands = true, true, true
+			w.cutPower(w.c)
+			w.write("second")
+			w.Run(time.Second)
+			w.cutPower(w.a, w.b)
+			w.start(w.a, w.b, w.c)
+			w.wantEverywhere("first", "second")
+
+			w.Run(time.Second)
+			oldB, oldC := w.b.synced(), w.c.synced()
+			w.write("acknowledged")
+			w.write("last") // its disk then says that the one before is committed
+			w.Run(time.Second)
+			w.cutPower(w.a, w.b, w.c)
+			w.b.disk, w.c.disk = oldB, oldC
+			w.start(w.a, w.b, w.c)
+			if w.RunUntil(30*time.Second, func() bool { return w.leader() != nil }) || !w.a.Status().AheadAlone {
+				t.Fatalf("no wait for the readers: %+v", w.a.Status())
+			}
+			release(w.a)
+			w.wantEverywhere("first", "second", "acknowledged", "last")
+			if overrides, _ := w.a.Overrides(); overrides > 0 || w.a.Status().AheadAlone {
+				t.Fatalf("%d overrides, and %+v", overrides, w.a.Status())
+			}
+		})
+	}
 }
 
 func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {

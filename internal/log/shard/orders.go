@@ -140,7 +140,7 @@ func (l *leader) carryOut(p *proposal) {
 func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
 	what, planned := order.GetAbandon(), order.Planned
 	if s.ledger.ownership.OutOfOverrides(uint64(order.AfterTerm)) {
-		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries {
+		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries || status.AheadAlone {
 			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: outOfOverrides})
 		}
 		return

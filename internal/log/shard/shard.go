@@ -32,6 +32,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -151,7 +152,8 @@ type replica struct {
 	carriedTerm uint64 // came with the last order to abandon
 	keptEra     uint64 // see keepLeftOut
 
-	relayed []relayed // oldest first
+	relayed []relayed     // oldest first
+	ranges  *feed.Tracker // what their nodes say while they know of no leader
 }
 
 // New returns a shard that wakes when its first view comes.
@@ -203,6 +205,8 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 		s.carry(from, detour)
 	} else if s.leader != nil {
 		s.leader.receive(from, msg)
+	} else if progress, ok := msg.(*feedpb.Progress); ok && local {
+		s.ranges.Observe(from.Node, progress, s.ledger.closed, s.env.Uptime())
 	}
 }
 
@@ -245,7 +249,7 @@ func (s *Shard) planned() bool {
 func (s *Shard) open() {
 	s.awake = true
 	s.publishStatus()
-	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), warmups: warmups{}}
+	r := &replica{ledger: newLedger(s.env.Self().Region, s.Cluster, s.history), warmups: warmups{}, ranges: feed.NewTracker(s.Cluster)}
 	r.ledger.dedupeBlock, r.twinClock.readings = s.DedupeBlock, map[string]clockReading{}
 	var err error
 	s.env.Go(func() {
@@ -361,6 +365,11 @@ func (s *Shard) Standing() quorumpb.Standing {
 
 // RebuiltAt implements quorum.Machine.
 func (s *Shard) RebuiltAt() int64 { return lastRebuild(s.ledger.pairing) }
+
+// StrandsReaders implements quorum.Machine. In a region of three, this node has its own copy of every range.
+func (s *Shard) StrandsReaders() bool {
+	return len(s.view.Local.Members) > plan.Copies && s.ranges.Strands(s.history.Extent(), s.env.Uptime())
+}
 
 // Lead implements quorum.Machine.
 func (s *Shard) Lead(unbroken bool) {

@@ -21,6 +21,9 @@ func (s *Shard) publishStatus() {
 	if status.LostEntries = group.LostEntries; s.log.Damaged() {
 		status.DamagedOn = []string{self.Node}
 	}
+	if group.AheadAlone {
+		status.AheadAlone = self.Node
+	}
 	if status.LaterHistoryOn = group.LaterHistories; len(group.LaterHistories) > 0 {
 		status.EarlierHistoryOn = []string{self.Node}
 	}

@@ -767,7 +767,9 @@ type Pledge struct {
 	// It refuses only for the sake of a committed entry that it knew of, and does not hold.
 	Misses bool `protobuf:"varint,6,opt,name=misses,proto3" json:"misses,omitempty"`
 	// It holds no entry and knows of none, as on a new disk. An older program never says so.
-	Empty         bool `protobuf:"varint,7,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,7,opt,name=empty,proto3" json:"empty,omitempty"`
+	// Where its log ends. An older program doesn't say.
+	LastIndex     uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +851,13 @@ func (x *Pledge) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *Pledge) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 type Roster struct {
@@ -1021,7 +1030,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xa6\x01\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xc5\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -1029,7 +1038,9 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bunbroken\x18\x05 \x01(\bR\bunbroken\x12\x16\n" +
 	"\x06misses\x18\x06 \x01(\bR\x06misses\x12\x14\n" +
-	"\x05empty\x18\a \x01(\bR\x05empty\"q\n" +
+	"\x05empty\x18\a \x01(\bR\x05empty\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\b \x01(\x04R\tlastIndex\"q\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
 	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\"B\n" +

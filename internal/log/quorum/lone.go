@@ -1,0 +1,24 @@
+package quorum
+
+// A committed entry is on most voters' disks. A candidate may yet be alone with some: one of the others was
+// down, and one is on an old copy. It must then win. But the same is seen if the region was put on a backup,
+// and this node was left on its later disk. That log may be trimmed past every checkpoint that is left of a
+// range, and the others would give up for it the only log that goes on from those. Only the ranges can tell
+// the two apart, so such a candidate waits until it has heard from them, or from an operator.
+
+// mostLackApplied reports whether most of a survey's respondents lack entries that this replica has applied.
+func (g *Group) mostLackApplied(c *campaign) bool {
+	holders := 1
+	for _, node := range c.electors {
+		// An older program doesn't say where its log ends.
+		if answer := c.answers[node]; !answer.GetEmpty() && (answer.GetLastIndex() == 0 || answer.GetLastIndex() >= g.applied) {
+			holders++
+		}
+	}
+	return 2*holders <= len(c.electors)+1
+}
+
+// awaitsReaders reports whether a survey that nobody opposes must still not become an election.
+func (g *Group) awaitsReaders(c *campaign) bool {
+	return c.term == 0 && !c.override() && !c.mayGiveUp && g.mostLackApplied(c) && g.machine.StrandsReaders()
+}
