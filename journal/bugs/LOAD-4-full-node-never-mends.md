@@ -18,14 +18,14 @@
 
 The log was kept only to compare its events with the twin's. But the twin makes the same comparison as it merges ours, and where it finds no clash, our dedupe records give the same verdicts as our copies. So (`internal/log/shard/release.go`):
 
-- A receipt says how far the twin has merged the log without a clash with an entry that we have yet to merge. Neither side says or believes that in a doubt, or if either has lost entries.
+- A receipt says how far the twin has merged the log without a clash with an entry that we have yet to merge. Neither side says or believes that in a doubt, until [what was logged again has crossed](LOAD-7-released-before-the-repeats-crossed.md), or if either has lost entries.
 - The leader puts that in its entries, and a replica that is short of room trims to there, if the checkpoints are past it. Each region's merging makes room for the other's. The ledger at that point is found by reading the log again, so it works after a restart.
 - A log that is cut off rests once most of its replicas have under half the reserve free, if it is itself what fills them. It wakes when it hears the twin.
 - A leader merges only what a majority has room for, and near the end only a part of that at a time. It went by its own disk, and filled its followers'.
 
 On real processes, with 168 MiB of log and 175 MiB free on all six nodes at the heal, the drain stood still before this. Now it was over in 30 s, and a recount of 69 million events was right.
 
-**What that costs.** In a cut that has filled the disks, prices stop with 256 MiB free, and not with 32. What is trimmed early is read once more.
+**What that costs.** In a cut that has filled the disks, prices stop with 256 MiB free, and not with 32, and so do operators' orders to that log. A finite disk can't log prices for ever, so they stop in either case; this way they start again by themselves. What is trimmed early is read once more.
 A twin that loses, by an override, what it had merged in such a drain can't be sent it again, and must be rebuilt; after an ordinary trim that is so too, but later. There are four new fields, of which `Entry.released` waits for version 3.
 
 **What is left.** If two of three nodes have no room to open their log, it has no majority, so nothing is trimmed and neither has two ahead of it. They wait until one is given room, and nothing is lost.
@@ -33,7 +33,7 @@ Either could only make room by deleting one of the last two copies. `TestTwoNode
 Their own data gets them there only if the drain stands still for long, since a log that hears its twin doesn't rest:
 
 - An identity was reused in the two regions, with more of the backlog between the two versions than there is room for. The copy is then kept, since dropping it could lose the other version.
-- The twin is heard and merges nothing, or one log has lost entries.
+- The twin is heard and merges nothing, or one log has lost entries, or has events to ship again.
 - The snapshot, with the identities of the whole cut, is larger than the room that is left.
 
 **Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.

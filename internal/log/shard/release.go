@@ -51,7 +51,8 @@ func (h *History) unclashed(t event.Millis) event.Millis {
 
 // release returns how far the twin can do without its log, or zero.
 func (l *leader) release() event.Millis {
-	if !l.agreesWithTwin() {
+	// Until it has merged the repeats, its position may be past a version that it has not seen.
+	if !l.agreesWithTwin() || int64(l.acked) < l.tip.pairing.RepeatsUntil {
 		return 0
 	}
 	return l.history.unclashed(l.acked)

@@ -30,6 +30,7 @@ func (l *leader) twinMayLack(r dedupe.Record) bool {
 		since = event.Millis(p.GetOverriddenAt())
 	}
 	after, until := l.doubt()
+	after = max(after, l.history.Extent().Trimmed) // the twin has merged what it released
 	return r.Region == l.ledger.region && (r.Stamp < since || after < r.Stamp && r.Stamp < until)
 }
 
