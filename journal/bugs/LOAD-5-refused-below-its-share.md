@@ -9,7 +9,7 @@ That part was a fifteenth, for checkpoints every 15 s, whatever the flag said. W
 **Fix.** It follows `--checkpoint-every`. The sizing guide now says when a client is slowed.
 
 That trial then passed. The first trial of [LOAD-3](LOAD-3-full-node-is-never-replaced.md), on disks of 690 MiB, passed once before this fix and failed twice after it, though its logs were trimmed. It ends about 20 MiB above the reserve, where its client does reach its share:
-status said that it held 39 MB and was allowed 38, and another client was not refused. That is the rule, so nothing was changed for it.
+status said that it held 39 MB and was allowed 38, and another client was not refused. That is the rule, but the room had gone to waste: see [LOAD-8](LOAD-8-short-logs-take-twice-their-room.md).
 
 **Cost.** None at the default. With a longer period a client is slowed sooner.
 

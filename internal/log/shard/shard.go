@@ -61,7 +61,8 @@ type Tuning struct {
 // DefaultTuning suits a real node. CommitEvery is under half a send beat, so that a log that has fallen out of step catches up.
 func DefaultTuning() Tuning {
 	return Tuning{CommitEvery: timing.Beat * 2 / 5, CloseEvery: timing.Poll, TrimSlack: 20 * time.Second,
-		StepWork: 1 << 20, CopiesBytes: 64 << 20, DiskReserve: 512 << 20, HotPart: feed.HotPart, Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20, SpareBytes: 32 << 20}}
+		StepWork: 1 << 20, CopiesBytes: 64 << 20, DiskReserve: 512 << 20, HotPart: feed.HotPart,
+		Log: wal.Limits{SegmentBytes: 8 << 20, CacheBytes: 4 << 20, SpareBytes: 32 << 20, TightBytes: 1 << 30}}
 }
 
 // Config places a Shard.

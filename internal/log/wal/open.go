@@ -159,7 +159,7 @@ func (l *Log) rewriteLast() error {
 	if err != nil {
 		return err
 	}
-	l.tail = newTail(seg, file)
+	l.tail = l.newTail(seg, file)
 	_, err = io.Copy(l.tail.out, io.NewSectionReader(seg.file, 0, seg.size.Load()))
 	if err = errors.Join(err, l.tail.out.Flush(), file.Sync()); err != nil {
 		l.fs.Remove(path + ".new") // or each try would keep whatever room there was

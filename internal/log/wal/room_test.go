@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"io"
 	"syscall"
 	"testing"
 
@@ -98,5 +99,29 @@ func TestALogThatFilledItsDiskTakesASnapshotLargerThanTheRoomLeft(t *testing.T) 
 	l.Close()
 	if l, got := open(t, disk); l.Base() != base || !bytes.Equal(got, snapshot) || l.Damaged() {
 		t.Fatalf("the log starts at %v, with a snapshot of %d bytes", l.Base(), len(got))
+	}
+}
+
+func TestAShortLogOnATightDiskTakesLittleMoreRoomThanItsEntries(t *testing.T) {
+	const entryBytes, kept = 64 << 10, 64
+	disk := &sizedDisk{vfs.NewMem(), 1 << 30}
+	l, _, _ := Open(disk, dir, Limits{SegmentBytes: 8 << 20, TightBytes: 2 * disk.size})
+	defer l.Close()
+	for index := uint64(1); index < 3*kept; index++ {
+		l.Append(0, Entry{ID: ID{1, index}, Data: make([]byte, entryBytes)})
+		if err := l.Flush()(); err != nil {
+			t.Fatal(err)
+		}
+		if index <= kept {
+			continue
+		}
+		if err := l.Compact(index-kept, func(io.Writer) error { return nil })(); err != nil {
+			t.Fatal(err)
+		}
+		l.Drop()
+		l.Sweep(l.Obsolete())()
+		if used := disk.size - disk.room(); used > kept*entryBytes*3/2 {
+			t.Fatalf("%d bytes of entries take %d", kept*entryBytes, used)
+		}
 	}
 }

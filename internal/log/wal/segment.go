@@ -117,10 +117,24 @@ type tail struct {
 	file    vfs.File
 	out     *bufio.Writer
 	pending []placed
+	limit   int64 // the size at which it ends
 }
 
-func newTail(seg *segment, file vfs.File) *tail {
-	return &tail{segment: seg, file: file, out: bufio.NewWriterSize(file, 64<<10)}
+func (l *Log) newTail(seg *segment, file vfs.File) *tail {
+	return &tail{segment: seg, file: file, out: bufio.NewWriterSize(file, 64<<10), limit: l.segmentLimit()}
+}
+
+// segmentLimit gives a short log on a tight disk short segments. Its last is reserved whole and its first is deleted
+// only whole, so with long ones it takes twice the room of its entries, and gives that back in leaps.
+func (l *Log) segmentLimit() int64 {
+	const parts, leastBytes = 8, 1 << 20
+	all, _, _ := l.Bytes(0)
+	if short := max(all/parts, leastBytes); short < l.limits.SegmentBytes {
+		if usage, err := l.fs.GetDiskUsage(l.dir); err == nil && int64(usage.AvailBytes) < l.limits.TightBytes {
+			return short
+		}
+	}
+	return l.limits.SegmentBytes
 }
 
 type placed struct {
@@ -168,7 +182,7 @@ func (l *Log) sync(s State) error {
 	t := l.tail
 	t.record(kindState, sealedState{s, l.seal.secret}, nil)
 	t.record(kindState, s, nil)
-	full := t.size.Load() >= l.limits.SegmentBytes
+	full := t.size.Load() >= t.limit
 	if full {
 		t.record(kindEnd, []uint64{}, nil)
 	}
@@ -211,8 +225,8 @@ func (l *Log) needTail() error {
 		file.Close()
 		return err
 	}
-	_ = file.Preallocate(0, l.limits.SegmentBytes) // spares each sync a search for blocks; the length stays as it is
-	l.tail = newTail(seg, file)
+	l.tail = l.newTail(seg, file)
+	_ = file.Preallocate(0, l.tail.limit) // spares each sync a search for blocks; the length stays as it is
 	l.tail.out.WriteString(segmentMagic)
 	return durable.SyncDir(l.fs, l.dir)
 }

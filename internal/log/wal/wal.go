@@ -59,6 +59,8 @@ type Limits struct {
 	// SpareBytes of the disk are not filled with entries, once there are segments that a snapshot could free.
 	// It takes room to open a log and to write that snapshot, so a log that filled its disk could never shrink.
 	SpareBytes int64
+	// With less than TightBytes free, a short log's segments are shorter than SegmentBytes.
+	TightBytes int64
 }
 
 // Log is changed in memory by its owner, which then runs Flush in the
