@@ -182,16 +182,17 @@ func TestALogThatOutgrowsOneDiskIsTakenUpAgain(t *testing.T) {
 
 // Events are refused in time, but prices and empty entries go on, and take the room that was kept for the twin's backlog.
 func TestRegionsMendAfterACutThatOutlastsTheirDisks(t *testing.T) {
-	for name, small := range map[string]int{"all six": 6, "two, beside a twin that takes more than they hold": 2} {
+	for name, c := range map[string]struct{ small, seeds uint64 }{"all six": {6, 3}, "two, beside a twin that takes more than they hold": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 1, smallDisks, func(r *run, east, west *region) {
-				for _, n := range slices.Concat(east.nodes, west.nodes)[:small] {
+			scenario(t, c.seeds, smallDisks, func(r *run, east, west *region) {
+				for _, n := range slices.Concat(east.nodes, west.nodes)[:c.small] {
 					n.Disk.Capacity = 400 << 10
 				}
 				heal := cutRegions(east, 0)
 				r.pass(100 * time.Second)
 				heal()
-				r.expect(time.Minute, r.unhealthy)
+				r.pass(time.Minute)
+				r.fail(r.unhealthy())
 			})
 		})
 	}
