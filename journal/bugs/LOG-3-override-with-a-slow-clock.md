@@ -1,6 +1,6 @@
 # LOG-3: events taken after an override in a cut, with a slow clock, never reached the twin
 
-**Open.** No event is lost any more. What is left is a watermark that doesn't cover such an acknowledgement, which has no fix.
+**Open.** No event is lost any more, unless the clock is slow by more than `--max-age` (see [LOG-4](LOG-4-older-history-returns.md)). What else is left is a watermark that doesn't cover such an acknowledgement, which has no fix.
 
 **How it showed.** A replica that was behind went on alone during a cut, with a clock 45 s slow. Of 15 acknowledged events, 5 counted after the heal and the rebuild.
 
