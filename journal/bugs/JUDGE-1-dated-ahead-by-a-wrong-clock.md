@@ -7,14 +7,15 @@ It was found when the simulator's seeds began to judge `at_ms`, and has been see
 
 **Causes, and their fixes.** The rule is now that a price is dated by its log's time, and made only while that is sure.
 
-- A publication was dated by its holder's clock. That clock now counts only while it is within `timing.Skew` of what the last grant allows, on both sides: see `Date` in internal/ownership/lease.
+- A publication was dated by its holder's clock. That clock now counts only while it is within `timing.Skew` of what the grants allow, on both sides: see `Date` in internal/ownership/lease.
+  At first that went by the last grant alone. A leader that has stalled finds old readings of its voters' clocks, and stamps a grant by those, so right clocks were overruled and prices dated up to a second early. A clock is now ahead only if the grants of a whole lease say so.
 - A log believes a step forward only once it has stood for 2 s. A leader that started with a slow clock, or was paused with its clocks, takes the other voters' time for such a step, and prices were dated seconds early meanwhile. It now accepts no step of prices for that long.
 - A log with two voters goes by the slower, and a holder with that clock dated prices as early. The log now accepts none while the other voter and the twin are both over 2 s ahead of it.
 - A cell's dates only rise. So a price that kept moving stayed as far ahead as it had once been, and each new owner could add a tick, also with right clocks (seed 101615 at cd4a5653). A price now waits for a date that is up to a second ahead, unless it drops to a cap or a `max`.
 
 A first patch put the time of half of the voters in each grant. The log's own time needs no new field, so it holds at any cluster version, and of two voters it sides with the slower. That is the lesser harm: an early date doesn't push the next ones along.
 
-**Cost.** Prices stand still for 2 s when most of a log's clocks step forward by over a second, and one above a new cap is refused meanwhile. They also do while a log follows the slower of two voters by over 2 s, as they already did at holders with right clocks. A handover may cost a tick more.
+**Cost.** Prices stand still for 2 s when most of a log's clocks step forward by over a second, and one above a new cap is refused meanwhile. They also do while a log follows the slower of two voters by over 2 s, as they already did at holders with right clocks. And a leader whose clock is seconds behind leaves its successor to wait those 2 s. A handover may cost a tick more.
 While a log's time trails right clocks, by under 2 s, dates trail with it. They are then those of the windows that the prices were made from.
 
 **Why the rest has no fix.** A node sees only how clocks differ. Take a run in which two of a log's three voters are 1.5 s ahead, and another in which the true time is 1.5 s later: those two are right, and every other clock is behind.

@@ -194,17 +194,7 @@ func TestAHolderThatWasPausedWithItsClocksGivesNoPriceAboveACap(t *testing.T) {
 			r.pass(2 * time.Second)
 			r.Network.Lose = func(msg any) bool { _, word := msg.(*shardpb.Outcome); return word }
 			holder.Stall(actor.State, 3*time.Second)
-			for end := r.Elapsed() + 3*time.Second; r.Elapsed() < end; r.pass(10 * ms) {
-				holder.do(func() {
-					if got, err := holder.Prices.Multiplier(cell); err == nil && got.Value > rule.Par {
-						holder.confirm(got, func(given bool) {
-							if given {
-								r.fail(fmt.Errorf("%s gave %v, %d ms after the cap was due", holder.Name, got.Value, r.Now()-due))
-							}
-						})
-					}
-				})
-			}
+			holder.expectOnlyPar(cell, due, 3*time.Second)
 			r.Network.Lose = nil
 			r.pass(6 * time.Second)
 			east.expectPrice(cell, rule.Par)
@@ -212,6 +202,46 @@ func TestAHolderThatWasPausedWithItsClocksGivesNoPriceAboveACap(t *testing.T) {
 				if p.Version > before && p.Value > rule.Par {
 					r.fail(fmt.Errorf("%v was published after the pause", p.Value))
 				}
+			}
+		})
+	}
+}
+
+// The log that keeps the lease is paused with the holder, so its time doesn't show the pause either. Log shard 0 runs on.
+func TestAHolderThatWasPausedWithItsLogGivesNoPriceAboveACap(t *testing.T) {
+	bend := func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.pauses = 2, true }
+	showBug(t, "PRICE-22", "after the cap was due", bend, func(r *run, east, _ *region) {
+		r.prices = audit.NewPrices(1000) // as in steered
+		cells, release := east.holdStill()
+		defer release()
+		paused := east.plan.LogNodes(1)
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+			return east.rangeOf(c).LeaseShard(2) == 1 && slices.Contains(paused, east.holderOf(c).Name)
+		})]
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(10 * time.Second)
+		holder := east.holderOf(cell)
+		for _, name := range paused {
+			east.find(name).pauseWithClocks(5 * time.Second)
+		}
+		east.acknowledge(capOrder(1))
+		due := r.Now() + timing.Partial
+		r.pass(2 * time.Second)
+		holder.expectOnlyPar(cell, due, 6*time.Second)
+	})
+}
+
+// expectOnlyPar has a node asked for a price for a while, and fails the run if its log confirms a surge.
+func (n *server) expectOnlyPar(cell event.Cell, due event.Millis, watchFor time.Duration) {
+	r := n.region.run
+	for end := r.Elapsed() + watchFor; r.Elapsed() < end; r.pass(10 * ms) {
+		n.do(func() {
+			if got, err := n.Prices.Multiplier(cell); err == nil && got.Value > rule.Par {
+				n.confirm(got, func(given bool) {
+					if given {
+						r.fail(fmt.Errorf("%s gave %v, %d ms after the cap was due", n.Name, got.Value, r.Now()-due))
+					}
+				})
 			}
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
 
 func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T) {
@@ -48,6 +50,29 @@ func TestNoPriceIsDatedByTheSlowerOfTwoVotersIfTheTwinSidesWithTheOther(t *testi
 		slow.ClockError -= 2700 * ms
 		r.pass(8 * time.Second)
 		r.expectNoEarlyDate(east, cells[0], func() { slow.ClockError = 0 })
+	})
+}
+
+// The leader wakes to an old reading of the other voter's clock, and stamps a grant by it. Every clock is right.
+func TestAStallOfTheLeaderDatesNoPriceEarly(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.local = 30 * ms }, func(r *run, east *region, cells []event.Cell) {
+		leader := east.leaderOf(0)
+		others := slices.DeleteFunc(slices.Clone(east.nodes), func(n *server) bool { return n == leader })
+		defer others[0].hold()()
+		others[0].Kill()
+		r.pass(5 * time.Second)
+		for i, cell := range cells[:30] {
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(2*time.Second + time.Duration(i)*37*ms)
+			leader.Stall(actor.Log, 450*ms)
+			r.pass(450 * ms)
+			others[1].Stall(actor.Log, 200*ms)
+		}
+		for made, at := range r.made {
+			if at-made.published > board.Tick {
+				r.fail(fmt.Errorf("%+v was made %d ms after its date", made, at-made.published))
+			}
+		}
 	})
 }
 

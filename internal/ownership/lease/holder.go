@@ -242,7 +242,8 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	}
 	next.Leader, next.Stamp, next.StampedAt, next.askedAt = from.Node, stamp, h.env.Uptime(), t.asked[g.Seq%checksPerLease].uptime
 	if g.Seq > t.answered {
-		next.lead = stamp - event.Millis(next.askedAt.Milliseconds())
+		copy(next.leads[1:], last.leads[:])
+		next.leads[0] = stamp - event.Millis(next.askedAt.Milliseconds())
 	}
 	next.FromVersionOne = g.FromVersionOne
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -40,9 +41,11 @@ type granted struct {
 	FromVersionOne bool // the log goes back to that, which gave prices and stored none
 
 	askedAt  time.Duration // the Uptime when the renewal that it answers was sent
-	lead     event.Millis  // of the shard's commit time over Uptime, at most, by the first grant for that renewal
 	until    moment
 	holdings map[event.Range]holding
+
+	// leads are those of the shard's commit time over Uptime, at most, by the first grant for each recent renewal. The latest is first.
+	leads [renewalsPerLease]event.Millis
 }
 
 // LogTime returns the latest that the shard's commit time can be at an Uptime, whatever this node's clock reads.
@@ -51,11 +54,13 @@ func (g *granted) LogTime(uptime time.Duration) event.Millis {
 }
 
 // Date returns the time to give a publication that is made at an Uptime, when this node's clock says own.
-// The history goes by it, so the log, which has outvoted any one clock, overrules one that no delay of its last grant explains.
+// The history goes by it, so the log, which has outvoted any one clock, overrules one that no delay of a recent grant explains.
+// The last alone would overrule right clocks: a leader that has stalled finds old readings of its voters', and stamps by those.
 func (g *granted) Date(own event.Millis, uptime time.Duration) event.Millis {
 	const skew = event.Millis(timing.Skew / time.Millisecond)
 	earliest := g.Stamp + event.Millis((uptime - g.StampedAt).Milliseconds())
-	if own < earliest-skew || own > g.LogTime(uptime)+skew {
+	latest := max(g.LogTime(uptime), slices.Max(g.leads[:])+event.Millis(uptime.Milliseconds()))
+	if own < earliest-skew || own > latest+skew {
 		return earliest
 	}
 	return max(own, g.Stamp)
@@ -90,7 +95,7 @@ func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
 func (h *Holder) LogTimes() []event.Millis {
 	times, uptime := make([]event.Millis, len(h.shards)), event.Millis(h.env.Uptime().Milliseconds())
 	for s := range times {
-		times[s] = uptime + h.shards[s].granted.Load().lead
+		times[s] = uptime + h.shards[s].granted.Load().leads[0]
 	}
 	return times
 }
