@@ -15,11 +15,13 @@
 2. An operator's word passes over terms as the witness's does, for all the time since the twin last confirmed the log. See `internal/log/shard/terms.go`.
    No epoch recurs then. But those of disks from before a rebuild or a move of a zone are lower than the ones that followed it, as after any restore.
 3. A superseded log that is told to drain stops publishing, recalls its own records as in [ROW-10](ROW-10-rebuild-drops-the-twins-lost-prices.md), and sends the pages with its salvage.
-   It takes only those past the twin's position, since the twin has called the time before that whole. If it has published nothing, it asks no range.
+   It takes all that the twin never confirmed. If there are none, it asks no range.
+   At first it took only those past the twin's position. That dropped what the disks had published in a cut before they were replaced, or by a slow clock (P43).
+   Those now appear behind the twin's watermark, which had passed them while they were only on lost disks. A cursor that is past them doesn't get them.
 
 **Cost.** After a whole region restarts in a cut, its Kafka sink waits until the twin is heard or rebuilt, also if the region has taken over. The topic keeps its last prices meanwhile. Status says why.
 No less will do. A plain restart and one on old disks look the same in the cut. Once the sink has written a cell's new publication, it can't write a missing one without the cell's `(epoch, version)` falling.
 A resume or a takeover after a restart that comes days into a cut counts as one of a log's 255 overrides. One more field in `Recall`, from cluster version 3, and one in status.
 
-**Tests.** internal/harness/sim/olddisks_test.go, and `TestNoCursorPassesAHoleInTheHistory` in internal/gateway. On real processes, `old_disks_price_in_cut` of test/promises, also with `:rebuilt`.
+**Tests.** internal/harness/sim/olddisks_test.go and superseded_test.go, and `TestNoCursorPassesAHoleInTheHistory` in internal/gateway. On real processes, `old_disks_price_in_cut` of test/promises, also with `:rebuilt`.
 Every script that puts a region's disks back now has each node's history judged twenty times a second. And every seed is owed the publications that had reached the twin's log, where an override or a lost region used to excuse all that came before it.

@@ -47,13 +47,14 @@ type recall struct {
 const patience = int(timing.Gone / timing.Silence)
 
 // twinsHole returns the twin's commit times between which it may have lost steps that this log merged, unless it has yet to find out.
-// If this log is superseded, they are its own instead: from the twin's position, behind which nothing may appear, to its last step.
+// If this log is superseded, they are its own instead: from the last that the twin confirmed to its last step.
+// The twin's position says nothing of those, as it is in the log that replaced this one.
 func (l *leader) twinsHole() (after, through int64, known bool) {
 	if l.superseded() {
-		if l.history.volumeAfter(l.heirsPosition).steps == 0 {
+		if l.history.volumeAfter(l.ledger.confirmed()).steps == 0 {
 			return 0, 0, true
 		}
-		return int64(l.heirsPosition), int64(l.drainFrom), l.heirsPosition != 0 && l.draining()
+		return int64(l.ledger.confirmed()), int64(l.drainFrom), l.draining()
 	}
 	t := l.theirs
 	if t.GetForgot() != shardpb.Loss_LOSS_NONE {

@@ -24,8 +24,7 @@ import (
 
 // salvage is a superseded leader's progress in that.
 type salvage struct {
-	heir            string       // the twin's leader; empty unless this log is superseded
-	heirsPosition   event.Millis // how far it has the log that replaced this one, or zero until it has said
+	heir            string // the twin's leader; empty unless this log is superseded
 	salvagedThrough event.Millis
 	salvagedDigest  uint64 // of the register
 
