@@ -1405,7 +1405,7 @@ components:
                     description: In words, if a rebuild that has been ordered can't give the other region the prices that it has lost. From the leader only.
                 unconfirmed:
                     type: boolean
-                    description: The log has restarted or been overridden, and the other region has yet to say whether it lost anything.
+                    description: The log has restarted or been overridden, and the other region has yet to say whether it lost anything. Scans of the history wait for that.
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.

@@ -675,7 +675,7 @@ type ShardStatus struct {
 	Superseded bool `protobuf:"varint,48,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// In words, if a rebuild that has been ordered can't give the other region the prices that it has lost. From the leader only.
 	RebuildAwaits string `protobuf:"bytes,171,opt,name=rebuild_awaits,json=rebuildAwaits,proto3" json:"rebuild_awaits,omitempty"`
-	// The log has restarted or been overridden, and the other region has yet to say whether it lost anything.
+	// The log has restarted or been overridden, and the other region has yet to say whether it lost anything. Scans of the history wait for that.
 	Unconfirmed bool `protobuf:"varint,172,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`

@@ -20,7 +20,7 @@
    Those now appear behind the twin's watermark, which had passed them while they were only on lost disks. A cursor that is past them doesn't get them.
 
 **Cost.** After a whole region restarts in a cut, its Kafka sink waits until the twin is heard or rebuilt, also if the region has taken over. The topic keeps its last prices meanwhile. Status says why.
-No less will do. A plain restart and one on old disks look the same in the cut. Once the sink has written a cell's new publication, it can't write a missing one without the cell's `(epoch, version)` falling.
+That is [LOG-27](LOG-27-scans-wait-after-a-restart-in-a-cut.md).
 A resume or a takeover after a restart that comes days into a cut counts as one of a log's 255 overrides. One more field in `Recall`, from cluster version 3, and one in status.
 
 **Tests.** internal/harness/sim/olddisks_test.go and superseded_test.go, and `TestNoCursorPassesAHoleInTheHistory` in internal/gateway. On real processes, `old_disks_price_in_cut` of test/promises, also with `:rebuilt`.

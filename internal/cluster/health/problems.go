@@ -202,7 +202,7 @@ func (a *assessment) checkPairing() {
 func (a *assessment) checkConfirmed() {
 	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Unconfirmed && !s.PricingMuted }); held != nil {
 		a.add(degraded, fmt.Sprintf("%s: scans of the history wait, and so does the Kafka sink, as only %s can tell whether this region came back with all its prices", named, a.Region.Twin()),
-			fmt.Sprintf("that ends once %s is heard, or rebuilt; reads and streams have the prices meanwhile", a.Region.Twin()))
+			fmt.Sprintf("that ends once %s is heard or rebuilt, or --price-history after a plain restart; reads and streams have the prices meanwhile", a.Region.Twin()))
 	}
 }
 

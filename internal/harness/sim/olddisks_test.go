@@ -213,3 +213,32 @@ func (g *region) watchHistory(d time.Duration) {
 		g.run.After(every, func() { g.watchHistory(d - every) })
 	}
 }
+
+// Whatever the disks may lack is from before the restart, and so expires. No watermark vouches for that time even then.
+func TestScansWaitForASilentTwinOnlyAsLongAsPricesAreKept(t *testing.T) {
+	const kept = 20 * time.Second
+	scenario(t, 1, func(s *shape) { slowClimbsUnwitnessed(s); s.cluster.PriceHistory = kept }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		release()
+		defer losePowerEverywhere(west, 0)()
+		for range 2 {
+			sink, restarted := &follower{cell: cells[0]}, r.Now()
+			east.restartWithClocksMoved(0)
+			r.pass(3 * time.Second)
+			east.takeOverAfter(0)
+			r.crowd(east, cells[0], event.RideRequest)
+			r.pass(2 * time.Second)
+			given := east.awaitPrice(cells[0])
+			if sink.follow(east, kept-time.Duration(r.Now()-restarted)*ms); len(sink.records) > 0 {
+				r.fail(errors.New("a cursor has passed a time of which the twin may keep prices"))
+			}
+			sink.follow(east, 5*time.Second)
+			if !slices.ContainsFunc(sink.records, func(got history.Record) bool { return sameQuote(&got.Quote, &given.Quote) }) {
+				r.fail(fmt.Errorf("no scan has given %+v", given))
+			}
+			if _, marks, _ := east.holderOf(cells[0]).Prices.PriceHistory(east.rangeOf(cells[0])); marks[event.East] > restarted {
+				r.fail(fmt.Errorf("the history's watermarks are %v, after a restart at %d", marks, restarted))
+			}
+		}
+	})
+}

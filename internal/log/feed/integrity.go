@@ -17,6 +17,8 @@ type Integrity struct {
 	Unconfirmed bool
 	// Unheard does from a restart of the whole log, before which a disk that knew of an override or a rebuild may have gone.
 	Unheard bool
+	// Outlived says that this restart was longer ago than prices are kept.
+	Outlived bool
 	// The twin has events, or prices, that the log has lost. Only a rebuild ends that.
 	LacksEvents, LacksPrices bool
 	// MendedAt is the commit time by which the twin had handed lost prices back. It stays with the Server: see forReaderAt.
@@ -49,6 +51,11 @@ func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.Unheard || i
 // MayLackPrices is the same for publications.
 func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.Unheard || i.LacksPrices }
 
+// MayLackKeptPrices leaves out those that have expired, which no scan need wait for.
+func (i Integrity) MayLackKeptPrices() bool {
+	return i.Unconfirmed || i.Unheard && !i.Outlived || i.LacksPrices
+}
+
 // forReaderAt keeps the hole open for a range that has yet to read the entries that fill it.
 func (i Integrity) forReaderAt(at event.Millis) Integrity {
 	i.LacksPrices, i.MendedAt = i.LacksPrices || at < i.MendedAt, 0
@@ -57,13 +64,13 @@ func (i Integrity) forReaderAt(at event.Millis) Integrity {
 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
-		Unheard: i.Unheard, OwedAfter: int64(i.OwedAfter), OwedUntil: int64(i.OwedUntil),
+		Unheard: i.Unheard, Outlived: i.Outlived, OwedAfter: int64(i.OwedAfter), OwedUntil: int64(i.OwedUntil),
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched)}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
-		Unheard:     pb.GetUnheard(),
+		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
 		Vouched: event.Millis(pb.GetVouched()), OwedAfter: event.Millis(pb.GetOwedAfter()), OwedUntil: event.Millis(pb.GetOwedUntil())}
 }

@@ -33,11 +33,13 @@ func (l *leader) recordIntegrity(p *proposal) {
 	silent := !l.confirmed && is.TwinIncarnation == was.TwinIncarnation
 	unconfirmed, unheard := (overridden || is.Unconfirmed) && silent, (was.Era != l.group.Era() && !l.unmuted || is.Unheard) && silent
 	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded) && l.twinIsThere(is.Abstains)
-	if !overridden && unconfirmed == is.Unconfirmed && unheard == is.Unheard && abstains == is.Abstains {
+	// No clock says how long ago a restart was, as the first commit times after it may be those of the disks.
+	outlived := unheard && was.Era == l.group.Era() && (is.Outlived || l.env.Uptime()-l.ledAt > l.Cluster.PriceHistory)
+	if !overridden && unconfirmed == is.Unconfirmed && unheard == is.Unheard && outlived == is.Outlived && abstains == is.Abstains {
 		return
 	}
 	p.Pairing = proto.CloneOf(is)
-	p.Pairing.Unconfirmed, p.Pairing.Unheard, p.Pairing.Abstains = unconfirmed, unheard, abstains
+	p.Pairing.Unconfirmed, p.Pairing.Unheard, p.Pairing.Outlived, p.Pairing.Abstains = unconfirmed, unheard, outlived, abstains
 	if overridden {
 		p.Pairing.WentOnFrom = int64(l.tip.closed)
 	}
@@ -80,7 +82,7 @@ func (f *frontier) integrity() feed.Integrity {
 	}
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
 		Unconfirmed: p.GetUnconfirmed(), Unheard: p.GetUnheard(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
-	i.MendedAt = event.Millis(p.GetMendedAt())
+	i.MendedAt, i.Outlived = event.Millis(p.GetMendedAt()), p.GetOutlived()
 	i.OwedAfter, i.OwedUntil = event.Millis(p.GetTwinOwes().GetFrom()), event.Millis(p.GetTwinOwes().GetThrough())
 	if f.unvouched > 0 {
 		i.Vouched = max(f.vouched(), 1)

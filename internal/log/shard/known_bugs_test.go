@@ -43,3 +43,14 @@ func TestARegionThatRestartsInACutVouchesForItsOwnEvents(t *testing.T) {
 		bug.Errorf("the east's own watermark is held before an event that it has acknowledged")
 	}
 }
+
+// Every disk is the latest, but the log can't know that.
+func TestARegionThatRestartsInACutLetsItsHistoryBeScanned(t *testing.T) {
+	bug := known.Bug(t, "LOG-27")
+	w := newTwins(t, 1)
+	w.cut = true
+	w.restartEast(nil)
+	if w.Run(10 * time.Second); w.leader(east).history.Extent().Integrity.MayLackKeptPrices() {
+		bug.Errorf("the east refuses scans")
+	}
+}

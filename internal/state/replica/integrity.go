@@ -58,20 +58,20 @@ func (r *running) strayed() bool { return r.strayedAt() != 0 }
 func (r *running) missed() bool { return r.at[r.leaseShard()].Missed }
 
 // vouch returns the range's watermarks, held before any hole of that kind.
-func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) (w Watermarks, held bool) {
+func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) Watermarks {
 	if r.strayed() { // the log knows how far it is intact itself, and not where this copy left it
-		return Watermarks{1, 1}, true
+		return Watermarks{1, 1}
 	}
-	w = r.reached(here)
+	w := r.reached(here)
 	w[here] = min(w[here], r.vouched())
 	for s, log := range r.integrity {
 		w[here.Twin()] = min(w[here.Twin()], log.TwinWatermark(r.at[s].TwinClosed))
 		if mayLack(log) {
 			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
-			w[here.Twin()], held = min(w[here.Twin()], max(log.TwinIntactThrough, 1)), true
+			w[here.Twin()] = min(w[here.Twin()], max(log.TwinIntactThrough, 1))
 		}
 	}
-	return w, held
+	return w
 }
 
 // vouched returns the latest time that any of the logs vouches for. One is enough to show that it has come.
@@ -83,8 +83,7 @@ func (r *running) vouched() (latest event.Millis) {
 }
 
 func (r *running) watermarks(here event.Region) Watermarks {
-	w, _ := r.vouch(here, feed.Integrity.MayLackEvents)
-	return w
+	return r.vouch(here, feed.Integrity.MayLackEvents)
 }
 
 // watermark is the least of them, whichever region this is.
@@ -95,12 +94,12 @@ func (r *running) lacksEvents() bool {
 }
 
 // PriceWatermarks returns the times up to which the Prices have each region's steps, as a
-// node of that region has them, and whether they are held before steps that may be lost.
-func (l Locked) PriceWatermarks(here event.Region) (_ Watermarks, held bool) {
-	if l.r.missed() {
+// node of that region has them, and whether steps may be lost that a cursor must not pass.
+func (l Locked) PriceWatermarks(here event.Region) (_ Watermarks, lacking bool) {
+	if l.Strayed() {
 		return Watermarks{1, 1}, true
 	}
-	return l.r.vouch(here, feed.Integrity.MayLackPrices)
+	return l.r.vouch(here, feed.Integrity.MayLackPrices), slices.ContainsFunc(l.r.integrity, feed.Integrity.MayLackKeptPrices)
 }
 
 // Strayed reports whether the Windows may count an event twice, or the Prices lack a step.

@@ -849,6 +849,8 @@ type Pairing struct {
 	Abstains bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
 	// The twin has yet to say whether it holds events that the log has lost unawares, while all its replicas were down.
 	Unheard bool `protobuf:"varint,50,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// With unheard: the log has run for as long as prices are kept, so any that it had lost have expired.
+	Outlived bool `protobuf:"varint,150,opt,name=outlived,proto3" json:"outlived,omitempty"`
 	// The rest is from cluster version 3; see shard/doubt.go.
 	// The era of the latest unanimous election. Only at one of those can a log's history change.
 	Era uint64 `protobuf:"varint,30,opt,name=era,proto3" json:"era,omitempty"`
@@ -1037,6 +1039,13 @@ func (x *Pairing) GetAbstains() bool {
 func (x *Pairing) GetUnheard() bool {
 	if x != nil {
 		return x.Unheard
+	}
+	return false
+}
+
+func (x *Pairing) GetOutlived() bool {
+	if x != nil {
+		return x.Outlived
 	}
 	return false
 }
@@ -2849,7 +2858,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xda\v\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xf7\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2871,7 +2880,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x13twin_intact_through\x18\x17 \x01(\x03R\x11twinIntactThrough\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12\x1a\n" +
 	"\babstains\x18\x16 \x01(\bR\babstains\x12\x18\n" +
-	"\aunheard\x182 \x01(\bR\aunheard\x12\x10\n" +
+	"\aunheard\x182 \x01(\bR\aunheard\x12\x1b\n" +
+	"\boutlived\x18\x96\x01 \x01(\bR\boutlived\x12\x10\n" +
 	"\x03era\x18\x1e \x01(\x04R\x03era\x12\x1f\n" +
 	"\vdoubt_after\x18\x1f \x01(\x03R\n" +
 	"doubtAfter\x12\x1f\n" +

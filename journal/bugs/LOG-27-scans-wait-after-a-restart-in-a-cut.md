@@ -1,0 +1,19 @@
+# LOG-27: After a restart in a cut, scans and the Kafka sink wait
+
+**Open.** It came with the fix of [LOG-23](LOG-23-old-disks-vouch-for-the-history.md), and is the sibling of [LOG-22](LOG-22-own-watermark-after-a-restart-in-a-cut.md).
+
+**How it shows.** A whole region restarts while its twin is dead or cut off. It prices again, on the witness's word or an operator's, also after a takeover. But it refuses every scan that goes past the twin's last confirmation, against P9, and its sink writes nothing.
+If the twin stays away for `--price-history`, publications expire that the sink has not written (P65). At 03d6772 both went on.
+
+Reads of the history answer, marked partial, and so do streams and multipliers. A restart with the link up waits for a moment, and a restore until `region rebuild` has begun the refill.
+
+**Done so far.** The wait had no end, so a survivor's sink stayed silent for as long as its twin was dead. It now ends when each log has had one leader for `--price-history`. What old disks might lack is from before the restart, and has expired by then.
+That goes by the leader's uptime, so no clock can shorten it, and a change of leader begins it again. The watermarks stay held, so `export` vouches for nothing more. See `outlived` in `internal/log/shard/integrity.go`.
+The sink then writes what is still kept. It can miss the last publications from before the restart, and the first after it, and it logs that gap.
+
+**Why the rest has no fix that keeps LOG-23's.** Take LOG-22's two pasts, and let the other life have published a price which reached the twin. The region can't tell which it has.
+In the first, P9 wants the scan answered. In the second, a cursor that is given a new publication has passed that price, and the sink can't write it later without the cell's `(epoch, version)` falling (P34, P65).
+
+A takeover doesn't tell them apart: it says that the twin is dead, and nothing of the region's own disks. An order by which an operator vouches for those would end the wait, here as in LOG-22.
+
+**Shown by** `TestARegionThatRestartsInACutLetsItsHistoryBeScanned` in internal/log/shard. The limit is tested by `TestScansWaitForASilentTwinOnlyAsLongAsPricesAreKept` in internal/harness/sim, and by `survivor_restarts` of test/promises.
