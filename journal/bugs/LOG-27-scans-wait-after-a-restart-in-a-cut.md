@@ -9,7 +9,7 @@ Reads of the history answer, marked partial, and so do streams and multipliers. 
 
 **Done so far.** The wait had no end, so a survivor's sink stayed silent for as long as its twin was dead. It now ends when each log has had one leader for `--price-history`. What old disks might lack is from before the restart, and has expired by then.
 That goes by the leader's uptime, so no clock can shorten it, and a change of leader begins it again. The watermarks stay held, so `export` vouches for nothing more. See `outlived` in `internal/log/shard/integrity.go`.
-The sink then writes what is still kept. It can miss the last publications from before the restart, and the first after it, and it logs that gap.
+The sink then writes what is still kept. What has expired by then is missed, as after a stop that long.
 
 **Why the rest has no fix that keeps LOG-23's.** Take LOG-22's two pasts, and let the other life have published a price which reached the twin. The region can't tell which it has.
 In the first, P9 wants the scan answered. In the second, a cursor that is given a new publication has passed that price, and the sink can't write it later without the cell's `(epoch, version)` falling (P34, P65).

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -14,55 +15,63 @@ import (
 
 // One history loses a stretch of the east's steps, and is given more than that, twice. It must then read as the whole one does, from any Cursor.
 func TestReturnedRecordsAreReadOnceAndInTheirPlace(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
-		keep := []event.Millis{3_600_000, 200_000}[seed%2]
-		whole, holed := newRig(t, seed, keep, 0), newRig(t, seed, keep, 0)
-		advance := func(rounds int, loses bool) {
-			for range rounds {
-				for range whole.random.IntN(20) {
-					step := whole.step(whole.random.IntN(8), 100)
-					if holed.now = whole.now; !loses || step.Region != uint32(event.East) {
-						holed.add(step)
-					}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			loseAndReturn(t, seed)
+		})
+	}
+}
+
+func loseAndReturn(t *testing.T, seed uint64) {
+	keep := []event.Millis{3_600_000, 200_000}[seed%2]
+	whole, holed := newRig(t, seed, keep, 0), newRig(t, seed, keep, 0)
+	advance := func(rounds int, loses bool) {
+		for range rounds {
+			for range whole.random.IntN(20) {
+				step := whole.step(whole.random.IntN(8), 100)
+				if holed.now = whole.now; !loses || step.Region != uint32(event.East) {
+					holed.add(step)
 				}
-				whole.checkpoint(true, func() {})
-				holed.checkpoint(holed.random.IntN(5) > 0, func() {})
 			}
+			whole.checkpoint(true, func() {})
+			holed.checkpoint(holed.random.IntN(5) > 0, func() {})
 		}
-		advance(12, false)
-		advance(10, true)
-		advance(int(seed/2)*15, false)
-		if len(holed.all) == len(whole.all) {
-			t.Fatalf("seed %d: nothing was lost", seed)
-		}
-		for _, limit := range []int{40, 70} {
-			for after := epoch + 10_000; after < whole.now+20; {
-				page, next, err := whole.View().Recall(event.East, after, whole.now+20, limit)
-				if whole.must(err); len(page) > 0 {
-					holed.must(holed.Return(page))
-				}
-				after = next
+	}
+	advance(12, false)
+	advance(10, true)
+	advance(int(seed/2)*15, false)
+	if len(holed.all) == len(whole.all) {
+		t.Fatal("nothing was lost")
+	}
+	for _, limit := range []int{40, 70} {
+		for after := epoch + 10_000; after < whole.now+20; {
+			page, next, err := whole.View().Recall(event.East, after, whole.now+20, limit)
+			if whole.must(err); len(page) > 0 {
+				holed.must(holed.Return(page))
 			}
-			holed.checkpoint(limit == 40, func() {})
+			after = next
 		}
-		for round := range 30 {
-			holed.all = whole.all
-			holed.checkCell(cellNumbered(round % 5))
-			from := max(holed.View().Start(), epoch) + 100
-			from += event.Millis(holed.random.Int64N(int64(whole.now - from)))
-			want := slices.DeleteFunc(inOrder(whole.all), func(r Record) bool { return r.Commit <= from })
-			if got := holed.scan(Cursor{from, from}); !slices.Equal(got, want) {
-				t.Fatalf("seed %d, round %d: a scan gives %d records, and %d were made", seed, round, len(got), len(want))
-			}
-			advance(5, false)
-			holed.checkpoint(true, func() {})
-			var err error
-			holed.History, err = Load(holed.pieces, holed.disk, keep, holed.share)
-			holed.must(err)
+		holed.checkpoint(limit == 40, func() {})
+	}
+	for round := range 30 {
+		holed.all = whole.all
+		holed.checkCell(cellNumbered(round % 5))
+		from := max(holed.View().Start(), epoch) + 100
+		from += event.Millis(holed.random.Int64N(int64(whole.now - from)))
+		want := slices.DeleteFunc(inOrder(whole.all), func(r Record) bool { return r.Commit <= from })
+		if got := holed.scan(Cursor{from, from}); !slices.Equal(got, want) {
+			t.Fatalf("round %d: a scan gives %d records, and %d were made", round, len(got), len(want))
 		}
-		if expired := keep < whole.now-epoch; expired != (len(holed.view.returned) == 0) {
-			t.Fatalf("seed %d: %d pages are kept", seed, len(holed.view.returned))
-		}
+		advance(5, false)
+		holed.checkpoint(true, func() {})
+		var err error
+		holed.History, err = Load(holed.pieces, holed.disk, keep, holed.share)
+		holed.must(err)
+	}
+	if expired := keep < whole.now-epoch; expired != (len(holed.view.returned) == 0) {
+		t.Fatalf("%d pages are kept", len(holed.view.returned))
 	}
 }
 
