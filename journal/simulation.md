@@ -100,6 +100,15 @@ After the rule for ties, the floors under prices and the paced feed, about 10,50
 
 After that fix, 14,000 seeds from 500,000 passed, and so did 3,000 from 520,000 with every seed made to draw overrides that lose data, and flipped bits. In 66 of those, lost entries were given up.
 
+## Two seeds from 100,001
+
+Both failed on cd4a5653, and in neither was an answer wrong.
+
+| seed | what happened | now |
+|---|---|---|
+| 100205 | An override's winner lost its log before its elector, which was empty, had an entry. Status named two histories and how to go on without one, but not that the later had no entries. The simulated operator always keeps the later, so it kept stopping every node that had a log. | Status names such nodes, and the operator goes on without them: `TestALogGoesOnWithoutALaterHistoryThatHasNoEntries`. With that operator the seed passes on cd4a5653. |
+| 102258 | A mistaken takeover waited for 10 s at a suspended region, which then obeyed it under a term only one above its twin's. The judge went by when the order was given, took that for a move, and saw a price reset. | The judge excuses just the change to the term that a cell's own log took, whenever it shows: `TestATakeoverThatIsObeyedLateMayMissPrices`. An order alone excuses nothing any more. |
+
 ## Planted bugs
 
 Each is one edit, given to the compiler as an overlay. It counts as caught only if the expected check says so: a crash isn't enough.

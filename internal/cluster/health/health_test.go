@@ -96,6 +96,11 @@ func TestProblems(t *testing.T) {
 			s := f.Reports["c"].Shards[0]
 			s.WaitingFor, s.EarlierHistoryOn, s.LaterHistoryOn = []string{"a"}, []string{"c"}, []string{"a"}
 		}},
+		{"unavailable", "later on a, b, with none of its entries on a", "to go on without one side", func(f *Facts) {
+			f.Reports["a"].Shards[0] = &apiv1.ShardStatus{Role: "joining", Pairing: "pairing"}
+			s := f.Reports["c"].Shards[0]
+			s.WaitingFor, s.EarlierHistoryOn, s.LaterHistoryOn = []string{"a", "b"}, []string{"c"}, []string{"a", "b"}
+		}},
 		{"unavailable", "no replica holds", "abandon --lost-entries", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].LostEntries = "follower", true
 		}},

@@ -109,10 +109,26 @@ func (a *assessment) checkHistories() {
 	if slices.ContainsFunc(split, func(s *apiv1.ShardStatus) bool { return !led(s) }) {
 		severity = unavailable
 	}
-	a.add(severity, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was restored, founded or overridden later on %s",
-		named, list(split[0].EarlierHistoryOn), list(split[0].LaterHistoryOn)),
+	a.add(severity, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was restored, founded or overridden later on %s%s",
+		named, list(split[0].EarlierHistoryOn), list(split[0].LaterHistoryOn), a.withoutEntries(split[0])),
 		"before anything else, give each node its own, latest disk: look for a volume that isn't mounted, or one that was once replaced; "+
 			"to go on without one side, stop its nodes and start them on empty directories, and keep the old ones")
+}
+
+// withoutEntries names the nodes that only know of the later history, so that nobody gives up the one log that there is for theirs.
+func (a *assessment) withoutEntries(split *apiv1.ShardStatus) string {
+	empty := slices.DeleteFunc(slices.Clone(split.LaterHistoryOn), func(node string) bool {
+		return !slices.ContainsFunc(a.Reports[node].GetShards(), func(s *apiv1.ShardStatus) bool { return s.Shard == split.Shard && HoldsNothing(s) })
+	})
+	if len(empty) == 0 {
+		return ""
+	}
+	return ", with none of its entries on " + list(empty)
+}
+
+// HoldsNothing reports whether a replica runs, and has yet to apply its log's first entry.
+func HoldsNothing(replica *apiv1.ShardStatus) bool {
+	return replica.Pairing == "pairing" && len(replica.Voters) == 0
 }
 
 func (a *assessment) checkLogs() {

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -41,7 +44,7 @@ func (r *run) attend() {
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp || n.stopped || g.overridden && n.holdsOut(s.Shard) {
+				if n := g.find(name); n.gone || n.givenUp || n.stopped || g.overridden && (n.holdsOut(s.Shard) || n.blocksEmpty(s)) {
 					missing = append(missing, name)
 				}
 			}
@@ -75,11 +78,29 @@ func (r *run) attend() {
 // holdsOut reports whether a node keeps an earlier history of a log than one that is its region's
 // by right, but that has no leader to say so. Only after an override may that take an operator.
 func (n *server) holdsOut(shard uint32) bool {
-	holds := slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Shard == shard && len(s.LaterHistoryOn) > 0 })
+	hasLog := func(name string) bool { return !n.region.find(name).lacksLog(shard) }
+	holds := slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool {
+		return s.Shard == shard && slices.ContainsFunc(s.LaterHistoryOn, hasLog)
+	})
 	if holds {
 		n.region.run.Reached["a replica keeps an earlier history"] = 1
 	}
 	return holds
+}
+
+// blocksEmpty reports whether a replica waits for a node that knows of a later history, and has none of its entries.
+// That side is the one to go on without, as there is nothing on it to go on from.
+func (n *server) blocksEmpty(waiting *apiv1.ShardStatus) bool {
+	empty := func(name string) bool { return n.region.find(name).lacksLog(waiting.Shard) }
+	blocks := slices.Contains(waiting.LaterHistoryOn, n.Name) && !slices.ContainsFunc(waiting.LaterHistoryOn, func(name string) bool { return !empty(name) })
+	if blocks {
+		n.region.run.Reached["a later history has no entries"] = 1
+	}
+	return blocks
+}
+
+func (n *server) lacksLog(shard uint32) bool {
+	return slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Shard == shard && health.HoldsNothing(s) })
 }
 
 // attendHistories follows the runbook for two histories that nothing else has settled: the node with the wrong disk starts on an empty one.
@@ -150,7 +171,8 @@ func (g *region) remove(n *server) bool {
 func (g *region) order(order *shardpb.Order, done func(error)) {
 	if n := g.anyNode(); n.Running() {
 		g.run.Note("%s is ordered: %v", n.Name, order)
-		if order.GetTakeOver() || order.GetRebuildTwin() || order.GetAbandon() != nil {
+		g.toldToTakeOver = g.toldToTakeOver || order.GetTakeOver()
+		if order.GetRebuildTwin() || order.GetAbandon() != nil {
 			g.run.excusePrices(order)
 		} else if _, moves := order.What.(*shardpb.Order_HandOver); moves {
 			g.run.prices.Move()
@@ -165,10 +187,19 @@ func (r *run) excusePrices(order *shardpb.Order) {
 	until := r.Elapsed() + orderTimeout + r.shape.weather.StraggleFor + r.shape.cluster.Lease
 	if order.GetAbandon() != nil {
 		r.prices.Abandon(r.Elapsed(), until+abandonLasts)
-	} else if order.GetTakeOver() {
-		r.prices.Takeover(r.Elapsed(), until, r.Now())
 	} else {
 		r.prices.Override(r.Elapsed(), until)
+	}
+}
+
+// noteTakeover tells the judge of a takeover once a log has obeyed it. The order may have waited at a frozen node for any time.
+func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
+	if line.Message != shard.HoldsTakeover || !r.regions[from.Region].toldToTakeOver {
+		return
+	}
+	c := &r.shape.cluster
+	for term := range line.Attrs {
+		r.prices.Takeover(term.Value.Uint64(), func(cell event.Cell) bool { return cell.Range(c.Ranges).LeaseShard(c.Shards) == from.Shard })
 	}
 }
 

@@ -36,7 +36,7 @@ func TestAPausedRegionGivesNoOldEpoch(t *testing.T) {
 			for _, n := range east.nodes {
 				n.pauseWithClocks(8 * time.Second)
 			}
-			r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+			r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
 			r.askEveryNode(cells[0], 7*time.Second)
 			defer strike(east, 0)()
 			r.askEveryNode(cells[0], 8*time.Second)
@@ -54,7 +54,7 @@ func TestARegionThatWakesToAConfirmationAloneGivesNoOldEpoch(t *testing.T) {
 		for _, n := range east.nodes {
 			n.pauseWithClocks(8 * time.Second)
 		}
-		r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+		r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
 		r.askEveryNode(cells[0], 7900*ms)
 		r.Network.Lose = func(msg any) bool { a, ok := msg.(*witnesspb.Answer); return ok && !a.OnlyZones }
 		r.askEveryNode(cells[0], 600*ms)
@@ -72,7 +72,7 @@ func TestAPausedRegionOfAnyShapeGivesNoOldEpoch(t *testing.T) {
 		for _, n := range east.nodes {
 			n.pauseWithClocks(8 * time.Second)
 		}
-		r.prices.Takeover(r.Elapsed(), r.Elapsed()+time.Minute, r.Now())
+		r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
 		r.askEveryNode(cell, 15*time.Second)
 	})
 }

@@ -31,6 +31,8 @@ type region struct {
 	plannedAt time.Duration
 	takenOver bool // at some time
 
+	toldToTakeOver bool // at some time
+
 	incarnation int                             // the times that it has been lost for good
 	established bool                            // it has been paired since it last started from nothing
 	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold

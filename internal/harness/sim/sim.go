@@ -117,6 +117,7 @@ func untilFailed(fn func()) {
 
 func (r *run) build() {
 	r.Network.Local, r.Network.Far, r.Network.Tap = r.shape.local, r.shape.far, r.noteMade
+	r.OnLog = r.noteTakeover
 	for id := range r.regions {
 		r.regions[id] = newRegion(r, event.Region(id))
 		r.every(200*ms, r.regions[id].readSteps)

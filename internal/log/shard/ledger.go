@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
@@ -98,6 +99,8 @@ type ledger struct {
 	pricing          bool   // as the last entry says
 	accepted, merged uint64 // events applied by this process
 
+	takeover zone.Term // of the last one by an operator that this process has applied
+
 	dedupeBlock int // see Tuning
 }
 
@@ -173,7 +176,9 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		}
 	}
 	if e.Ownership != nil {
-		notify = l.ownership.Apply(e.Ownership, c.Seen)
+		if notify = l.ownership.Apply(e.Ownership, c.Seen); e.Ownership.TakeOver {
+			l.takeover = l.ownership.TopZoneTerm()
+		}
 	}
 	if e.Closed != 0 {
 		l.history.add(c.Index, &l.frontier, e)

@@ -136,6 +136,15 @@ func (l *leader) carryOut(p *proposal) {
 	}
 }
 
+// HoldsTakeover is what a replica logs as it applies an operator's takeover, which may be long after the command was given.
+const HoldsTakeover = "the log holds an operator's takeover of the other region's zones"
+
+func (s *Shard) noteTakeover(before zone.Term) {
+	if term := s.ledger.takeover; term > before {
+		s.env.Logger().Info(HoldsTakeover, "term", uint64(term))
+	}
+}
+
 // abandon is the one order that is for a log with no leader.
 func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
 	what, planned := order.GetAbandon(), order.Planned

@@ -340,6 +340,7 @@ func (s *Shard) Apply(c quorum.Committed) error {
 		defer s.history.noteCurrent()
 	}
 	defer s.keepLeftOut(s.ledger.pairing.GetLeftOut())
+	defer s.noteTakeover(s.ledger.takeover)
 	if s.leader != nil {
 		return s.leader.committed(c)
 	}

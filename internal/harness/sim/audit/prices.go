@@ -23,6 +23,7 @@ type Prices struct {
 
 	step      rule.Tenths
 	overrides []span
+	takeovers []takeover
 	moves     uint64 // of zones, ever ordered
 	homings   uint64 // one, once zones have been sent home unordered
 	last      map[event.Cell]sighted
@@ -39,8 +40,12 @@ type sighted struct {
 
 type span struct {
 	from, to time.Duration
-	term     uint64 // of a zone, by the clock at from; zero if unknown
-	sameZone bool   // it excuses a change of owner that leaves the zone's term as it was
+	sameZone bool // it excuses a change of owner that leaves the zone's term as it was
+}
+
+type takeover struct {
+	term   uint64 // of the zones
+	covers func(event.Cell) bool
 }
 
 type cellEpoch struct {
@@ -77,20 +82,20 @@ func NewPrices(step rule.Tenths) *Prices {
 func (p *Prices) Restored() *Prices {
 	next := NewPrices(p.step)
 	next.Unordered, next.overrides, next.moves, next.homings = p.Unordered, p.overrides, p.moves, p.homings
-	next.owners, next.values = p.owners, p.values
+	next.owners, next.values, next.takeovers = p.owners, p.values, p.takeovers
 	return next
 }
 
-// Override says that a takeover or a rebuild may take effect between those
+// Override says that a witness's takeover or a rebuild may take effect between those
 // times. A change of a zone's term across that span may miss publications.
 func (p *Prices) Override(from, to time.Duration) {
 	p.overrides = append(p.overrides, span{from: from, to: to})
 }
 
-// Takeover is an Override whose term is the seconds since 2026, from now on.
-func (p *Prices) Takeover(from, to time.Duration, now event.Millis) {
-	since := time.UnixMilli(int64(now)).Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))
-	p.overrides = append(p.overrides, span{from: from, to: to, term: uint64(since / time.Second)})
+// Takeover says that the log of some cells has obeyed an operator's, and given their zones that term.
+// The change to it may miss publications, however late it shows.
+func (p *Prices) Takeover(term uint64, covers func(event.Cell) bool) {
+	p.takeovers = append(p.takeovers, takeover{term, covers})
 }
 
 // Abandon says that a log may lose entries between those times. Any change of epoch across that span may miss publications.
@@ -166,14 +171,17 @@ func (p *Prices) before(id chainID) (found *chain) {
 	return found
 }
 
-// overridden reports whether an override can be what changed the epoch. A takeover may show long after it was obeyed, if
+// overridden reports whether an override can be what changed the epoch. A witness's takeover may show long after it was obeyed, if
 // its log then lost its leader, but is known by its term: each move raises a zone's by one, and so does
-// the unordered one that sends it home after a witness's takeover. Or else the term leaps from before the order's time to after it.
+// the unordered one that sends it home after a witness's takeover.
 func (p *Prices) overridden(last, got *sighted) bool {
-	raised := uint64(got.Epoch>>32 - last.Epoch>>32)
+	from, to := uint64(last.Epoch>>32), uint64(got.Epoch>>32)
+	if slices.ContainsFunc(p.takeovers, func(t takeover) bool { return from < t.term && t.term <= to && t.covers(got.Cell) }) {
+		return true
+	}
+	raised := to - from
 	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool {
-		leaps := raised > 1 && uint64(last.Epoch>>32) < s.term && uint64(got.Epoch>>32) >= s.term
-		return s.from <= got.at && (leaps || raised > p.moves+p.homings || last.at <= s.to && (raised > 0 || s.sameZone))
+		return s.from <= got.at && (raised > p.moves+p.homings || last.at <= s.to && (raised > 0 || s.sameZone))
 	})
 }
 

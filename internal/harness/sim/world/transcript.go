@@ -23,7 +23,9 @@ func (h logHandler) Enabled(_ context.Context, level slog.Level) bool {
 func (h logHandler) Handle(_ context.Context, r slog.Record) error {
 	w, self := h.env.world, h.env.self
 	if r.Level >= slog.LevelInfo {
-		w.Reached["log: "+r.Message]++
+		if w.Reached["log: "+r.Message]++; w.OnLog != nil {
+			w.OnLog(self, r)
+		}
 	}
 	if w.Transcript != nil {
 		line := r.Message

@@ -6,12 +6,14 @@ package world
 import (
 	"encoding/binary"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
 // Dawn is the true time of day at which every World starts.
@@ -26,6 +28,8 @@ type World struct {
 	Reached map[string]int
 	// Transcript, if set, is given the nodes' logs and every Note.
 	Transcript io.Writer
+	// OnLog, if set, is shown every line that Reached counts.
+	OnLog func(actor.Addr, slog.Record)
 
 	now      time.Duration
 	agenda   agenda
