@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
@@ -74,6 +75,45 @@ func TestAStallOfTheLeaderDatesNoPriceEarly(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoPriceIsDatedByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+		leader := east.leaderOf(0)
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) == leader })]
+		r.expectNoEarlyDate(east, cell, leader.pauseInCutAndLeadOn())
+	})
+}
+
+// The west may have taken over meanwhile, unheard, under a term of that time.
+func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+		defer east.leaderOf(0).pauseInCutAndLeadOn()()
+		least := zone.Table{}.Seize(east.id, r.Now()).Top()
+		takeOverByMistake(east, 0)
+		r.pass(12 * time.Second)
+		if got := east.awaitPrice(cells[0]); zone.Term(got.Epoch>>32) < least {
+			r.fail(fmt.Errorf("the zone's term is %d, and the clocks gave %d as it was ordered", got.Epoch>>32, least))
+		}
+	})
+}
+
+// pauseInCutAndLeadOn pauses a leader with its clocks, so that the twin's last word on the time still counts as it wakes. No other node can be elected meanwhile.
+func (n *server) pauseInCutAndLeadOn() (heal func()) {
+	g, r := n.region, n.region.run
+	heal = cutRegions(g, 0)
+	n.pauseWithClocks(8 * time.Second)
+	for _, other := range g.nodes {
+		if other != n {
+			other.Kill()
+			other.start()
+		}
+	}
+	r.pass(9 * time.Second)
+	if r.await(g.leaderless); g.leader() != n {
+		r.fail(fmt.Errorf("%s no longer leads", n.Name))
+	}
+	return heal
 }
 
 // expectNoEarlyDate has a crowd come, and wants its price not to be dated before clients last had 1.0. That price is owed once the clocks are mended.

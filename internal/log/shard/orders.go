@@ -86,7 +86,7 @@ func (l *leader) ripe(msg *shardpb.Order) bool {
 // it is past any that the twin can have taken, unheard, in the last moment before it died.
 func (l *leader) due(o *order) bool {
 	byClock := o.GetTakeOver() || o.GetRebuildTwin()
-	return !byClock || !l.group.TimeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-o.came >= zone.TermEvery+timing.Skew
+	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-o.came >= zone.TermEvery+timing.Skew
 }
 
 func (l *leader) twinCanPrice() bool {

@@ -43,16 +43,20 @@ type clockReading struct {
 // flaps doesn't let through what the twin has contradicted. An agreement does only until the next is overdue:
 // Uptime may be slow or stand still, and would in the end turn it against clocks that are right.
 func (c *twinClock) lasts() time.Duration {
+	if c.objects() {
+		return timing.Lately
+	}
+	return timing.Housekeeping + timing.Failover
+}
+
+func (c *twinClock) objects() bool {
 	objections := 0
 	for _, r := range c.readings {
 		if r.objects {
 			objections++
 		}
 	}
-	if 2*objections >= len(c.readings) {
-		return timing.Lately
-	}
-	return timing.Housekeeping + timing.Failover
+	return 2*objections >= len(c.readings)
 }
 
 // twinTime returns a time that most of the twin's clocks have reached.
@@ -94,6 +98,13 @@ func (s *Shard) heldByTwin(own event.Millis) event.Millis {
 		return min(own, max(twin, s.twinClock.agreed+millis(s.env.Uptime())))
 	}
 	return own
+}
+
+// timeHeldBack reports whether the log has yet to follow clocks that may be right: their leap has not stood, or it is past the time
+// at which a twin that is now silent last agreed. That reading is older than it seems if this machine has been paused since.
+func (s *Shard) timeHeldBack() bool {
+	c, own := &s.twinClock, s.ownTime()
+	return s.group.TimeHeldBack() || s.heldByTwin(own) < own && !c.objects() && s.env.Uptime()-c.heardAt > timing.Silence
 }
 
 // awaitsTwinTime reports whether the next entry would leap, and the twin has not had its time to object.
