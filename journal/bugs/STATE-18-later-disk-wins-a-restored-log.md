@@ -16,6 +16,7 @@ Status names the node. Once it has its backup the log goes on, and `region aband
 
 **Cost.** A field in the pledge, which an older program doesn't send; its replica is taken to be level. A field in status.
 If one replica lags and another is on an old or empty disk, a restarted log of a larger region waits until a copy of every range has loaded or been verified.
+Status says the same meanwhile, for about a second in the simulator. That disk then has acknowledged events that no other has, so the advice is first of all to keep it.
 If some range then has none on a running node, the log waits for one or for an operator, where only that range used to.
 
 **What is left.** The later history still wins:

@@ -104,6 +104,9 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "no replica holds", "abandon --lost-entries", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].LostEntries = "follower", true
 		}},
+		{"unavailable", "the disk of c is far ahead", "keep that disk", func(f *Facts) {
+			leader(f).Role, f.Reports["c"].Shards[0].AheadAlone = "follower", "c"
+		}},
 		{"unavailable", "the disk of c is far ahead", "give c its backup", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].AheadAlone = "follower", "c"
 		}},

@@ -156,8 +156,9 @@ func (a *assessment) checkLogs() {
 	}
 	if alone, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && s.AheadAlone != "" }); alone != nil {
 		a.add(unavailable, fmt.Sprintf("%s: the disk of %s is far ahead of the other replicas', and of every checkpoint of some ranges", named, alone[0].AheadAlone),
-			fmt.Sprintf("if the region was restored, give %s its backup too; otherwise start any node that is down, and wait a minute; "+
-				"failing that, `twinsurge region abandon --lost-entries --region %s` goes on from that disk, and the region then needs a rebuild", alone[0].AheadAlone, a.Region))
+			fmt.Sprintf("keep that disk, which may be the only one with acknowledged events; start any node that is down, and wait until their checkpoints are verified; "+
+				"only if the whole region was meant to go back to a backup, give %s its backup too; "+
+				"failing that, `twinsurge region abandon --lost-entries --region %s` goes on from that disk, and the region may then need a rebuild", alone[0].AheadAlone, a.Region))
 	}
 	unexplained := func(s *apiv1.ShardStatus) bool {
 		return len(s.WaitingFor) == 0 && !s.LostEntries && s.AheadAlone == "" && !a.handingOver(s)
