@@ -10,25 +10,18 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
-// maxSurges bounds the memory of surges, at about 30 MB. Further cells go unnoted.
-const maxSurges = 1 << 20
-
-// surges has the cells whose last word to the streams was above par.
+// surges has the cells whose last word to the streams was above par, at about 30 bytes each.
+// It has no bound but those that surge in the watched zones, as a stream would miss the end of any that was left out.
 type surges struct {
 	cells map[event.Cell]map[event.Range]map[event.Cell]struct{} // by zone
-	count int
 }
 
 func (s *surges) note(z event.Cell, r event.Range, q *board.Quote) {
-	cells := s.cells[z][r]
-	before := len(cells)
 	if q.Value == rule.Par {
-		delete(cells, q.Cell)
-	} else if s.count < maxSurges {
-		cells = s.of(z, r)
-		cells[q.Cell] = struct{}{}
+		delete(s.cells[z][r], q.Cell)
+	} else {
+		s.of(z, r)[q.Cell] = struct{}{}
 	}
-	s.count += len(cells) - before
 }
 
 func (s *surges) of(z event.Cell, r event.Range) map[event.Cell]struct{} {
@@ -45,14 +38,10 @@ func (s *surges) of(z event.Cell, r event.Range) map[event.Cell]struct{} {
 }
 
 func (s *surges) keepOnly(watched func(zone event.Cell) bool) {
-	for z, ranges := range s.cells {
-		if watched(z) {
-			continue
+	for z := range s.cells {
+		if !watched(z) {
+			delete(s.cells, z)
 		}
-		for _, cells := range ranges {
-			s.count -= len(cells)
-		}
-		delete(s.cells, z)
 	}
 }
 
