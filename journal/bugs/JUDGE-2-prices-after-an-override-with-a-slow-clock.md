@@ -1,5 +1,7 @@
 # JUDGE-2: prices made after an override in a cut, with a slow clock, were dropped from the history
 
+**Open.** Fixed unless a further fault meets a late shipment of the history that was given up, or a list of 128 eras is full.
+
 Found when the simulator's seeds began to hold the history to what clients were given: 1 of 1,000 showed it.
 
 **How it showed.** As in [LOG-3](LOG-3-override-with-a-slow-clock.md), a replica that was behind went on alone in a cut, with a slow clock. On the witness's word it priced again.
@@ -22,6 +24,8 @@ If the twin is rebuilt first, those pages bring the copies back. The history giv
 
 - It knew only that another history had settled the doubt, and so copied the steps of its latest era alone. A survivor that restarted in the cut lost those that it had made before.
 - Late shipments of the history that was given up could move the twin past the copies' commit times, and its ranges then dropped them. The twin now ignores them once it has answered the probe of a log in doubt.
+- It forgot that when the link failed again before the copies had crossed, since any probe that showed no doubt ended it. One from the log that settled that doubt no longer does.
+- The lists of eras held eight, so nine starts of a region in one cut were enough to lose an override's prices. They hold 128, which adds some 20 bytes to each greeting for each era that there has been.
 - A restated record that was handed back came twice in a scan.
 - A witness whose clock was ahead kept the survivor muted after that clock was put right.
 
@@ -29,9 +33,13 @@ If the twin is rebuilt first, those pages bring the copies back. The history giv
 If any step was passed over, the steps of that cut are in the log twice, and no new one is taken while they are copied.
 
 **What it leaves.** After a resume, the twin's history gains publications at times that it had called whole in the cut. That is LOG-3, and has no fix for the same reason.
-By reasoning, two cases can still lose such prices, and no run has shown either. One is an era that the lists have no room for: they hold eight.
-The other is a late shipment that comes from a history that settled the same doubt, after the twin has changed leader, or after the link has failed again between the copying and the shipping.
+Such prices can also still be lost:
+
+- A late shipment moves the twin past the copies if the twin has changed leader since it answered, as only that leader knew of the answer. `TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader` shows it, with a shipment that is held up for over 20 s and then reaches the new leader.
+  The patch beside this file has a new leader ignore a history from before the twin's override until that probes. That script then passes, and nothing else has been run with it. It still misses a leader that dies before it has recorded the override, and a late probe.
+- By reasoning, so does one from a history that settled the same doubt. No script has shown that.
+- An era that the lists have no room for counts as shipped. That takes 128 starts of the whole region in one doubt, or since the survivor's disk last ran. Lists without a bound would grow in every message for as long as a region restarts in a loop.
 
 **The simulator** excused a publication that was dated before its region gave up data. It now goes by the true time at which that was first proposed, too.
 
-**Tests.** internal/harness/sim/slow_override_test.go and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.
+**Tests.** internal/harness/sim/slow_override_test.go, with `TestPricesOutlastManyRestartsInOneDoubt` and `TestLateShipmentsHideNoPricesThoughTheLinkFailsAgain`, and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.

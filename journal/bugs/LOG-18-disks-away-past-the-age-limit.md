@@ -18,4 +18,7 @@ Sparing them for the latest rebuild alone would hold up to twice the usual ident
 Nor can the regions' totals tell, as the two runs have the same.
 Taking the events all the same would count resent ones twice, for good.
 
-**Test.** `TestWhatDisksHeldThroughALongAbsenceReachesTheTwin`.
+**Prices** that only those disks held do join the history, at any age, by [LOG-23](LOG-23-old-disks-vouch-for-the-history.md). They keep their commit times, so a cursor that has passed those doesn't get them. A new scan does.
+The cursor can't wait for disks that may never return. Nor can a sink be given them later: it has written the same cells under later epochs, and is promised both to miss nothing and never to go back (P65). A plain scan could give them out of order, and every reader would then have to drop them as a sink must.
+
+**Tests.** `TestWhatDisksHeldThroughALongAbsenceReachesTheTwin`, and `TestACursorGetsThePricesOfDisksThatReturn` in internal/harness/sim.

@@ -17,7 +17,7 @@
 3. A superseded log that is told to drain stops publishing, recalls its own records as in [ROW-10](ROW-10-rebuild-drops-the-twins-lost-prices.md), and sends the pages with its salvage.
    It takes all that the twin never confirmed. If there are none, it asks no range.
    At first it took only those past the twin's position. That dropped what the disks had published in a cut before they were replaced, or by a slow clock (P43).
-   Those now appear behind the twin's watermark, which had passed them while they were only on lost disks. A cursor that is past them doesn't get them.
+   Those now appear behind the twin's watermark, which had passed them while they were only on lost disks. A cursor that is past them doesn't get them, which is open as [LOG-18](LOG-18-disks-away-past-the-age-limit.md).
 
 **Cost.** After a whole region restarts in a cut, its Kafka sink waits until the twin is heard or rebuilt, also if the region has taken over. The topic keeps its last prices meanwhile. Status says why.
 That is [LOG-27](LOG-27-scans-wait-after-a-restart-in-a-cut.md).

@@ -1,6 +1,6 @@
 # LOG-3: events taken after an override in a cut, with a slow clock, never reached the twin
 
-**Open.** No event is lost any more, unless the clock is slow by more than `--max-age` (see [LOG-4](LOG-4-older-history-returns.md)). What else is left is a watermark that doesn't cover such an acknowledgement, which has no fix.
+**Open.** No event is lost any more, unless it was within the age limit only by the slow clock. What else is left is a watermark that doesn't cover such an acknowledgement. Neither has a fix.
 
 **How it showed.** A replica that was behind went on alone during a cut, with a clock 45 s slow. Of 15 acknowledged events, 5 counted after the heal and the rebuild.
 
@@ -17,5 +17,12 @@ The same goes for the watermarks of the history, and [prices](JUDGE-2-prices-aft
 
 **Why it has no fix.** In one run the other replicas died just after the survivor did, and its clock is right. In the other they ran for an hour more, and its clock is an hour slow. Its disk, its clock and the silence are the same in both.
 The first must take events and publish on the operator's word, also in a cut, and any commit time that it gives them is behind a watermark of some run like the second.
+
+**Events that were in time only by that clock** are acknowledged, and are left out at the heal if they were over a minute past `--max-age` at the twin's position.
+So a clock that is slow by over a minute can lose events that were sent late, and one that is slow by `--max-age` more can lose any that it stamps as fresh.
+Status says how many, and the log's files are kept as `*.astray`. `TestEventsThatAreInTimeOnlyByASlowClockReachTheTwin` shows it.
+
+The survivor can't refuse them, by the two runs above. Nor can the twin take them, by those of [LOG-18](LOG-18-disks-away-past-the-age-limit.md): they may be resends of what the other replicas shipped, and it forgot those identities before there was any override to hear of.
+To remember them, it would have to forget nothing since the oldest disk that an operator might go on from, which is for ever.
 
 **Tests.** `TestEventsTakenAfterAnOverrideInACutReachTheTwin` and `TestNoWatermarkOfTheTwinMovesOverWhatIsYetToBeShippedAgain` in `internal/log/shard`; `TestEventsAcknowledgedAfterAnOverrideInACutAreKept` and `TestTheTwinsWatermarkWaitsForWhatItPassedOver` in the simulator.

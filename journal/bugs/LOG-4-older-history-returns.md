@@ -16,7 +16,7 @@ The survivor may go on for longer than `--max-age`, and the twin would then have
 see `internal/log/shard/spared.go`. It does so until that log is on three disks and in no doubt, or is rebuilt. Later identities expire as usual.
 
 **What is not shipped again.** Prices that the twin passed over. The override gave them up, and the twin has since answered for that time without them; the promises except them.
-And events that a survivor took in a cut by a clock that was slow by more than `--max-age`. They were past the age limit when they were sent, and the twin may have had them and forgotten before there was any override to hear of.
+And events that a survivor took in a cut by a slow clock, if they were truly over a minute past the age limit. The twin may have had them and forgotten before there was any override to hear of. That is open as [LOG-3](LOG-3-override-with-a-slow-clock.md).
 A start on a backup is no override, so nothing is spared for it: see [LOG-18](LOG-18-disks-away-past-the-age-limit.md).
 
 **Cost.** Seven fields in `Pairing` and one in a greeting, from cluster version 3; below that the bug remains. While a log is short of disks after an override, its twin holds up to twice `--max-age` of identities more, for each override. After a region restarts, shipping begins one commit later, and a resend of what the twin has yet to confirm is logged once more until the twin is heard.

@@ -45,8 +45,10 @@ A region that had returned with its clocks 25 s behind seemed fresh to itself, a
 - A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Prices then go by the wrong time until the clocks are right. No node can tell that from an outage.
 - If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
-- One sender that keeps the wrong time holds a correction up for 10 minutes, in which prices go by that time.
-- A cursor from the wrong time that is first used after that time looks like any other.
+- One sender that keeps the wrong time holds a correction up for 10 minutes, in which prices go by that time. `TestACorrectionIsFollowedThoughOneSenderKeepsTheWrongTime` shows it.
+  The nodes see the same when every machine has wrongly stepped back and one live sender is right, among others that stepped too or are late. There they must keep the old time (P23). To follow one event of the new time was the first rule, and failed in just that way: see above.
+- A cursor from the wrong time that is first used after that time looks like any other, and passes over what was published until then. `TestACursorFromAWrongTimePassesOverNothing` shows it.
+  A cursor is two commit times, and the rebuilt region gives the same two to a reader that has had everything before them. So no fix keeps its format. One that named the logs' incarnations could be refused after a rebuild, though not after a restore. That has not been tried.
 - Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
 **The runbook's restore** is tried on real processes by `both_boot_ahead` in test/promises. Its backup is a minute old. One that is older than `--max-age` loses acknowledged events.

@@ -11,7 +11,7 @@ The witness remembers the last commit time of each log, as the log has told it o
 
 That misses a snapshot that is later than all that the witness knows: one from the last 200 ms, or from a cut in which the witness was out of reach or has restarted. Nobody can tell that from an honest restart, after which the region must resume.
 So beside a witness every restart of a whole region passes over as many terms as the ranges could have used since the last entry on its disks, at one a second each, and ten more. Prices then go on from the old ones, but under higher epochs.
-That needs the clocks to be right, as nothing else says how old a snapshot is. An honest restart depends on no clock.
+That needs the clocks to be right, as nothing else says how old a snapshot is: see [ROW-6](ROW-6-takeovers-with-wrong-clocks.md), which is open. An honest restart depends on no clock.
 Without a witness, `region resume` and a takeover do the same since [LOG-23](LOG-23-old-disks-vouch-for-the-history.md).
 
 **Cost.** That region's zones have no prices until the heal and the rebuild, or a move of the zones. Status says why, and advises against `region resume`, after which prices would go on from old ones. Beside a witness, some days of being down count as one of a log's 255 overrides.

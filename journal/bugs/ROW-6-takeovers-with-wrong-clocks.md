@@ -13,4 +13,8 @@ Promise 5 wants it higher in both, and `region takeover` must price every zone w
 Only the operator is there for both. So each takeover prints its term, and the next takes it with `--after`; then no clock matters. The command can't demand that, since the first takeover has nothing to give.
 [PRICE-12](PRICE-12-epochs-go-back-with-right-clocks.md) has the case of right clocks.
 
+**A region on an old snapshot** goes by the time of day too, when it passes over the terms that it may have used since: see [PROM-7](PROM-7-old-snapshot-repeats-epochs.md). With clocks that are behind, in a cut, it gives lower epochs than it had.
+Start one snapshot twice, with clocks that read the same, and no witness or one that has restarted. It picks the same term both times, and the second must be above all that followed the first. To stay muted would keep an honest restart from resuming.
+A witness whose own clock is right could lend it for that count, which would narrow this and has not been tried. `TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind` shows it.
+
 **Shown by** `TestTwoTakeoversAreInOrderWhateverTheClocksRead` in internal/harness/sim. `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` shows the way out.

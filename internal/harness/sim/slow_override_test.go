@@ -122,6 +122,28 @@ func TestPricesThatAnotherHistoryHasNotShippedOutlastARestart(t *testing.T) {
 	})
 }
 
+// As above, but each start in the earlier cut has begun an era.
+func TestPricesOutlastManyRestartsInOneDoubt(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		heal := cutRegions(w.home, 0)
+		for range 8 {
+			w.home.restartWithClocksMoved(0)
+			r.pass(5 * time.Second)
+		}
+		w.dieInAnEarlierCut()
+		heal()
+		end := w.overrideSlowly(100)
+		w.resume()
+		w.surge(12)
+		w.survivor.Kill()
+		w.survivor.start()
+		r.pass(4 * time.Second)
+		end()
+		w.wantEachOnce()
+	})
+}
+
 // dieInAnEarlierCut has the region restart and price in a cut, which heals without the survivor.
 func (w *historyWatch) dieInAnEarlierCut() {
 	defer cutRegions(w.home, 0)()
@@ -160,16 +182,7 @@ func TestAnOverriddenRegionPricesOnceTheWitnessesClockIsPutRight(t *testing.T) {
 func TestLateShipmentsOfADeadHistoryHideNoPrices(t *testing.T) {
 	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
-		w.survivor.Kill()
-		r.pass(19 * time.Second)
-		r.crowd(w.home, w.cell, event.RideRequest)
-		deliver := w.holdShipmentsFor(time.Second)
-		w.home.givenOut = r.Now()
-		end := w.survivor.goOnInCut(15 * time.Second)
-		w.survivor.start()
-		r.pass(4 * time.Second)
-		w.resume()
-		w.surge(14)
+		deliver, end := w.priceBehindLateShipments()
 		r.Network.Lose = func(msg any) bool {
 			if receipt, ok := msg.(*shardpb.Receipt); ok && receipt.Greeting.Pairing.OverriddenAt == 0 {
 				r.Network.Lose = nil
@@ -180,6 +193,53 @@ func TestLateShipmentsOfADeadHistoryHideNoPrices(t *testing.T) {
 		end()
 		w.wantEachOnce()
 	})
+}
+
+// The survivor has numbered its copies by the twin's position, and the link fails again before they cross. Its probes then show no doubt.
+func TestLateShipmentsHideNoPricesThoughTheLinkFailsAgain(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		w.failAfterTheAnswer(deliver, func() {})
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// failAfterTheAnswer lets the twin say once where it stands. For 3 s then only the survivor's probes cross, and the late shipments come first.
+func (w *historyWatch) failAfterTheAnswer(deliver, meanwhile func()) {
+	answered := false
+	w.Network.Lose = func(msg any) bool {
+		switch msg := msg.(type) {
+		case *shardpb.Receipt:
+			if msg.Greeting.Pairing.OverriddenAt != 0 {
+				return false
+			} else if answered {
+				return true
+			}
+			answered = true
+			w.After(500*ms, meanwhile)
+			w.After(3*time.Second, func() { deliver(); w.Network.Lose = nil })
+		case *shardpb.Shipment:
+			return !msg.Probe && msg.Greeting.Pairing.OverriddenAt != 0
+		}
+		return false
+	}
+}
+
+// priceBehindLateShipments has the survivor price in a cut by a slow clock, while the last shipments of the others are held up.
+func (w *historyWatch) priceBehindLateShipments() (deliver, end func()) {
+	w.survivor.Kill()
+	w.pass(19 * time.Second)
+	w.crowd(w.home, w.cell, event.RideRequest)
+	deliver = w.holdShipmentsFor(time.Second)
+	w.home.givenOut = w.Now()
+	end = w.survivor.goOnInCut(15 * time.Second)
+	w.survivor.start()
+	w.pass(4 * time.Second)
+	w.resume()
+	w.surge(14)
+	return deliver, end
 }
 
 // holdShipmentsFor keeps those of the cell's region from the twin, until deliver is called.

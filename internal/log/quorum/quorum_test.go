@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -174,28 +175,7 @@ func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 // Two overrides on, the stray's log is no child of the one that runs. While the plan gives it the log, that is for an operator to settle.
 func TestAnOverrideThatThePlanHasDoneWithoutRetires(t *testing.T) {
 	eachSeed(t, func(w *trio) {
-		w.cutPower(w.b, w.c)
-		before := w.a.synced()
-		for _, entry := range []string{"alone", "alone again"} {
-			w.cutPower(w.a)
-			w.start(w.a)
-			w.a.Abandon([]string{"b", "c"}, nil)
-			w.write(entry)
-		}
-		stray := &diary{name: "d", disk: vfs.NewCrashableMem()}
-		w.start(stray)
-		for _, d := range []*diary{w.a, stray} {
-			d.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
-		}
-		w.Run(5 * time.Second)
-		w.cutPower(w.a)
-		w.a.disk = before
-		w.Run(5 * time.Second)
-		w.start(w.a, w.b, w.c)
-		w.write("after")
-		if w.Run(10 * time.Second); !slices.Contains(stray.entries, "alone again") {
-			w.t.Fatalf("a replica that the plan wants has %q", stray.entries)
-		}
+		stray := w.leaveAnOverrideOver()
 		stray.SetWish(plan.Shard{Nodes: []string{"a", "b", "c"}})
 		if !w.RunUntil(time.Minute, func() bool { return stray.Status().Retired }) {
 			w.t.Fatalf("the stray still waits: %+v", stray.Status())
@@ -205,6 +185,45 @@ func TestAnOverrideThatThePlanHasDoneWithoutRetires(t *testing.T) {
 		}
 		w.wantEverywhere("first", "after")
 	})
+}
+
+// The stray has the only copy of an acknowledged entry.
+func TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked(t *testing.T) {
+	bug := known.Bug(t, "LOG-21")
+	eachSeed(t, func(w *trio) {
+		stray := w.leaveAnOverrideOver()
+		stray.SetWish(plan.Shard{Nodes: []string{"a", "b", "c"}})
+		if w.RunUntil(time.Minute, func() bool { return stray.Status().Retired }) && !slices.Contains(w.leader().entries, "alone again") {
+			bug.Errorf("the entry is in no log, and no operator gave it up")
+		}
+	})
+}
+
+// leaveAnOverrideOver returns a newcomer that has a copy of a second override, beside the first log, which runs again.
+func (w *trio) leaveAnOverrideOver() *diary {
+	w.cutPower(w.b, w.c)
+	before := w.a.synced()
+	for _, entry := range []string{"alone", "alone again"} {
+		w.cutPower(w.a)
+		w.start(w.a)
+		w.a.Abandon([]string{"b", "c"}, nil)
+		w.write(entry)
+	}
+	stray := &diary{name: "d", disk: vfs.NewCrashableMem()}
+	w.start(stray)
+	for _, d := range []*diary{w.a, stray} {
+		d.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
+	}
+	w.Run(5 * time.Second)
+	w.cutPower(w.a)
+	w.a.disk = before
+	w.Run(5 * time.Second)
+	w.start(w.a, w.b, w.c)
+	w.write("after")
+	if w.Run(10 * time.Second); !slices.Contains(stray.entries, "alone again") {
+		w.t.Fatalf("a replica that the plan wants has %q", stray.entries)
+	}
+	return stray
 }
 
 // The word used to stand for its full time, so the next election did without a

@@ -231,6 +231,7 @@ func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 	c.disk, holdBack = vfs.NewMem(), true
 	w.startAll(east)
 	w.Run(5 * time.Second)
+	w.leader(west).toldDoubt = 0 // as under a new leader, or it would ignore them
 	before := w.leader(west).received
 	for _, deliver := range late {
 		deliver()

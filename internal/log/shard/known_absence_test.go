@@ -51,6 +51,31 @@ func TestWhatDisksHeldThroughALongAbsenceReachesTheTwin(t *testing.T) {
 	}
 }
 
+// By the survivor's clock the events are in time. The twin has forgotten that time's identities, so it can't tell them from a resend.
+func TestEventsThatAreInTimeOnlyByASlowClockReachTheTwin(t *testing.T) {
+	t.Parallel()
+	bug, w := known.Bug(t, "LOG-3"), newTwins(t, 1, shortMemory)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.kill(c)
+	w.Run(200 * time.Second)
+	w.cut = true
+	w.kill(a)
+	w.kill(b)
+	w.Skew = -100 * time.Second // less than the age limit
+	w.goOnAlone(c)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.Skew, w.cut = 0, false
+	if w.Run(10 * time.Second); len(w.recount(west, 0)) < 10 {
+		bug.Errorf("the west lacks events that the east acknowledged")
+	}
+	if got := w.leader(east).Status().EventsLeftOut; got != 10 {
+		t.Errorf("status has %d events that can't be shipped, not 10", got)
+	}
+	if len(c.astrayFiles()) == 0 {
+		t.Error("the log's files are not set aside")
+	}
+}
+
 func (w *twins) wantSetAside(region event.Region, s event.Span) {
 	w.t.Helper()
 	for _, n := range w.nodes[region] {

@@ -82,8 +82,8 @@ func (p *proposal) copyStepsOf(e *shardpb.Entry, c *shardpb.Copied) bool {
 // Another history may have settled a doubt that ours is still in, and shipped the entries that the two share.
 // They part only where an era begins, so the twin remembers the eras of the doubts that it has seen settled.
 
-// maxEras bounds those lists, which every greeting carries.
-const maxEras = 8
+// maxEras bounds those lists, which every greeting carries. Only a start of a whole region or an override begins an era.
+const maxEras = 128
 
 func lastEras(eras []*shardpb.Era) []*shardpb.Era { return eras[max(0, len(eras)-maxEras):] }
 

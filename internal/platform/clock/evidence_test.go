@@ -75,6 +75,27 @@ func TestAWrongStepBackIsNotFollowedThoughTheClusterOnceWasDown(t *testing.T) {
 	}
 }
 
+// The machines were an hour ahead and are put right, but for that of one sender in seven. Prices go by the nodes' time.
+func TestACorrectionIsFollowedThoughOneSenderKeepsTheWrongTime(t *testing.T) {
+	const step = time.Hour
+	bug, b := known.Bug(t, "LOG-5"), newBench([6]time.Duration{step, step, step, step, step, step})
+	b.remotes = 2
+	b.Leapt(event.Millis(step.Milliseconds()))
+	b.expect(t, time.Minute, step)
+	b.wrong = [6]time.Duration{}
+	for i := range int(time.Minute / timing.Heartbeat) {
+		stamp := b.machine(0)
+		if i%7 == 0 {
+			stamp = stamp.Add(step)
+		}
+		b.Stamped(event.Millis(stamp.UnixMilli()))
+		b.run(timing.Heartbeat)
+	}
+	if off := b.offBy(); off != 0 {
+		bug.Errorf("a minute later the clock is off by %v", off)
+	}
+}
+
 // A step forward waits, in a cut for ten minutes, and nothing is served meanwhile.
 func TestAStepBackThatWasWrongEndsWhenItIsUndone(t *testing.T) {
 	for _, remotes := range []int{0, 2} {

@@ -1,0 +1,109 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+)
+
+// Only the twin's leader knows which doubt it has answered.
+func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
+	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		w.failAfterTheAnswer(deliver, func() {
+			leader := w.home.twin().leader()
+			leader.Kill()
+			r.After(5*time.Second, leader.start)
+		})
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// Each start is on the same snapshot, and the second reads the same time as the first.
+func TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind(t *testing.T) {
+	showBug(t, "ROW-6", "old epoch", calmWithWitness, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		r.awaitWitness()
+		defer cutRegions(east, 0)()
+		r.pass(5 * time.Second)
+		putBack := east.snapshotInASurge(cells[0])
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
+		r.pass(15 * time.Second)
+		for _, slowBy := range []time.Duration{0, 25 * time.Second} {
+			last := east.awaitPrice(cells[0])
+			east.moveClocks(-slowBy)
+			putBack()
+			r.pass(100 * ms) // for the last asks to reach the old witness
+			r.thirdSite.restart()
+			east.expectNothingBefore(last)
+		}
+		east.moveClocks(25 * time.Second)
+	})
+}
+
+func TestACursorGetsThePricesOfDisksThatReturn(t *testing.T) {
+	showBug(t, "LOG-18", "the cursor passed over", slowClimbsUnwitnessed, func(r *run, east, west *region) {
+		cell, _ := west.returnWithUncrossedPrices()
+		read, cursor := east.scanFrom(history.Cursor{}, cell)
+		west.spared = false
+		r.await(r.unhealthy)
+		r.pass(5 * time.Second)
+		east.expectTheRest(read, cursor, cell)
+	})
+}
+
+// The reader pauses until the wrong time has come. Sooner, the gateway would refuse its cursor.
+func TestACursorFromAWrongTimePassesOverNothing(t *testing.T) {
+	showBug(t, "LOG-5", "the cursor passed over", withWildClocks, func(r *run, g, _ *region) {
+		cells, release := g.holdStill()
+		release()
+		heal := cutRegions(g, 0)
+		g.restartWithClocksMoved(2 * time.Minute)
+		r.pass(10 * time.Second)
+		g.insist(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}, func() {})
+		for range 5 {
+			r.crowdOf(100, g, cells[0], event.RideRequest, g.closed())
+			r.pass(time.Second)
+		}
+		read, cursor := g.scanFrom(history.Cursor{}, cells[0])
+		g.loseWithClocksMoved(-2*time.Minute, heal)
+		r.await(r.unhealthy)
+		r.crowd(g, cells[0], event.RideRequest)
+		r.pass(max(time.Duration(cursor[g.id]-r.Now())*ms, 5*time.Second))
+		g.expectTheRest(read, cursor, cells[0])
+	})
+}
+
+// scanFrom returns a cell's records after a cursor, and the cursor to go on from.
+func (g *region) scanFrom(cursor history.Cursor, cell event.Cell) (records []history.Record, next history.Cursor) {
+	v, _, err := g.holderOf(cell).Prices.PriceHistory(g.rangeOf(cell))
+	g.run.fail(err)
+	page := history.Page{More: true, Next: cursor}
+	for page.More {
+		page, err = v.Next(history.Query{After: page.Next, To: math.MaxInt64, Limit: 100})
+		g.run.fail(err)
+		records = append(records, page.Records...)
+	}
+	return slices.DeleteFunc(records, func(r history.Record) bool { return r.Cell != cell }), page.Next
+}
+
+// expectTheRest goes on with a scan, which must then have given all that a new one gives.
+func (g *region) expectTheRest(read []history.Record, cursor history.Cursor, cell event.Cell) {
+	rest, _ := g.scanFrom(cursor, cell)
+	all, _ := g.scanFrom(history.Cursor{}, cell)
+	read = append(read, rest...)
+	if missed := slices.DeleteFunc(all, func(r history.Record) bool { return slices.Contains(read, r) }); len(missed) > 0 {
+		g.run.fail(fmt.Errorf("the cursor passed over %d records", len(missed)))
+	}
+}
